@@ -53,6 +53,8 @@ type Typed struct {
 	Steps []TypedStep `json:"steps"`
 	// BaseGone is set if a version that the editor held has been erased. Its unsaved edits must move to the new state.
 	BaseGone bool `json:"base_gone,omitempty"`
+	// Erasures counts those of the document's versions. When it changes, the editor must forget what it keeps for undo.
+	Erasures int `json:"erasures,omitempty"`
 	// Whole is set if a save on Base must be [TypedSave.Whole].
 	Whole bool `json:"whole,omitempty"`
 	// Overlap is set if the versions of Base changed one sentence, in a way that a person should check.

@@ -60,8 +60,8 @@ func TestAllOfAnAdminsNotesCountOnceTheyHaveLeft(t *testing.T) {
 	until(t, "the notes to count after a restart", counted)
 }
 
-func TestRetiringADeviceUndoesNoRenamingAndShortensNoHistory(t *testing.T) {
-	for name, c := range map[string]struct{ chosen, want int }{"lifted": {0, 0}, "lengthened": {90, 90}, "shortened": {1, 30}} {
+func TestRetiringADeviceChangesNeitherANameNorALimitOnHistory(t *testing.T) {
+	for name, c := range map[string]struct{ chosen, want int }{"lifted": {0, 0}, "lengthened": {90, 90}, "shortened": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
 			n, ctx := newPaper(t), t.Context()
 			keeps := func(p *testnet.Peer, days int) func() bool {
@@ -76,11 +76,12 @@ func TestRetiringADeviceUndoesNoRenamingAndShortensNoHistory(t *testing.T) {
 			must(laptop.SetRetention(ctx, client.Retention{Space: "paper", Days: c.chosen}))(t)
 			until(t, "the renaming", func() bool { _, err := laptop.Rename(ctx, "paper/probe", "inquiry"); return err == nil })
 			until(t, "word of both", func() bool { return keeps(n.editor, c.chosen)() && renamed() })
+			must(0, n.editor.Running.Retention.Adopt(must(n.editor.Running.Names.Space("paper"))(t)))(t) // as it does in the background
 			laptop.Stop()
 			must(n.editor.RetireDevice(ctx, client.RetireRequest{Device: laptop.Self.Device}))(t)
 			n.editor.Stop()
 			n.editor.Start()
-			until(t, "the longer limit", keeps(n.editor, c.want))
+			until(t, "the same limit", keeps(n.editor, c.want))
 			until(t, "the new name", renamed)
 			must(n.editor.SetRetention(ctx, client.Retention{Space: "paper", Days: 7}))(t)
 			until(t, "a later limit", keeps(n.editor, 7))

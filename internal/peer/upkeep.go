@@ -49,6 +49,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		for _, space := range spaces {
 			p.life.LogFailure("finishing retirements", p.Devices.FinishRetirements(space))
 			p.life.LogFailure("enrolling this person's devices", p.ledger.EnrolOwnDevices(space))
+			p.life.LogFailure("repeating a limit on history", p.Retention.Adopt(space))
 			p.originals.Review(space)
 			p.pinned.Review(space)
 			p.guestKeeper.Review(space)

@@ -13,6 +13,8 @@ folder merged it, if an admin who had not heard removed her again, or if she was
   what a person's version builds on. Declining the late edit also follows the merges that hold nothing else.
 - The remover keeps its view from what is in its store, so also through a restart, and vouches once its cut is confirmed (`replicate/remover.go`). By then it has every
   cut that was confirmed before, and it does not vouch if one of those had ended the writer's right.
+- An admin's device passes a guest's edit on only once most hosts have given it their records since it had that edit (`Node.AwaitCuts`). That costs a round trip, and
+  `TestAnEditOfAGuestsCopyIsTakenInOnlyAfterWordFromTheHosts` shows it.
 
 **Options that failed.** A remover's vouch that counts only while no rival cut is known can be undone a year later by an admin who was away, and the work of that time would then drop out.
 A merge that counts only if each parent is vouched for by name drops a colleague's edit after an ordinary removal, since a vouch names only the latest versions.

@@ -60,6 +60,7 @@ func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Ty
 	}
 	authorOf := s.Catalog.AuthorsIn(at.Scope.Space)
 	typed, err := story.CatchUp(req, authorOf)
+	typed.Erasures = s.Node.Eraser.CountFor(at.Scope.Space, at.Scope.ID, at.Resource)
 	typed.Document = s.Finder.DescribeDocument(story.Current, authorOf)
 	if typed.Document.Moved && len(typed.Base) == 1 { // What matters to the editor is how safe its own text is.
 		own, _ := item.ParseID(typed.Base[0]) // the story wrote it

@@ -105,6 +105,9 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 	j.out.Resource, j.out.Path = at.Resource.String(), req.Doc.Path
 	only, err := s.versionsMeant(at, req)
 	if err == nil {
+		err = s.checkNotGuestCopy(at, only)
+	}
+	if err == nil {
 		err = j.erase(at, only)
 	}
 	if err == nil {

@@ -3,10 +3,23 @@ package erasing
 import (
 	"slices"
 
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/locate"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
 )
+
+// checkNotGuestCopy refuses to erase from a guest's copy what the team's document has too, and would send back. An admin can erase the whole copy, which ends the share.
+func (s *Service) checkNotGuestCopy(at locate.Document, only []item.ID) error {
+	group := s.Catalog.GuestGroup(at.Scope)
+	if group == nil || at.Resource != catalog.GuestCopyOf(at.Scope) || group.Hidden && len(only) == 0 {
+		return nil
+	}
+	return schema.Errorf(schema.CodeForbidden, "nothing was erased: this is a guest's copy, and all that is written in it is passed on to the team's document").
+		WithHint("save the text without those words, and have an admin of the team erase the version there; that erases it here too")
+}
 
 // eraseGuestCopies carries an erasure into the guests' copies of a document, so that the request waits for that too.
 // What this device cannot do now is left to whichever admin's device is next online.

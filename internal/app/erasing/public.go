@@ -68,7 +68,7 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	var doomed []item.ID
 	isCopy := func(vault.Revision) bool { return false }
 	if !whole && public.Scope != at.Scope {
-		isCopy = j.copiesOf(at, only, public)
+		isCopy = j.copiesOf(at, only, c)
 	}
 	for _, r := range log {
 		if !r.Deleted && (whole || slices.Contains(only, r.Version) || isCopy(r)) {
@@ -105,7 +105,8 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 }
 
 // copiesOf returns a test of whether a public version has the bytes of one of some private ones, as they are or cleaned. In doubt it has.
-func (j *job) copiesOf(at locate.Document, versions []item.ID, public vault.Entry) func(vault.Revision) bool {
+func (j *job) copiesOf(at locate.Document, versions []item.ID, c publication.Copy) func(vault.Revision) bool {
+	public := c.Public
 	sums, inDoubt := map[[sha256.Size]byte]bool{}, false
 	for _, version := range versions {
 		for _, keep := range []bool{true, false} {
@@ -121,12 +122,13 @@ func (j *job) copiesOf(at locate.Document, versions []item.ID, public vault.Entr
 			if err == nil {
 				sum, err = sumOf(passed.Content)
 			}
-			sums[sum], inDoubt = true, inDoubt || err != nil
+			// An earlier release did not note which version it published, and may have cleaned it otherwise.
+			sums[sum], inDoubt = true, inDoubt || err != nil || passed.Cleaned && c.Link.Serial == 0
 		}
 	}
 	return func(published vault.Revision) bool {
 		copied, err := j.Vault.Open(public.Scope, public.Resource, published.Version)
-		if err != nil {
+		if err != nil || published.Version == c.Link.Version && slices.Contains(versions, c.Link.Source) {
 			return true
 		}
 		sum, err := sumOf(copied)

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // Keeper tends, in the background, the shares of the scopes that this device administers.
@@ -127,7 +128,7 @@ func (k *Keeper) takeDue() (due []link) {
 	return due
 }
 
-var errNotCurrent = errors.New("this device is not up to date")
+var errNotCurrent = schema.Errorf(schema.CodeUnavailable, "this device is not up to date").WithHint("try again when `harborline status` shows the space in sync")
 
 // Tend does now, for the shares of one document, what a [Keeper] would do soon.
 func (s *Service) Tend(ctx context.Context, at locate.Document) (err error) {

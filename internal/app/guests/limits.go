@@ -11,6 +11,8 @@ const (
 	retryAfter = time.Second
 	// historyWait bounds the wait for a document's history.
 	historyWait = 5 * time.Second
+	// cutsWait bounds the wait for word from most hosts. It is longer than they take to renew their leases.
+	cutsWait = 15 * time.Second
 	// maxSums caps the versions whose sums are kept in memory.
 	maxSums = 1 << 16
 )

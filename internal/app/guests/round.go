@@ -151,7 +151,29 @@ func idsOf(versions []vault.Revision) (ids []item.ID) {
 	return ids
 }
 
+// awaitCuts finds out which of the copy's versions came after their guest's removal. Taking one in would make it the admin's own.
+func (r *round) awaitCuts() error {
+	ctx, cancel := context.WithTimeout(r.ctx, cutsWait)
+	defer cancel()
+	if r.Node.AwaitCuts(ctx, r.group.Space, r.group.ID) != nil {
+		return errNotCurrent
+	}
+	counts := map[item.ID]bool{}
+	for _, v := range r.Node.Reader.History(r.group.Space, r.copyID()) {
+		counts[v.ID] = !v.SetAside
+	}
+	for i, v := range r.theirs {
+		r.theirs[i].SetAside = !counts[v.Version]
+	}
+	return nil
+}
+
 func (r *round) takeIn(settled map[item.ID]bool) error {
+	if !slices.ContainsFunc(r.theirs, func(v vault.Revision) bool { return !settled[v.Version] && !v.SetAside }) {
+		return nil
+	} else if err := r.awaitCuts(); err != nil {
+		return err
+	}
 	took := false
 	for _, v := range r.theirs {
 		if settled[v.Version] || v.SetAside {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,8 @@ type Service struct {
 	Names    *naming.Resolver
 	Comments *comments.Service
 
+	// setting is held while this device's note of a limit is worked out and written.
+	setting sync.Mutex
 	// settled has how each document stood when a sweep last left nothing to do in it. A sweep holds sweeping.
 	sweeping sync.Mutex
 	settled  map[item.ResourceID]standing
@@ -151,6 +154,26 @@ func (s *Service) limit(space authority.SpaceID) (latest note.Retention) {
 	return latest
 }
 
+// Adopt repeats a limit that another of this owner's devices has set. That shows it to have been set in time, so it outlasts that device.
+func (s *Service) Adopt(space authority.SpaceID) error {
+	s.setting.Lock()
+	defer s.setting.Unlock()
+	limit := s.limit(space)
+	if limit.Days == 0 || !s.Catalog.Owns(space) {
+		return nil
+	}
+	notes, _ := catalog.ReadNotes[note.Retention](s.Vault, catalog.RootOf(space)) // the limit is from one
+	own, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
+		return slices.ContainsFunc(notes, func(n catalog.Authored[note.Retention]) bool {
+			return n.Note == limit && g.IsOwner(n.Author) && g.SamePerson(n.Author, s.Catalog.Device.ID())
+		}), nil
+	})
+	if !own {
+		return nil
+	}
+	return s.Catalog.WriteNote(catalog.RootOf(space), limit)
+}
+
 // Limit returns how long a space keeps superseded versions.
 func (s *Service) Limit(text string) (schema.Retention, error) {
 	space, err := s.Names.Space(text)
@@ -172,6 +195,8 @@ func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Re
 		return req, schema.Errorf(schema.CodeForbidden, "only an owner can limit how long versions are kept").WithHint("`harborline who SPACE` lists the owners")
 	}
 	req.Space = space.String()
+	s.setting.Lock()
+	defer s.setting.Unlock()
 	if err := s.Catalog.WriteNote(catalog.RootOf(space), note.Retention{Days: uint32(req.Days), Revision: s.limit(space).Revision + 1}); err != nil {
 		return req, err
 	}

@@ -29,6 +29,8 @@ type listRequest struct {
 type moveRequest struct {
 	From client.Doc `json:"from"`
 	To   client.Doc `json:"to"`
+	// Base is the version that the user was asked about, if any.
+	Base string `json:"base"`
 	client.Consent
 }
 
@@ -94,7 +96,9 @@ func (s *Server) documentOperations() Operations {
 			return c.Remove(ctx, doc, local())
 		}),
 		"move": call(func(ctx context.Context, r moveRequest) (client.Written, error) {
-			return c.Move(ctx, r.From, r.To, consenting(r.Consent))
+			opts := consenting(r.Consent)
+			opts.Base = r.Base
+			return c.Move(ctx, r.From, r.To, opts)
 		}),
 		"pin": call(func(ctx context.Context, r client.PinRequest) (client.Document, error) {
 			return c.Pin(ctx, r.Doc, r.Pinned)

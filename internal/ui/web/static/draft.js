@@ -9,7 +9,7 @@ import { aboutErasure, listen, may, refresh } from './store.js';
 /**
  * @typedef {{ scope: string, resource: string, path: string, version: string, state: string, deleted?: boolean, moved?: boolean }} Doc
  * @typedef {import('./replica.js').Step} Step
- * @typedef {{ document: Doc, sum?: string, base: string[], origin: string, reset?: boolean, base_gone?: boolean, steps: Step[], whole?: boolean, overlap?: boolean, conflicts?: Conflict[] }} Typed
+ * @typedef {{ document: Doc, sum?: string, base: string[], origin: string, reset?: boolean, base_gone?: boolean, erasures?: number, steps: Step[], whole?: boolean, overlap?: boolean, conflicts?: Conflict[] }} Typed
  * @typedef {{ kept: string, other: string, copy: Doc }} Conflict
  * @typedef {Error & { code?: string, erased?: boolean }} Failure
  * @typedef {{ steps?: Step[], overlap?: boolean, conflicted?: boolean }} News
@@ -57,6 +57,8 @@ export class Draft extends EventTarget {
   /** @type {Promise<void> | null} */
   #running = null;
   #again = false;
+  /** How many erasures the document had at the last fetch. */
+  #erasures = 0;
   #wanted = { join: false, revive: false };
 
   /**
@@ -224,7 +226,9 @@ export class Draft extends EventTarget {
    * @param {Typed} typed
    * @returns {Promise<News>}
    */
-  async #takeIn({ document: doc, sum, base, origin, reset, base_gone, steps, whole, overlap, conflicts = [] }) {
+  async #takeIn({ document: doc, sum, base, origin, reset, base_gone, erasures = 0, steps, whole, overlap, conflicts = [] }) {
+    if (erasures !== this.#erasures) this.replica?.undoer.clear(); // it could bring back what was erased
+    this.#erasures = erasures;
     const replica = reset || !this.replica ? this.#newReplica() : this.replica;
     const differ = (/** @type {string} */ text, /** @type {string} */ version) => call('changes', { ...ref(doc), text, version });
     const shown = await replica.takeIn(steps, differ, String(base) === doc.version ? sum : undefined);

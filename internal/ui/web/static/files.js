@@ -58,7 +58,7 @@ export async function moveDocument(doc) {
       placeField(doc.scope),
     ],
     submit: async (to) => {
-      const written = await withConsent((consent) => call('move', { from: ref(doc), to, ...consent }));
+      const written = await withConsent((consent, base) => call('move', { from: ref(doc), to, base, ...consent }));
       return Boolean(written) && { scope: to.scope, ...written };
     },
   });
