@@ -23,11 +23,11 @@ func (c *Catalog) GuestsOf(doc vault.Doc) map[identity.PersonID]string {
 		}
 		_ = c.Node.Graph(doc.Scope.Space, func(g *authority.Graph) { // it has just given the terms
 			for _, access := range g.Who(group) {
-				if access.Level < authority.Read || g.Level(access.Person, doc.Scope.ID) >= authority.Read {
-					continue
-				} else if access.Person == terms.Person {
+				switch {
+				case access.Level < authority.Read || g.Level(access.Person, doc.Scope.ID) >= authority.Read:
+				case access.Person == terms.Person:
 					guests[access.Person] = terms.Name
-				} else if guests[access.Person] == "" {
+				case guests[access.Person] == "":
 					guests[access.Person] = ""
 				}
 			}
