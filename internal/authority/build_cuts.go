@@ -29,9 +29,9 @@ func (g *Graph) draftRevoke(signer *identity.Device, id RecordID, keepInvitees b
 	if !ok {
 		return Draft{}, forbidden("only an owner, someone up the grant's chain, or for read and write an admin, can revoke it")
 	}
-	d.Target, d.Via = id, via.id()
+	d.Target, d.Via, d.Keep = id, via.id(), g.adoptedBelow(e, x)
 	if keepInvitees {
-		d.Keep = survivors(x)
+		d.Keep = append(d.Keep, survivors(x)...)
 	}
 	return d, nil
 }
@@ -58,7 +58,7 @@ func survivors(x *grant) (ids []RecordID) {
 // can reach. For a person that takes one remove for each authority that the
 // signer needs, and also beats grants not yet seen; for a scope, one revoke for
 // each grant. With keepInvitees, the live grants issued under them stay. Without
-// it, those that an earlier cut kept go too.
+// it, those that an earlier cut kept go too, unless they were kept from the signer.
 //
 // It returns ErrNotFound if there is nothing to cut, and ErrForbidden if the
 // signer can cut none of it. The audience may keep access by other routes: see
@@ -81,11 +81,12 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 			continue
 		}
 		// A remove touches dead grants too, and so reaches what earlier cuts kept.
-		kept := survivors(x)
+		below, kept := survivors(x), g.adoptedBelow(e, x)
 		if keepInvitees {
-			d.Keep = append(d.Keep, kept...)
+			kept = append(kept, below...)
 		}
-		if x.live() || !keepInvitees && len(kept) > 0 {
+		d.Keep = append(d.Keep, kept...)
+		if x.live() || !keepInvitees && slices.ContainsFunc(below, func(id RecordID) bool { return !slices.Contains(kept, id) }) {
 			grants = append(grants, x)
 		}
 	}
@@ -141,8 +142,8 @@ func (g *Graph) grantsTo(who Audience) (grants []*grant) {
 }
 
 // Retire ends the device that a notice names, the devices below it, and all the
-// grants that they signed except keep. SignedBy lists those for review. The
-// signer is that device, one above it, its person's recovery key, or an agent
+// grants that they signed except keep and the adopted ones. SignedBy lists those for review.
+// The signer is that device, one above it, its person's recovery key, or an agent
 // that the notice names, and need not be enrolled.
 func (g *Graph) Retire(signer Signer, notice identity.Retirement, keep []RecordID) (*Record, error) {
 	if key := signer.SigningKey(); !notice.Chain().Answers(key) && !notice.Names(key) {
@@ -151,6 +152,12 @@ func (g *Graph) Retire(signer Signer, notice identity.Retirement, keep []RecordI
 	for _, id := range keep {
 		if lookup[grant](g, id) == nil {
 			return nil, fmt.Errorf("grant %s: %w", id, ErrNotFound)
+		}
+	}
+	keep = slices.Clone(keep)
+	for _, x := range g.issuedUnder(notice.Device()) {
+		if g.adopted(x) {
+			keep = append(keep, x.record.id)
 		}
 	}
 	return Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Notice: &notice, Keep: keep}.Sign(signer)
@@ -163,21 +170,27 @@ func (g *Graph) Exclude(signer Signer, device identity.Chain) (*Record, error) {
 		return nil, forbidden("%w", identity.ErrCannotRetire)
 	}
 	d := Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Chain: device}
-	for _, x := range g.SignedBy(device.Device()) {
-		d.Keep = append(d.Keep, x.ID)
+	for _, x := range g.issuedUnder(device.Device()) {
+		if x.state != deadWithRest || g.adopted(x) {
+			d.Keep = append(d.Keep, x.record.id)
+		}
 	}
 	return d.Sign(signer)
 }
 
 // SignedBy returns the grants that retiring a device would put at stake: those
-// that it or a device below it signed, and that are live or have live grants
-// kept below them.
+// that it or a device below it signed, that no cut has adopted, and that are live
+// or have live grants kept below them.
 func (g *Graph) SignedBy(id identity.DeviceID) []Grant {
-	var grants []*grant
+	return g.describeAll(slices.DeleteFunc(g.issuedUnder(id), func(x *grant) bool { return x.state == deadWithRest || g.adopted(x) }))
+}
+
+// issuedUnder returns a fresh slice of the grants that a device, or one below it, signed.
+func (g *Graph) issuedUnder(id identity.DeviceID) (grants []*grant) {
 	if d := g.devices[id].device; d != nil {
 		for _, e := range d.below {
 			grants = append(grants, e.issued...)
 		}
 	}
-	return g.describeAll(slices.DeleteFunc(grants, func(x *grant) bool { return x.state == deadWithRest }))
+	return grants
 }

@@ -35,14 +35,14 @@ func (g *Graph) Lapsed(o Offer, maker identity.PersonID, t Terms) bool {
 		return false
 	}
 	seen, _ := g.viewOf(o.Seen)
-	serving := slices.DeleteFunc(slices.Clone(p.grants), func(x *grant) bool { return !x.canIssue(on, t.Level, false) || g.deadIn(x, seen) })
 	cuts := p.unseatings(seen)
-	for _, x := range serving {
-		cuts = slices.AppendSeq(cuts, g.killers(x))
+	for _, x := range p.grants {
+		if x.canIssue(on, t.Level, false) && !g.deadIn(x, seen) {
+			cuts = slices.AppendSeq(cuts, g.killers(x))
+		}
 	}
 	return slices.ContainsFunc(cuts, func(c *cut) bool {
-		after := slices.Concat(seen, g.pastOf(c.at)).merged()
-		return !p.ownerIn(after) && !slices.ContainsFunc(serving, func(x *grant) bool { return after.has(x.at) && !g.deadIn(x, after) })
+		return !g.mayIssueIn(slices.Concat(seen, g.pastOf(c.at)).merged(), p, on, t.Level, false)
 	})
 }
 

@@ -75,9 +75,12 @@ func (g *Graph) lateBy(r *Record) iter.Seq[*cut] {
 		if !r.Voidable() {
 			return
 		}
-		for ender := range g.endersOfRight(r) {
-			if at, held := g.positions[r.id]; (!held || !g.pastOf(ender.at).has(at)) && !yield(ender) {
-				return
+		at, held := g.positions[r.id]
+		for _, enders := range [...]iter.Seq[*cut]{g.endersOfRight(r), g.adoptionsAgainst(r)} {
+			for ender := range enders {
+				if (!held || !g.pastOf(ender.at).has(at)) && !yield(ender) {
+					return
+				}
 			}
 		}
 	}

@@ -66,10 +66,13 @@ func (r *Reader) Take(n int) (b []byte) {
 func (r *Reader) Uint8() (v uint8) { r.note(r.s.ReadUint8(&v)); return v }
 
 // Bool reads what AppendBool wrote.
-func (r *Reader) Bool() bool {
+func (r *Reader) Bool() bool { return r.Flags(1) == 1 }
+
+// Flags reads a byte, and refuses one with a bit that is not known.
+func (r *Reader) Flags(known uint8) uint8 {
 	v := r.Uint8()
-	r.note(v <= 1)
-	return v == 1
+	r.note(v&^known == 0)
+	return v
 }
 
 // Uint16 reads two bytes.

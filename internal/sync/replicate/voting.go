@@ -173,14 +173,14 @@ func (vo *voting) cast() {
 		return
 	}
 	incarnation := n.cfg.Store.Incarnation()
-	v := votes.Vote{Disk: binary.BigEndian.Uint64(incarnation[:]), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void()}
+	v := votes.Vote{Disk: binary.BigEndian.Uint64(incarnation[:]), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void(), Adopts: true}
 	if s.membership == authority.Former && (own == nil || own.Disk != v.Disk || own.Among == votes.UnknownHosts) {
 		v.Among = votes.UnknownHosts // It may have confirmed more than it is given back, which is only the past of its dismissal.
 	}
 	same := func(signed, now []authority.RecordID) bool {
 		return slices.Equal(signed, codec.SortIDs(slices.Clone(now[:min(len(now), votes.MaxListed)])))
 	}
-	if decides && own != nil && own.Disk == v.Disk && own.Among == v.Among && own.Covers(s.graph, vo.subject) && same(own.Withheld, v.Withheld) && same(own.Void, v.Void) &&
+	if decides && own != nil && own.Adopts && own.Disk == v.Disk && own.Among == v.Among && own.Covers(s.graph, vo.subject) && same(own.Withheld, v.Withheld) && same(own.Void, v.Void) &&
 		len(s.absent(slices.Clone(own.Heads))) == 0 {
 		vo.due = false
 		return

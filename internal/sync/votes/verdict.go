@@ -54,12 +54,14 @@ func (t Term) sameHosts(other Term) bool {
 }
 
 // opposed reports whether a voter, in a vote that was cast in one of some terms, had ender and not the record that it makes late.
-func (b *Book) opposed(voter identity.DeviceID, terms []Term, g *authority.Graph, id, ender authority.RecordID) bool {
+// A voter that knew nothing of adoption made no promise by it, and may have gone on to confirm the record.
+func (b *Book) opposed(voter identity.DeviceID, terms []Term, g *authority.Graph, r *authority.Record, ender authority.RecordID) bool {
+	id, byAdoption := r.ID(), g.LateOnlyByAdoption(r, ender)
 	if v := b.Latest(voter); v == nil || v.supports(g, id) && !v.Covers(g, ender) { // It has lost its store since.
 		return false
 	}
 	for _, v := range b.since(voter, g, ender) {
-		if lists(v.Void, id) || v.opposes(g, id, ender) && v.countsIn(terms, g, ender) {
+		if lists(v.Void, id) || (v.Adopts || !byAdoption) && v.opposes(g, id, ender) && v.countsIn(terms, g, ender) {
 			return true
 		} else if v.supports(g, id) {
 			break
@@ -96,7 +98,7 @@ func (b *Book) opposedByMost(e Electorate, g *authority.Graph, r *authority.Reco
 			t.resumedBy = e.Earlier[i-1].EndedBy
 		}
 		among = append(among, t)
-		if opposed := most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, r.ID(), ender) }); opposed || withdrawal {
+		if opposed := most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, among, g, r, ender) }); opposed || withdrawal {
 			return opposed
 		}
 	}
@@ -124,7 +126,7 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 	knowsVoid := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && lists(v.Void, id) }
 	ownerOpposed := func(ender authority.RecordID) bool {
 		return slices.ContainsFunc(e.Owners, func(owner identity.DeviceID) bool {
-			return b.opposed(owner, []Term{{}}, g, id, ender)
+			return b.opposed(owner, []Term{{}}, g, r, ender)
 		})
 	}
 	switch {

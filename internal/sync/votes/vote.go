@@ -41,8 +41,26 @@ type Vote struct {
 	// Withheld came after the voter had their signers' removal, and Void are those that it knows to be void.
 	Withheld, Void []authority.RecordID
 	// Partial is set if those two lists were cut short.
-	Partial   bool
+	Partial bool
+	// Adopts is set if the voter knows that a record can be late by an adoption. A stored vote from an earlier release lacks it.
+	Adopts    bool
 	Signature [64]byte
+}
+
+// The bits of the byte that ends a vote's body.
+const (
+	partialFlag = 1 << iota
+	adoptsFlag
+)
+
+func (v *Vote) flags() (flags byte) {
+	if v.Partial {
+		flags |= partialFlag
+	}
+	if v.Adopts {
+		flags |= adoptsFlag
+	}
+	return flags
 }
 
 // HostsDigest stands for a set of hosts.
@@ -84,7 +102,7 @@ func (v *Vote) appendBody(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, v.Disk)
 	b = binary.BigEndian.AppendUint64(b, uint64(v.At.UnixNano()))
 	b = append(binary.BigEndian.AppendUint32(b, uint32(v.Run)), v.Among[:]...)
-	return flat.AppendBool(flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, v.Heads), v.Withheld), v.Void), v.Partial)
+	return append(flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, v.Heads), v.Withheld), v.Void), v.flags())
 }
 
 // AppendTo encodes the vote.
@@ -99,7 +117,8 @@ func Read(r *flat.Reader) *Vote {
 	v.Run = clocks.Run(r.Uint32())
 	copy(v.Among[:], r.Take(len(v.Among)))
 	v.Heads, v.Withheld, v.Void = flat.Keys[authority.RecordID](r), flat.Keys[authority.RecordID](r), flat.Keys[authority.RecordID](r)
-	v.Partial = r.Bool()
+	flags := r.Flags(partialFlag | adoptsFlag)
+	v.Partial, v.Adopts = flags&partialFlag != 0, flags&adoptsFlag != 0
 	copy(v.Signature[:], r.Take(len(v.Signature)))
 	return v
 }
