@@ -115,7 +115,7 @@ func (s *space) share(to *peer, terms authority.Terms) {
 			return nil, err
 		}
 		replacement, err := g.Replace(s.owner.device, grant, grant)
-		return slices.Concat([]*authority.Record{grant}, replacement.Regrants, replacement.Cuts), err
+		return slices.Concat([]*authority.Record{grant}, replacement), err
 	})
 	s.w.must(err)
 	s.w.run(5 * time.Second)

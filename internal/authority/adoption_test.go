@@ -26,7 +26,7 @@ func TestARetireIsLateIfItTakesWhatWasAdopted(t *testing.T) {
 	notice := must(recovery("temp").Retire(dev("temp").Chain()))
 	unaware := must(s.g.Retire(recovery("temp"), notice, nil))
 	_, lowering := s.replace("olga", "temp", Terms{Level: Read})
-	sameIDs(t, "its enders", s.g.Enders(unaware), []RecordID{lowering.Cuts[0].ID()})
+	sameIDs(t, "its enders", s.g.Enders(unaware), []RecordID{lowering[0].ID()})
 
 	equal(t, "grants to review", len(s.g.SignedBy(dev("temp").ID())), 0)
 	aware := must(s.g.Retire(recovery("temp"), notice, nil))

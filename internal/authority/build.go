@@ -199,7 +199,11 @@ func (g *Graph) viaForGrant(issuer *person, on *scope, t Terms) (*grant, error) 
 		}
 		return nil, forbidden("via is not a live grant of yours that allows this one")
 	}
-	via, ok := chooseVia(issuer, serves)
+	// An earlier grant without history stays live once it is renewed, and would keep the history from the audience.
+	via, ok := chooseVia(issuer, func(x *grant) bool { return serves(x) && !x.noHistory })
+	if !ok {
+		via, ok = chooseVia(issuer, serves)
+	}
 	switch {
 	case ok:
 		return via, nil

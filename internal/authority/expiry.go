@@ -2,6 +2,7 @@ package authority
 
 import (
 	"fmt"
+	"slices"
 
 	"harborline/internal/identity"
 )
@@ -23,9 +24,18 @@ func (r *Record) Until() EndDate {
 	return r.rare.until
 }
 
-// mayRevoke is mayCut for a revoke, which a host may sign of a grant that has an end date.
-func (a actor) mayRevoke(x *grant) bool {
-	return a.mayCut(x) || x.record.Until() != 0 && a.via != nil && a.via.level == Hold
+// mayRevoke is mayCut for a revoke, which a host may sign of a grant that has an end date or has been given one.
+// known gives the revoke's past.
+func (g *Graph) mayRevoke(a actor, x *grant, known func() view) bool {
+	return a.mayCut(x) || a.via != nil && a.via.level == Hold && (x.record.Until() != 0 || g.datedSince(x, known()))
+}
+
+// datedSince reports whether the records in v kill x, and have a later grant with an end date, to the same audience
+// on the same scope, from someone who may cut x (rule 3).
+func (g *Graph) datedSince(x *grant, v view) bool {
+	return g.deadIn(x, v) && slices.ContainsFunc(x.tally.grants, func(y *grant) bool {
+		return y.record.Until() != 0 && v.has(y.at) && g.pastOf(y.at).has(x.at) && y.issuer().mayCut(x)
+	})
 }
 
 // endDate returns the earliest of the end dates of x and its ancestors.
@@ -36,24 +46,28 @@ func (x *grant) endDate() (first EndDate) {
 	return first
 }
 
-// Expire revokes a grant that has an end date, with all below it, even what an
-// earlier cut kept. It returns nil if none of that is live. The caller has looked at the clock, and at [Graph.Renewed].
+// Expire revokes a grant that has an end date, or one whose heir it is, with all below it, even what an earlier
+// cut kept. It returns nil once none of that is live. The caller has looked at the clock, and at [Graph.Heir].
 func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
-	x := lookup[grant](g, id)
-	if x == nil || x.record.Until() == 0 {
+	dated := lookup[grant](g, id)
+	if dated == nil || dated.record.Until() == 0 {
 		return nil, fmt.Errorf("a grant with an end date, %s: %w", id, ErrNotFound)
-	} else if !x.live() && len(survivors(x)) == 0 {
+	}
+	x := g.latest(dated.tally, func(x *grant) bool {
+		return x == dated && x.live() || x.state == dead && len(survivors(x)) > 0 && (x == dated || g.heir(x) == dated && (x.record.Until() != 0 || g.datedSince(x, g.everything())))
+	})
+	if x == nil {
 		return nil, nil
 	}
 	d, e, err := g.draft(KindRevoke, signer)
 	if err != nil {
 		return nil, err
 	}
-	via, ok := chooseVia(e.person, func(via *grant) bool { return e.acting(via).mayRevoke(x) })
+	via, ok := chooseVia(e.person, func(via *grant) bool { return g.mayRevoke(e.acting(via), x, g.everything) })
 	if !ok {
 		return nil, forbidden("only a host, or someone who may revoke a grant, can end it")
 	}
-	d.Target, d.Via = id, via.id()
+	d.Target, d.Via = x.id(), via.id()
 	return d.Sign(signer)
 }
 
@@ -64,7 +78,7 @@ func (g *Graph) Bounds(to Audience, scope ScopeID) (noHistory bool, until EndDat
 	for _, x := range g.grantsTo(to) {
 		if x.live() && x.scope.id == scope {
 			t := x.terms()
-			t.Until = g.endBelow(nil, x)
+			t.Until = g.lastDay(x)
 			noHistory = t.NoHistory && (first || noHistory)
 			if first || t.Until == 0 || until != 0 && t.Until > until {
 				until = t.Until

@@ -22,7 +22,7 @@ type Grant struct {
 	Relay    bool              `json:"relay,omitempty"`
 	// NoHistory is set if it or one of its ancestors comes without history.
 	NoHistory bool `json:"no_history,omitempty"`
-	// Until is its own end date, or that of the grant that it is RenewedBy.
+	// Until is when it ends, by its own date, its heir's or an ancestor's. Once nothing of it is left, it is its own date.
 	Until     EndDate  `json:"until,omitempty"`
 	RenewedBy RecordID `json:"renewed_by,omitzero"`
 	Via       RecordID `json:"via,omitzero"`
@@ -214,7 +214,10 @@ func (g *Graph) describe(x *grant) Grant {
 		NoHistory: x.noHistory,
 	}
 	if now := g.current(x); now != x {
-		described.RenewedBy, described.Until = now.id(), now.record.Until()
+		described.RenewedBy = now.id()
+	}
+	if x.state != deadWithRest {
+		described.Until = g.lastDay(x)
 	}
 	if c := g.endOf(x).first; c != nil {
 		described.EndedBy = new(c.describe())

@@ -98,16 +98,17 @@ func (g *Graph) Reissue(signer *identity.Device, grants []RecordID) (records []*
 			skipped = append(skipped, id)
 			continue
 		}
-		if done[x.terms()] {
+		terms := x.terms()
+		if terms.Until = g.lastDay(x); done[terms] {
 			continue
 		}
-		switch d, err := g.draftGrant(signer, x.terms()); {
+		switch d, err := g.draftGrant(signer, terms); {
 		case errors.Is(err, ErrForbidden):
 			skipped = append(skipped, id)
 		case err != nil:
 			return nil, nil, err
 		default:
-			done[x.terms()] = true
+			done[terms] = true
 			b.add(d, signer)
 		}
 	}

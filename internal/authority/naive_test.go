@@ -168,10 +168,18 @@ func (n *naive) adminOver(via *Record, scope ScopeID) bool {
 	return via != nil && via.Level() == Admin && n.within(scope, via.Scope())
 }
 
-// expires reports whether a revoke is a host's, of a grant that has an end date.
+// expires reports whether a revoke is a host's, of a grant that has an end date or has been given one.
 func (n *naive) expires(revoke *Record) bool {
-	via := n.records[revoke.Via()]
-	return n.records[revoke.Target()].Until() != 0 && via != nil && via.Level() == Hold
+	via, target, known := n.records[revoke.Via()], n.records[revoke.Target()], n.past(revoke)
+	dates := func(r *Record) bool {
+		if r.Kind() != KindGrant || r.Until() == 0 || r.Audience() != target.Audience() || r.Scope() != target.Scope() || n.past(r)[target.ID()] == nil {
+			return false
+		}
+		above := n.records[r.Via()]
+		return above == nil || n.author(r) == target.Person() || slices.Contains(n.ancestors(target), above) ||
+			n.adminOver(above, target.Scope()) && (target.Level() == Read || target.Level() == Write)
+	}
+	return via != nil && via.Level() == Hold && (target.Until() != 0 || n.dead(target, known) && known.any(dates))
 }
 
 // wellFormed judges a record whose past is held, and that Parse accepted.

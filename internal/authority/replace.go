@@ -6,9 +6,9 @@ import (
 	"harborline/internal/identity"
 )
 
-// A grant cannot be edited, so new terms are a new grant. No rule knows of that. An earlier grant
-// that gives more in some way is revoked. One that gives less is renewed: it stays live, so that its
-// holder keeps their say over those they invited, and the hosts pass over its end date while the new one lives.
+// A grant cannot be edited, so new terms are a new grant. An earlier grant that gives more in some way is revoked, and
+// its invitees are kept. One that gives less is renewed: it stays live, so that its holder keeps their say over those
+// they invited. Either way the new grant's end date takes the place of the old one's, for all that is below it.
 
 // ownTerms returns what x gives, with the end date that it names itself.
 func (x *grant) ownTerms() Terms {
@@ -29,10 +29,34 @@ func earliest(a, b EndDate) EndDate {
 	return a
 }
 
-// renews reports whether y gives x's audience more than x does, on the word of someone else who knew of x and may cut it.
+// renews reports whether y gives x's audience more than x does, on the word of someone else who knew of x, and who may cut it or outlasts it.
 func (g *Graph) renews(y, x *grant) bool {
-	return y.at > x.at && y.live() && !y.alike(x) && y.signer.person != x.to && (actor{y.signer, y.via, y.via == nil}).mayCut(x) &&
-		y.ownTerms().Covers(x.ownTerms()) && !x.ownTerms().Covers(y.ownTerms()) && g.pastOf(y.at).has(x.at)
+	return y.at > x.at && !y.alike(x) && y.signer.person != x.to && y.ownTerms().Covers(x.ownTerms()) && !x.ownTerms().Covers(y.ownTerms()) &&
+		g.pastOf(y.at).has(x.at) && (y.issuer().mayCut(x) || g.outlasts(y, x))
+}
+
+func (x *grant) issuer() actor { return actor{x.signer, x.via, x.via == nil} }
+
+// outlasts reports whether y is from a fellow admin whose right owes nothing to x's audience, and lasts as long as y by its
+// own dates. Otherwise two admins could extend each other without end.
+func (g *Graph) outlasts(y, x *grant) bool {
+	known := g.pastOf(y.at)
+	for above := y.via; above != nil; above = above.via {
+		if above.to == x.to || g.deadIn(above, known) {
+			return false
+		}
+	}
+	return y.via.administers(x.scope) && y.endDate() == y.record.Until()
+}
+
+// replaces reports whether the device that signed y went on to revoke x, as Replace does.
+func (g *Graph) replaces(y, x *grant) bool {
+	for c := x.revoke; c != nil; c = c.earlier {
+		if c.signer == y.signer && y.signer.person != x.to && g.pastOf(c.at).has(y.at) && y.at > x.at && g.pastOf(y.at).has(x.at) {
+			return y.issuer().mayCut(x)
+		}
+	}
+	return false
 }
 
 // alike reports whether two grants of one tally are sure to have the same terms of their own. It is quick, since a person may have thousands.
@@ -40,108 +64,89 @@ func (x *grant) alike(y *grant) bool {
 	return x.level == y.level && x.canShare == y.canShare && x.noHistory == y.noHistory && x.level != Hold && x.record.Until() == y.record.Until()
 }
 
-// current returns the grant that states x's terms now: its latest renewal, or x itself.
+// current returns the grant that states x's terms now: its latest live renewal, or x itself.
 func (g *Graph) current(x *grant) *grant {
-	if !x.live() {
+	if x.live() {
+		if y := g.latest(x.tally, func(y *grant) bool { return y.live() && g.renews(y, x) }); y != nil {
+			return g.current(y)
+		}
+	}
+	return x
+}
+
+// heir returns the grant whose end date holds for x and what is below it. For a dead grant
+// it follows the new terms that stood when that ended. What was granted afterwards is a new start.
+func (g *Graph) heir(x *grant) *grant {
+	if x.live() {
+		return g.current(x)
+	}
+	end := g.endOf(x).first // It is nil for a cut on trial.
+	endedEarlier := func(c *cut) bool { return end == nil || c != end && g.pastOf(end.at).has(c.at) }
+	y := g.latest(x.tally, func(y *grant) bool {
+		return (g.renews(y, x) || g.replaces(y, x)) && !g.deadIn(x, g.pastOf(y.at)) && !slices.ContainsFunc(slices.Collect(g.killers(y)), endedEarlier)
+	})
+	if y == nil {
 		return x
 	}
-	var latest *grant
-	for _, y := range x.tally.grants {
-		if g.renews(y, x) && (latest == nil || g.compareAge(y.at, latest.at) > 0) {
+	return g.heir(y)
+}
+
+func (g *Graph) latest(t *tally, suits func(*grant) bool) (latest *grant) {
+	for _, y := range t.grants {
+		if suits(y) && (latest == nil || g.compareAge(y.at, latest.at) > 0) {
 			latest = y
 		}
 	}
-	if latest == nil {
-		return x
+	return latest
+}
+
+// Heir returns the grant whose end date holds for a held one, and for those kept below it.
+// That is the same grant, unless new terms have taken its place.
+func (g *Graph) Heir(id RecordID) RecordID {
+	if x := lookup[grant](g, id); x != nil && x.state != deadWithRest {
+		return g.heir(x).id()
 	}
-	return g.current(latest)
+	return id
 }
 
-// Renewed reports whether a live grant has a live renewal, so that its own end date does not count.
-func (g *Graph) Renewed(id RecordID) bool {
-	x := lookup[grant](g, id)
-	return x != nil && g.current(x) != x
-}
-
-// endBelow returns the first date that ends x or one of its ancestors below top, which may be nil.
-func (g *Graph) endBelow(top, x *grant) (first EndDate) {
-	for ; x != top; x = x.via {
-		first = earliest(first, g.current(x).record.Until())
+// lastDay returns the first date that ends x or one of its ancestors. Whatever says when access ends uses it.
+func (g *Graph) lastDay(x *grant) (first EndDate) {
+	for ; x != nil; x = x.via {
+		if until := g.heir(x).record.Until(); until != 0 && (x.record.Until() != 0 || g.datedSince(x, g.everything())) {
+			first = earliest(first, until)
+		}
 	}
 	return first
 }
 
-// Replacement is what it takes, after a grant, to leave its audience with just its terms on its scope.
-type Replacement struct {
-	// Regrants give invitees the new end date. They come first.
-	Regrants []*Record
-	Cuts     []*Record
-}
-
-// Replace cuts what the audience of a new grant has beyond it on its scope, as far as the signer may. The
-// records follow last, which is the grant or a record after it. Neither need be held yet.
+// Replace returns the cuts that take from the audience of a new grant what they have beyond it on its scope, as far
+// as the signer may. They follow last, which is the grant or a record after it. Neither need be held yet.
 //
-// Invitees stay. Hosts can end them only by the date of a grant above them, so if the date
-// changes with the cut, the signer grants to them anew. A host's grant is never replaced, nor is one's own.
-func (g *Graph) Replace(signer *identity.Device, with, last *Record) (Replacement, error) {
+// Invitees stay, and get no new grant, which could undo a removal that the signer has not heard of.
+// A host's grant is never replaced, nor is one's own.
+func (g *Graph) Replace(signer *identity.Device, with, last *Record) ([]*Record, error) {
 	_, e, err := g.draft(KindRevoke, signer)
 	if err != nil || with.Level() == Hold {
-		return Replacement{}, err
+		return nil, err
 	}
 	terms := Terms{Level: with.Level(), CanShare: with.CanShare(), NoHistory: with.NoHistory(), Until: with.Until()}
-	earlier := slices.DeleteFunc(g.grantsTo(with.Audience()), func(x *grant) bool {
-		_, mayCut := viaForCut(e, x)
-		return x.scope.id != with.Scope() || x.level == Hold || x.to == e.person || !mayCut
-	})
-	redated := slices.ContainsFunc(earlier, func(x *grant) bool { return x.live() && g.current(x).record.Until() != terms.Until })
-
-	var cuts []Draft
 	b := batch{g: g, records: []*Record{last}}
-	regranted := map[Terms]bool{}
-	for _, x := range earlier {
-		keep := x.record.Until() == terms.Until
-		if x.live() && terms.Covers(x.ownTerms()) || !x.live() && (keep || !redated || len(survivors(x)) == 0) {
+	for _, x := range g.grantsTo(with.Audience()) {
+		if !x.live() || x.scope.id != with.Scope() || x.level == Hold || x.to == e.person || terms.Covers(x.ownTerms()) {
 			continue
 		}
-		cut, err := g.draftRevoke(signer, x.record.id, keep)
+		if _, mayCut := viaForCut(e, x); !mayCut {
+			continue
+		}
+		cut, err := g.draftRevoke(signer, x.record.id, true)
 		if err != nil {
-			return Replacement{}, err
+			return nil, err
 		}
-		if cuts = append(cuts, cut); keep {
-			continue
-		}
-		for _, invitee := range liveBelow(x) {
-			t := invitee.terms()
-			if t.Until = earliest(terms.Until, g.endBelow(x, invitee)); invitee.tally == x.tally || regranted[t] {
-				continue
-			}
-			d, err := g.draftGrant(signer, t)
-			if err != nil {
-				return Replacement{}, err
-			}
-			regranted[t] = true
-			b.add(d, signer)
-		}
-	}
-	for _, cut := range cuts {
 		b.add(cut, signer)
 	}
 	records, err := b.result()
 	if err != nil {
-		return Replacement{}, err
+		return nil, err
 	}
-	return Replacement{Regrants: records[1 : 1+len(regranted)], Cuts: records[1+len(regranted):]}, nil
-}
-
-// liveBelow returns the live grants that descend from x.
-func liveBelow(x *grant) (live []*grant) {
-	for child := x.child; child != nil; child = child.sibling {
-		if child.live() {
-			live = append(live, child)
-		}
-		if child.state != deadWithRest {
-			live = append(live, liveBelow(child)...)
-		}
-	}
-	return live
+	return records[1:], nil
 }

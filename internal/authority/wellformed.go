@@ -192,7 +192,7 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 		return c, nil
 	}
 	if r.kind == KindRevoke {
-		if c.target = formAt[grant](g, l.target); c.target == nil || !c.mayRevoke(c.target) {
+		if c.target = formAt[grant](g, l.target); c.target == nil || !g.mayRevoke(c.actor, c.target, func() view { return g.knownTo(r) }) {
 			return nil, malformed("the signer may not revoke that grant")
 		}
 		return c, nil

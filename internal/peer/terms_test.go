@@ -75,7 +75,7 @@ func TestNewTermsFromADeviceThatIsBehindBringBackNoInvitee(t *testing.T) {
 	t.Parallel()
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
-	newSpace(t, ana, "desk", host)
+	space := newSpace(t, ana, "desk", host).Space
 	ana.Share(ben, "desk", client.Admin)
 	ben.Share(cleo, "desk", client.Read)
 	awaitAnswer(t, ana, cleo.Self.Card, "desk", true)
@@ -85,11 +85,23 @@ func TestNewTermsFromADeviceThatIsBehindBringBackNoInvitee(t *testing.T) {
 	host.Stop()
 	ana.Start()
 	less := client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Write, Until: time.Now().Add(time.Hour), Quiet: true, Waiting: client.Waiting{NoWait: true}}
-	_, err := ana.Grant(ctx, less)
-	wantCode(t, err, client.CodeUnavailable)
+	must(ana.Grant(ctx, less))(t)
 	host.Start()
-	testnet.Eventually(t, "the new terms", func() error { _, err := ana.Grant(ctx, less); return err })
-	if must(ana.Can(ctx, cleo.Self.Card, client.Read, "desk"))(t).Allowed {
+	ana.Write("desk:after", "not for Cleo", client.Saved)
+	awaitAnswer(t, ana, cleo.Self.Card, "desk", false)
+	if mayRead(t, host, cleo, space) {
 		t.Error("Cleo is back")
 	}
+}
+
+func TestInviteesEndOnALastDayThatTheirInviterIsGivenLater(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Admin)
+	ben.Share(cleo, "desk", client.Read)
+	awaitAnswer(t, ana, cleo.Self.Card, "desk", true)
+	must(ana.Grant(ctx, client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Write, Until: time.Now().Add(5 * time.Second)}))(t)
+	awaitAnswer(t, ana, cleo.Self.Card, "desk", false)
 }

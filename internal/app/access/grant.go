@@ -69,7 +69,7 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 			terms.NoHistory, terms.Until = terms.NoHistory || noHistory, cmp.Or(terms.Until, until)
 		})
 	}
-	o.scope, o.terms, o.behind = scope, terms, !s.Node.RecordFreshness(scope.Space).State.Current()
+	o.scope, o.terms = scope, terms
 	if req.Group == "" {
 		err = s.grantToPerson(ctx, o, card, req.Quiet)
 	} else if err = s.closePast(ctx, scope.Space, terms); err == nil {
@@ -83,13 +83,12 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 	link.Grant = &o.grant
 	out.Grant, out.Link = o.grant.String(), link.String()
 	out.Level, out.Why = s.standingAfter(o)
-	out.Regranted = len(o.replacement.Regrants)
 	if req.Name != "" {
 		_, unsaved := s.Contacts.SaveContact(req.Name, card, contacts.CheckNewContact)
 		err = cmp.Or(err, describe.DoneHere(unsaved))
 	}
-	if cuts := o.replacement.Cuts; len(cuts) > 0 {
-		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, scope, req.Waiting, cuts...)
+	if len(o.cuts) > 0 {
+		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, scope, req.Waiting, o.cuts...)
 		out.Confirmation, err = &confirmation, cmp.Or(unconfirmed, err)
 	}
 	return out, err
@@ -103,11 +102,9 @@ type granting struct {
 	replaces bool
 	// offer is the invitation that it is for, or nil.
 	offer *Offer
-	// behind is set if this device may not have heard of a removal.
-	behind bool
-	// grant and replacement are set once the records are built.
-	grant       authority.RecordID
-	replacement authority.Replacement
+	// grant and cuts are set once the records are built.
+	grant authority.RecordID
+	cuts  []*authority.Record
 }
 
 // records builds the grant, to the person on a card if there is one.
@@ -128,13 +125,9 @@ func (o *granting) records(g *authority.Graph, signer *identity.Device, card *id
 		return nil, err
 	}
 	if o.grant = grant.ID(); o.replaces {
-		o.replacement, err = g.Replace(signer, grant, records[len(records)-1])
+		o.cuts, err = g.Replace(signer, grant, records[len(records)-1])
 	}
-	if o.behind && len(o.replacement.Regrants) > 0 { // One of them may have been removed, and would be back.
-		return nil, schema.Errorf(schema.CodeUnavailable, "these terms give new grants to those they invited, and this device is not up to date on who those are").
-			WithHint("try again once it is in sync, or keep their last day as it is for now")
-	}
-	return slices.Concat(records, o.replacement.Regrants, o.replacement.Cuts), err
+	return slices.Concat(records, o.cuts), err
 }
 
 // isExceededBy reports whether another grant gives the audience more on the scope, in any term.

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/schema"
 )
 
@@ -57,17 +58,22 @@ func (o Offer) check(g *authority.Graph, signer *identity.Device, terms authorit
 }
 
 // AwaitCaughtUp comes before what this device signs with nobody present. It fails unless the device has every
-// confirmed record of a space, or is out of it. In a space without hosts there may be nobody to hear from.
+// confirmed record of a space, or is out of it.
 func (s *Service) AwaitCaughtUp(space authority.SpaceID) error {
-	report := s.Arrival.AwaitReport(vault.Scope{Space: space, ID: arrival.RecordsOnly}, time.Now().Add(arrival.JoinWait), arrival.Settled)
+	if !s.caughtUpBy(space, time.Now().Add(arrival.JoinWait)) {
+		return s.Arrival.ErrBehind(space, freshness.FetchingRecords)
+	}
+	return nil
+}
+
+// caughtUpBy waits until a time at most. In a space without hosts there may be nobody to hear from.
+func (s *Service) caughtUpBy(space authority.SpaceID, until time.Time) bool {
+	report := s.Arrival.AwaitReport(vault.Scope{Space: space, ID: arrival.RecordsOnly}, until, arrival.Settled)
 	ready, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
 		if membership := g.Membership(s.Device.ID()); membership != authority.Member {
 			return membership == authority.Former, nil
 		}
 		return report.State.Current() || len(g.Hosts()) == 0 && arrival.Settled(report), nil
 	})
-	if !ready {
-		return s.Arrival.ErrBehind(space, report.State)
-	}
-	return nil
+	return ready
 }

@@ -10,7 +10,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
@@ -25,7 +27,7 @@ import (
 // revocation is what a request to revoke picks out.
 type revocation struct {
 	scope vault.Scope
-	// Either grant or audience is set.
+	// grant is set if it is only that one of the audience's.
 	grant    authority.RecordID
 	audience authority.Audience
 	// view is from before the cut, which may close groups to this device.
@@ -66,6 +68,7 @@ func (s *Service) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 	if err != nil {
 		return schema.Revocation{}, err
 	}
+	current := s.awaitRecords(target.scope.Space, req.Waiting)
 	space, names := target.scope.Space, s.namesBefore(target)
 	var (
 		cuts    []*authority.Record
@@ -95,14 +98,18 @@ func (s *Service) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 	if refusal != nil && !errors.Is(refusal, authority.ErrNotFound) && !errors.Is(refusal, authority.ErrForbidden) {
 		return schema.Revocation{}, refusal
 	}
+	held, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (int, error) { return g.Len(), nil })
 	out, err := s.report(target, cuts, req, names())
 	if len(cuts) > 0 && !req.DryRun {
-		out.Record = cuts[len(cuts)-1].ID().String()
 		s.Counters.Revocations.Add(1)
 		if s.Ledger.DismissedBy(space, cuts) > 0 {
 			s.Life.LogFailure("leaving the choice of hosts to the owner", s.Hosting.ChooseHostsByHand(space, true))
 		}
 		confirmation, unconfirmed := s.Ledger.ConfirmRecords(ctx, target.scope, req.Waiting, cuts...)
+		if now, changed := s.reportAgain(target, cuts, out.Names, held); changed {
+			out = now
+		}
+		out.Record = cuts[len(cuts)-1].ID().String()
 		out.Confirmation, err = &confirmation, cmp.Or(unfinished, unconfirmed, describe.DoneHere(err))
 	}
 	switch {
@@ -112,12 +119,42 @@ func (s *Service) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 		return out, err
 	case len(out.Remaining) > 0:
 		return out, nil
+	case errors.Is(refusal, authority.ErrNotFound) && !current:
+		return out, schema.Errorf(schema.CodeUnavailable, "nothing was revoked: this device knows of no live grant to them on %s or below, and is not up to date", s.Catalog.ScopePath(target.scope)).
+			WithHint("try again when `harborline status` shows the space in sync")
 	case errors.Is(refusal, authority.ErrNotFound):
 		return out, schema.Errorf(schema.CodeNotFound, "there is nothing to revoke: you see no live grant to them on %s or below", s.Catalog.ScopePath(target.scope)).
 			WithHint("`harborline who` lists everyone with access")
 	default:
 		return out, refusal
 	}
+}
+
+// awaitRecords waits while a space's records are on their way, as after a sleep, and reports whether this device can tell who has access.
+// A removal goes ahead in any case. A space without hosts has nobody who would know better.
+func (s *Service) awaitRecords(space authority.SpaceID, w schema.Waiting) (current bool) {
+	patience := min(cmp.Or(time.Duration(w.Timeout), arrival.JoinWait), arrival.JoinWait)
+	if w.NoWait {
+		patience = 0
+	}
+	return s.caughtUpBy(space, time.Now().Add(patience))
+}
+
+// reportAgain says what confirmed cuts did, if the wait has brought records beyond so many. Those may give access that the cuts do not reach.
+func (s *Service) reportAgain(target revocation, cuts []*authority.Record, names schema.Names, held int) (out schema.Revocation, changed bool) {
+	space := target.scope.Space
+	if now, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (int, error) { return g.Len(), nil }); now <= held {
+		return out, false
+	}
+	all := s.Names.In(space)
+	maps.Copy(all, names)
+	out, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) (schema.Revocation, error) {
+		if !g.ReliesOn(s.Device.Person(), target.audience) {
+			target.view = s.Catalog.ViewOf(g)
+		}
+		return target.describe(g, cuts, all)
+	})
+	return out, err == nil
 }
 
 // checkExpected refuses cuts whose effect is not the one that the user was shown.
@@ -139,11 +176,7 @@ func (r revocation) checkExpected(g *authority.Graph, cuts []*authority.Record, 
 func (s *Service) namesBefore(target revocation) func() schema.Names {
 	space := target.scope.Space
 	atRisk, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
-		who := target.audience
-		if grant := g.Record(target.grant); grant != nil {
-			who = grant.Audience()
-		}
-		return g.ReliesOn(s.Device.Person(), who), nil
+		return g.ReliesOn(s.Device.Person(), target.audience), nil
 	})
 	if atRisk {
 		names := s.Names.In(space)
@@ -197,6 +230,7 @@ func (s *Service) resolveGrant(text string, in authority.SpaceID) (target revoca
 	for _, space := range spaces {
 		shown, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]authority.Grant, error) {
 			if grant, held := g.Describe(target.grant); held {
+				target.audience = grant.To
 				return s.Catalog.ViewOf(g).Grants(g, []authority.Grant{grant}, space.Root()), nil
 			}
 			return nil, nil

@@ -22,7 +22,7 @@ type expiries struct {
 	space *space
 	// dated are the grants with an end date that this node has yet to see to, the earliest first.
 	dated []*authority.Record
-	// renewed are past their dates, and last as long as the grants that renew them.
+	// renewed are past their dates, and last as long as the grants that have taken their place.
 	renewed []*authority.Record
 	// denied is how many of dated are under rule 2.
 	denied int
@@ -35,12 +35,17 @@ type expiries struct {
 func (x *expiries) note(r *authority.Record) {
 	if r.IsCut() {
 		x.renewed = slices.DeleteFunc(x.renewed, func(grant *authority.Record) bool {
-			due := !x.space.graph.Renewed(grant.ID())
+			due := x.space.graph.Heir(grant.ID()) == grant.ID()
 			if due {
 				x.note(grant)
 			}
 			return due
 		})
+	}
+	if g := x.space.graph; r.Kind() == authority.KindRevoke && len(r.Keep()) > 0 { // Those whom it keeps may go by a date that has been seen to.
+		if heir := g.Record(g.Heir(r.Target())); !slices.Contains(x.dated, heir) && !slices.Contains(x.renewed, heir) {
+			x.note(heir)
+		}
 	}
 	if r.Until() != 0 {
 		at, _ := slices.BinarySearchFunc(x.dated, r, func(a, b *authority.Record) int { return cmp.Compare(a.Until(), b.Until()) })
@@ -141,7 +146,7 @@ func (x *expiries) tick() {
 // settle revokes a grant if that is agreed, and reports whether there is no more to do about it.
 func (x *expiries) settle(grant *authority.Record, agreed bool) bool {
 	s := x.space
-	if s.graph.Renewed(grant.ID()) {
+	if s.graph.Heir(grant.ID()) != grant.ID() {
 		x.renewed = append(x.renewed, grant)
 		return true
 	} else if !agreed && s.graph.Live(grant.ID()) {
@@ -150,8 +155,12 @@ func (x *expiries) settle(grant *authority.Record, agreed bool) bool {
 	cut, err := s.graph.Expire(s.n.cfg.Device, grant.ID())
 	if cut != nil && !agreed {
 		return false
-	} else if cut != nil {
-		err = s.apply([]*authority.Record{cut}, nil)
+	}
+	for cut != nil {
+		if err = s.apply([]*authority.Record{cut}, nil); err != nil || s.graph.IsVoid(cut.ID()) {
+			break
+		}
+		cut, err = s.graph.Expire(s.n.cfg.Device, grant.ID())
 	}
 	if err != nil {
 		s.n.cfg.Log.Debug("a grant's end is left to other peers", "error", err)

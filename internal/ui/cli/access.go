@@ -48,9 +48,6 @@ func (g grantCmd) show(e *env, granted client.Granted) error {
 		if until := g.Until.end; !until.IsZero() {
 			e.say("It ends at %s, and with it the access of anyone whom they invite.", timestamp(until))
 		}
-		if granted.Regranted > 0 {
-			e.say("Those whom they had invited now have their access from you, so that it follows the new date: %s. Removing their inviter no longer removes them.", count(granted.Regranted, "grant"))
-		}
 		e.confirmation(granted.Confirmation)
 		if g.Level != client.Hold {
 			e.say("%s", describeHistory(g.NoHistory))

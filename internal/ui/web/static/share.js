@@ -5,7 +5,7 @@ import { banner, fill, h } from './dom.js';
 import { expiry, showInvitation } from './invite.js';
 import { atLeast, isMe, may, readable, store } from './store.js';
 import { checkbox, copyBox, dialog, field, input, pasteBox, select, toast } from './ui.js';
-import { count, levels, place, scopeName } from './words.js';
+import { levels, place, scopeName } from './words.js';
 
 const levelHelp = {
   read: 'Reads and downloads everything here, its history too.',
@@ -86,7 +86,6 @@ export async function share(scope) {
   });
   if (done?.invitation) return showInvitation(done.invitation, 'They paste it into “Join with a link”.');
   if (done?.why) return dialog({ title: 'They still have more', body: [banner('warn', `Their access is “${levels[done.level]}” on other terms too, which have to be changed where they come from. ${done.why}`), done.confirmation && h('p', `The rest of the change is made. ${heldBy(done.confirmation)}`)] });
-  if (done?.regranted) return dialog({ title: 'Their terms are changed', body: h('p', `So that it follows the new date, the access of ${count(done.regranted, 'invitee')} now comes from you. Removing the person who invited them no longer removes them.`) });
   if (done && (present || done.confirmation)) return void toast('Their terms are changed.');
   if (!done?.person) return done && toast('Shared.');
   return dialog({
