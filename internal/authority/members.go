@@ -217,6 +217,18 @@ func (g *Graph) Retired(chain identity.Chain) bool {
 	return g.hasRetire(chain, func(*cut) bool { return true })
 }
 
+// IsAgentOf reports whether a held record carries a retirement notice that names a device as its agent.
+func (g *Graph) IsAgentOf(device identity.DeviceID, id RecordID) bool {
+	r := g.Record(id)
+	return r != nil && r.Notice() != nil && r.Notice().Names(device)
+}
+
+// Excluded reports whether a device has been retired in this space alone, by a record that names it.
+func (g *Graph) Excluded(id identity.DeviceID) bool {
+	d := g.devices[id].device
+	return d != nil && slices.ContainsFunc(d.retires, func(c *cut) bool { return c.record.Notice() == nil })
+}
+
 // Reviewed is like Retired, but does not count relayed notices, which leave the
 // device's earlier grants alone. Until it is true, a device that can should
 // sign a retire.

@@ -42,7 +42,7 @@ func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (sch
 	for i, kept := range all {
 		spaces[i].Space = kept.Space.String()
 		root, err := kept.Open(recovery)
-		if q := as.peerOf(kept.Person); err == nil && (q == nil || q.device.Chain().Len() > as.everyday.device.Chain().Len() || q.Contacts.IsRetired(q.device.Chain())) {
+		if q := as.peerOf(kept.Person); err == nil && (q == nil || as.needsOwnKey(kept, q)) {
 			err = as.reseat(kept, root)
 		}
 		if err != nil {
@@ -60,6 +60,13 @@ func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (sch
 	recovering.Wait()
 	out.Spaces = append(out.Spaces, spaces...)
 	return out, nil
+}
+
+// needsOwnKey reports whether this device runs an alias with a key that is retired, that it
+// took over from its own earlier key, or that stands further down than it does itself.
+func (as *Aliases) needsOwnKey(kept keptAlias, q *Peer) bool {
+	own, key := as.everyday.device.Chain(), q.device.Chain()
+	return !as.isKeptOff(kept, q) && (q.Contacts.IsRetired(key) || kept.Keys.Holder(key) != own.Device() || key.Len() > own.Len())
 }
 
 // reseat has this device run an alias with a new key, which stands directly below the alias's secret.
@@ -108,6 +115,18 @@ func (as *Aliases) retireEverywhere(ctx context.Context, req schema.RetireReques
 func (as *Aliases) retireFrom(ctx context.Context, kept keptAlias, target identity.DeviceID, recovery *identity.Recovery, req schema.RetireRequest) (out schema.SpaceRetirement, err error) {
 	keys := kept.Keys.Under(target).Topmost()
 	q := as.peerOf(kept.Person)
+	if q != nil {
+		card := q.Self.Card()
+		keys = slices.DeleteFunc(keys, func(k alias.Key) bool { // It went with a key above it, and was reviewed with that.
+			return card.Retired(k.Chain) && !slices.ContainsFunc(card.Retirements, func(r identity.Retirement) bool { return r.Device() == k.Chain.Device() })
+		})
+	}
+	if q != nil && as.isKeptOff(kept, q) {
+		if !req.DryRun {
+			err = retireFromOutside(kept, q, keys, recovery)
+		}
+		return out, err
+	}
 	req.Recovery, req.Reviewed = "", slices.DeleteFunc(slices.Clone(req.Reviewed), func(space string) bool { return space != kept.Space.String() })
 	if recovery != nil && len(keys) > 0 {
 		root, err := kept.Open(recovery)
@@ -139,6 +158,28 @@ func (as *Aliases) retireFrom(ctx context.Context, kept keptAlias, target identi
 	return out, err
 }
 
+// retireFromOutside retires keys of an alias whose space is kept off this device. A new key would bring the space back.
+func retireFromOutside(kept keptAlias, q *Peer, keys alias.Keys, recovery *identity.Recovery) error {
+	retire := q.device.Retire
+	if recovery != nil {
+		root, err := kept.Open(recovery)
+		if err != nil {
+			return err
+		}
+		retire = root.Retire
+	}
+	for _, key := range keys {
+		notice, err := retire(key.Chain, q.device.ID())
+		if err == nil {
+			err = q.Devices.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return q.Devices.FinishRetirements(kept.Space)
+}
+
 func (as *Aliases) nameOf(kept keptAlias) string {
 	if name := as.everyday.holder(kept.Space).catalog.LastName(kept.Space); name != "" {
 		return fmt.Sprintf("%q", name)
@@ -154,6 +195,9 @@ func (as *Aliases) problems() (problems []string) {
 	}
 	for _, kept := range as.table.Get() {
 		q := as.peerOf(kept.Person)
+		if q != nil && as.isKeptOff(kept, q) {
+			continue
+		}
 		if q == nil || q.Contacts.IsRetired(q.device.Chain()) {
 			problems = append(problems, "the source's space "+as.nameOf(kept)+
 				" is not open on this device: bring the device that linked it online, or run `harborline recover`")
@@ -191,7 +235,7 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 	)
 	for _, q := range as.everyday.Identities() {
 		for _, status := range q.node.Status() {
-			if status.Membership == authority.Former || q.Arrival.IsCancelled(status.Space) {
+			if status.Membership == authority.Former && !q.Devices.IsKeptOff(status.Space, q.device.Chain()) || q.Arrival.IsCancelled(status.Space) {
 				continue
 			}
 			waits.Go(func() {
@@ -201,6 +245,8 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 				defer mu.Unlock()
 				if i := slices.IndexFunc(out.Spaces, func(s schema.SpaceRetirement) bool { return s.Space == status.Space.String() }); i >= 0 {
 					out.Spaces[i].Confirmation = &confirmation
+				} else if status.Membership == authority.Former {
+					out.Spaces = append(out.Spaces, schema.SpaceRetirement{Space: status.Space.String(), Name: name, Grants: []schema.Grant{}, Confirmation: &confirmation})
 				}
 				if !confirmed {
 					out.Pending = append(out.Pending, name)

@@ -146,7 +146,7 @@ func (as *Aliases) run(kept keptAlias) error {
 	}
 	switch {
 	case old == nil:
-	case old.life.Ctx.Err() == nil && (device == nil || device.ID() == old.device.ID()):
+	case old.life.Ctx.Err() == nil && (device == nil || device.ID() == old.device.ID() || as.isKeptOff(kept, old)):
 		return nil
 	case old.life.Ctx.Err() == nil:
 		if err := old.handOver(device); err != nil {
@@ -272,6 +272,9 @@ func (as *Aliases) tend(kept keptAlias) error {
 	if q == nil || q.Self.CheckManagesDevices() != nil {
 		return as.keep(kept)
 	}
+	if as.wasKeptOff(kept, q) && q.catalog.Membership(kept.Space) == authority.Member {
+		return as.giveUpKey(kept, q)
+	}
 	var retirements []identity.Retirement
 	for _, key := range kept.Keys.Lapsed(own, q.Self.Card()).Topmost() {
 		if notice, err := q.device.Retire(key.Chain, q.device.ID()); err == nil && !notice.Retires(q.device.Chain()) {
@@ -279,7 +282,7 @@ func (as *Aliases) tend(kept keptAlias) error {
 		}
 	}
 	if as.everyday.Self.Registered.Load() { // until then another device may have issued them unseen
-		for _, holder := range kept.Keys.Owed(as.everyday.device.ID(), own.Live(), q.Self.Card()) {
+		for _, holder := range as.owedKeys(kept, q) {
 			key, err := alias.Issue(q.device.Certify, holder)
 			if err != nil {
 				as.everyday.life.LogFailure("issuing a key of an alias", err)

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/app/access"
 	"harborline/internal/app/alias"
 	"harborline/internal/app/arrival"
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
@@ -105,14 +107,21 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 	return authority.ParseSpaceID(made.Space)
 }
 
-// inviteSourceAgain replaces a lost link. Only the device that made the first can know
-// that it admitted nobody, and a second source would read what the first had sent.
+// inviteSourceAgain replaces a lost link. A second source would read what the first had sent, so that is
+// for the device that made the first link, or for any once that device is retired and its link can admit nobody.
 func (p *Peer) inviteSourceAgain(req schema.SourceRequest) (schema.Invitation, error) {
 	p.everyday().Aliases.mu.Lock()
 	defer p.everyday().Aliases.mu.Unlock()
 	taken := schema.Errorf(schema.CodeExists, "you already have a space called %q", req.Name).WithHint("pick another name")
 	earlier := slices.DeleteFunc(p.Invitations.List(), func(i schema.Invitation) bool { return !i.Source })
-	if len(earlier) == 0 {
+	space := p.cover.space
+	if err := p.Access.AwaitCaughtUp(space); err != nil {
+		return schema.Invitation{}, err
+	}
+	if free, _ := catalog.InGraph(p.node, space, func(g *authority.Graph) (bool, error) {
+		_, used := access.SourceOf(g)
+		return !used && g.IsOwner(p.device.ID()) && (len(earlier) > 0 || g.Retired(g.At(0).Chain())), nil
+	}); !free {
 		return schema.Invitation{}, taken
 	}
 	for _, i := range earlier {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/app/alias"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/devices"
 	"harborline/internal/authority"
@@ -30,7 +31,10 @@ func (as *Aliases) KeepOff(ctx context.Context, req schema.KeepOffRequest) (out 
 	x := devices.Exclusion{Space: space, Keys: []identity.Chain{target}, Recovery: func() (*identity.Recovery, error) { return everyday.OwnRecovery(req.Recovery) }}
 	holder := identity.Chain.Device
 	if q != as.everyday {
-		x, holder = as.inAlias(q, x)
+		if x, holder = as.inAlias(q, x); len(x.Keys) == 0 {
+			return out, schema.Errorf(schema.CodeUnavailable, "nothing was changed: that device has not been given the source's space yet, and still could be").
+				WithHint("bring it and the device that linked it online, and run this again")
+		}
 	}
 	chains, err := q.Devices.Excluded(x)
 	if err != nil {
@@ -65,6 +69,47 @@ func (as *Aliases) inAlias(q *Peer, x devices.Exclusion) (_ devices.Exclusion, h
 		return kept.Open(recovery)
 	}
 	return x, kept.Keys.Holder
+}
+
+// wasKeptOff reports whether an alias's space was taken by name from this device, or from one that linked it.
+func (as *Aliases) wasKeptOff(kept keptAlias, q *Peer) (off bool) {
+	own := as.everyday.device.Chain()
+	_ = q.node.Graph(kept.Space, func(g *authority.Graph) {
+		off = slices.ContainsFunc(kept.Keys, func(k alias.Key) bool { return own.Contains(kept.Keys.Holder(k.Chain)) && g.Excluded(k.Chain.Device()) })
+	})
+	return off
+}
+
+// isKeptOff is wasKeptOff for a device that is out of the space.
+func (as *Aliases) isKeptOff(kept keptAlias, q *Peer) bool {
+	return q.catalog.Membership(kept.Space) != authority.Member && as.wasKeptOff(kept, q)
+}
+
+// giveUpKey finishes keeping a space off this device, which had a second key that the other device did not know of.
+// It leaves alone a key that another device's stands below.
+func (as *Aliases) giveUpKey(kept keptAlias, q *Peer) error {
+	x := devices.Exclusion{Space: kept.Space, Keys: []identity.Chain{q.device.Chain()}}
+	losing, err := q.Devices.Excluded(x)
+	meant := kept.Keys.Under(as.everyday.device.ID()).Chains()
+	if err != nil || slices.ContainsFunc(losing, func(c identity.Chain) bool { return !slices.Contains(meant, c) }) {
+		return err
+	}
+	_, err = q.Devices.Exclude(q.life.Ctx, x, schema.Waiting{NoWait: true})
+	return err
+}
+
+// owedKeys returns the devices to which this one should issue a key of an alias. One that the space
+// was kept off is owed none, whatever became of its key. Only current records can tell that.
+func (as *Aliases) owedKeys(kept keptAlias, q *Peer) []identity.Chain {
+	if q.Devices.IsKeptOff(kept.Space, q.device.Chain()) { // What it issued would be kept off too.
+		return nil
+	}
+	current := q.Access.IsCaughtUp(kept.Space)
+	return slices.DeleteFunc(kept.Keys.Owed(as.everyday.device.ID(), as.everyday.Self.Card().Live(), q.Self.Card()), func(holder identity.Chain) bool {
+		return slices.ContainsFunc(kept.Keys, func(k alias.Key) bool {
+			return kept.Keys.Holder(k.Chain) == holder.Device() && (!current || q.Devices.IsKeptOff(kept.Space, k.Chain))
+		})
+	})
 }
 
 // awaitEmptied waits until this device holds no content of a space that it has lost.

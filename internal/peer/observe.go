@@ -26,6 +26,9 @@ func (p *Peer) observeNode(e replicate.Event) {
 	case replicate.RecordsAdded:
 		p.catalog.Forget(e.Space)
 		p.upkeep.Mark(e.Space)
+		if p.Self.IsAlias {
+			p.pokeAliases() // They may keep its space off this device.
+		}
 		p.watchers.Publish(events.Happening{Kind: schema.EventAccess, Scope: vault.Scope{Space: e.Space}, Records: events.Notable(e.Records)})
 	case replicate.ScopeLost:
 		p.catalog.Forget(e.Space)
@@ -35,6 +38,7 @@ func (p *Peer) observeNode(e replicate.Event) {
 	case replicate.BecameCurrent:
 		if card := p.Self.Stored.Get(); card != nil && len(card.Retirements) > 0 {
 			p.upkeep.Mark(e.Space)
+			p.pokeAliases() // A key that replaces a retired one waits for current records.
 		}
 		news := events.Happening{Kind: schema.EventInSync, Scope: vault.Scope{Space: e.Space}}
 		if p.catalog.ShowsDevice(e.Space, e.Device) {

@@ -66,6 +66,9 @@ func (s *Service) AwaitCaughtUp(space authority.SpaceID) error {
 	return nil
 }
 
+// IsCaughtUp is [Service.AwaitCaughtUp] without the wait.
+func (s *Service) IsCaughtUp(space authority.SpaceID) bool { return s.caughtUpBy(space, time.Now()) }
+
 // caughtUpBy waits until a time at most. In a space without hosts there may be nobody to hear from.
 func (s *Service) caughtUpBy(space authority.SpaceID, until time.Time) bool {
 	report := s.Arrival.AwaitReport(vault.Scope{Space: space, ID: arrival.RecordsOnly}, until, arrival.Settled)

@@ -23,6 +23,12 @@ func (s *Service) Resolve(device string) (identity.Chain, error) {
 	return s.resolveDevice(device)
 }
 
+// IsKeptOff reports whether a space is kept off a device of this person's, or off one that linked it.
+func (s *Service) IsKeptOff(space authority.SpaceID, device identity.Chain) (off bool) {
+	_ = s.Node.Graph(space, func(g *authority.Graph) { off = slices.ContainsFunc(device.Devices(), g.Excluded) })
+	return off
+}
+
 // Exclusion is the keys that are to lose a space.
 type Exclusion struct {
 	Space authority.SpaceID
@@ -65,7 +71,7 @@ func (s *Service) Exclude(ctx context.Context, x Exclusion, w schema.Waiting) (s
 	var cuts []*authority.Record
 	err := s.Ledger.Change(x.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		for i, key := range x.Keys {
-			if !g.Retired(key) {
+			if !g.Excluded(key.Device()) { // Even one that is retired, or its holder would be given another.
 				cut, err := g.Exclude(signers[i], key)
 				if err != nil {
 					return nil, err

@@ -36,6 +36,7 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
+	s.findOldGrants(ctx, req.Recovery)
 	if req.DryRun {
 		s.Life.Poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(s.Node.Spaces(), s.awaitsRecords) })
 	}
@@ -65,7 +66,30 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 		space, _ := authority.ParseSpaceID(out.Spaces[i].Space) // review wrote it
 		err = errors.Join(err, s.retireIn(space, notice, slices.Contains(reviewed, space), keep, &out.Spaces[i]))
 	}
+	for _, space := range s.Node.Spaces() {
+		err = errors.Join(err, s.relayFromOutside(space, notice))
+	}
 	return out, cmp.Or(err, s.Node.Sync(ctx))
+}
+
+// findOldGrants follows the grants that only a lost device was told of, since it is in those spaces too.
+// Without the recovery code it does nothing: this device then linked the lost one, and was told of all that that was.
+func (s *Service) findOldGrants(ctx context.Context, recoveryFile string) {
+	if recovery, err := s.OwnRecovery(recoveryFile); err == nil && s.Self.IsEveryday() && s.Mesh.Status().Attached {
+		ctx, cancel := s.Life.Bound(ctx, reviewWait)
+		defer cancel()
+		s.Life.LogFailure("reading earlier notices", s.Mesh.RecoverNotices(ctx, recovery))
+	}
+}
+
+// relayFromOutside brings a retirement to a space that is kept off this device, where the person's other devices may still be.
+func (s *Service) relayFromOutside(space authority.SpaceID, notice identity.Retirement) error {
+	if !s.IsKeptOff(space, s.Device.Chain()) {
+		return nil
+	}
+	return s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+		return g.RelayNotices(identity.Card{Retirements: []identity.Retirement{notice}})
+	})
 }
 
 // retirementOf returns a notice that retires target and makes this device its agent.
@@ -173,7 +197,10 @@ func (s *Service) FinishRetirements(space authority.SpaceID) (err error) {
 		return nil
 	}
 	for _, notice := range card.Retirements {
-		if !notice.Names(s.Device.ID()) || !s.hasCurrentRecords(space) {
+		if !notice.Names(s.Device.ID()) {
+			continue
+		}
+		if err = errors.Join(err, s.relayFromOutside(space, notice)); !s.hasCurrentRecords(space) {
 			continue
 		}
 		err = errors.Join(err, s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
@@ -215,10 +242,13 @@ func (s *Service) HasRetired(device string) bool {
 
 // ConfirmRetirements waits for the retirements that are pending in a space. One that has not arrived cannot have them yet.
 func (s *Service) ConfirmRetirements(ctx context.Context, status replicate.SpaceStatus, w schema.Waiting) (_ schema.Confirmation, confirmed bool) {
-	if status.Membership != authority.Member {
+	if status.Membership == authority.Stranger {
 		return schema.Confirmation{HeldBy: []schema.Holder{}}, false
 	}
 	pending := slices.DeleteFunc(slices.Clone(status.Pending), func(r *authority.Record) bool { return r.Kind() != authority.KindRetire })
+	if status.Membership == authority.Former && len(pending) == 0 {
+		return schema.Confirmation{HeldBy: []schema.Holder{}}, true
+	}
 	if w.NoWait { // to learn whether it is confirmed all the same
 		w = schema.Waiting{Timeout: 1}
 	}

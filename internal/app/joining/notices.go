@@ -43,7 +43,7 @@ func (n PendingNotice) id() string {
 func (s *Service) NotifyGrant(to identity.Card, space authority.SpaceID) error {
 	link := s.Reach.LinkTo(space)
 	link.Grant = s.latestGrant(space, to.Person)
-	return s.Mesh.Notify(to, GrantNoticeKind, codec.Marshal(grantNotice{
+	return s.Mesh.NotifyPerson(to, GrantNoticeKind, codec.Marshal(grantNotice{
 		Link: link, FromName: s.Home.Settings.Get().Name, SpaceName: s.Catalog.ScopeNames(space)[space.Root()],
 	}))
 }

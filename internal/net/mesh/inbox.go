@@ -107,7 +107,23 @@ func (in *inbox) handle(p parcel, fresh bool, recovery *identity.Recovery) {
 	case listParcel:
 		m.profile.mergeList(p, recovery, m.config.OnList)
 	case noticeParcel:
-		in.handleNotice(p, fresh)
+		if in.handleNotice(p, fresh); recovery != nil {
+			in.recoverNotice(p, recovery)
+		}
+	}
+}
+
+// recoverNotice handles a notice that the recovery key opens and this device's does not.
+func (in *inbox) recoverNotice(p parcel, recovery *identity.Recovery) {
+	m := in.mesh
+	if _, err := openNotice(m.config.Device, p.Body); err == nil || m.config.OnNotice == nil {
+		return
+	}
+	if notice, err := openNoticeWith(recovery, m.person(), p.Body); err == nil {
+		notice.Posted = time.Now().Add(-time.Duration(p.Age) * time.Second)
+		if err := m.config.OnNotice(notice); err != nil {
+			m.log.Warn("an earlier notice could not be acted on: recover again")
+		}
 	}
 }
 
@@ -133,9 +149,18 @@ func (in *inbox) handleNotice(p parcel, fresh bool) {
 	}
 }
 
-// Recover reads the person's card and list with the recovery key, for a device that none of the
-// lists is sealed to. It calls OnCard and OnList, and must not be called from them.
+// Recover reads the person's card, list and notices with the recovery key, for a device that none
+// of them is sealed to. It calls OnCard, OnList and OnNotice, and must not be called from them.
 func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
+	return m.readMailbox(ctx, recovery, func(parcel) bool { return true })
+}
+
+// RecoverNotices is Recover without the lists, which a stolen device may have written.
+func (m *Mesh) RecoverNotices(ctx context.Context, recovery *identity.Recovery) error {
+	return m.readMailbox(ctx, recovery, func(p parcel) bool { return p.Kind == noticeParcel })
+}
+
+func (m *Mesh) readMailbox(ctx context.Context, recovery *identity.Recovery, wanted func(parcel) bool) error {
 	if recovery.Person() != m.person() {
 		return errors.New("the recovery file belongs to another person")
 	}
@@ -144,7 +169,7 @@ func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
 		peers: m.directory.view().window(m.person()),
 		width: homeCount,
 		try: func(ctx context.Context, home Seed) (struct{}, error) {
-			return struct{}{}, m.recoverFrom(ctx, home, recovery)
+			return struct{}{}, m.recoverFrom(ctx, home, recovery, wanted)
 		},
 	}.run(ctx, m.attempt()) // slow to hedge: a peer further down has nothing, and says so quickly
 	if err != nil {
@@ -154,7 +179,7 @@ func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
 	return nil
 }
 
-func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Recovery) error {
+func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Recovery, wanted func(parcel) bool) error {
 	l, err := m.attach(ctx, home, nil, false)
 	if err != nil {
 		return err
@@ -171,7 +196,9 @@ func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Re
 			return errProtocol
 		}
 		for _, p := range r.Push.Parcels {
-			m.inbox.handle(p, false, recovery)
+			if wanted(p) {
+				m.inbox.handle(p, false, recovery)
+			}
 		}
 		if r.Push.Drained {
 			return nil

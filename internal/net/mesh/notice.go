@@ -54,11 +54,15 @@ func sealNoticeTo(from *identity.Device, to identity.PersonID, keys []identity.E
 }
 
 func openNotice(device *identity.Device, body []byte) (Notice, error) {
+	return openNoticeWith(device, device.Person(), body)
+}
+
+func openNoticeWith(key opener, person identity.PersonID, body []byte) (Notice, error) {
 	var b box
 	if err := codec.Unmarshal(body, &b); err != nil {
 		return Notice{}, err
 	}
-	plain, err := b.open(device, boxInfo(noticeDomain, device.Person()))
+	plain, err := b.open(key, boxInfo(noticeDomain, person))
 	if err != nil {
 		return Notice{}, err
 	}
@@ -68,7 +72,7 @@ func openNotice(device *identity.Device, body []byte) (Notice, error) {
 	}
 	content := signed.Content
 	from, err := identity.ParseChain(content.From)
-	if err != nil || content.To != device.Person() || len(content.Kind) > maxKindLength || len(content.Payload) > MaxNotice ||
+	if err != nil || content.To != person || len(content.Kind) > maxKindLength || len(content.Payload) > MaxNotice ||
 		!identity.Verify(from.Device(), noticeDomain, codec.Marshal(content), signed.Signature) {
 		return Notice{}, errBadParcel
 	}

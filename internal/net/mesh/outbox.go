@@ -52,6 +52,20 @@ func (m *Mesh) Notify(to identity.Card, kind string, payload []byte) error {
 	return m.enqueue(p)
 }
 
+// NotifyPerson is Notify for what the person must hear even if they have lost all those devices. Their recovery key opens it too.
+func (m *Mesh) NotifyPerson(to identity.Card, kind string, payload []byte) error {
+	devices := mergeCards(to.Person, to).Devices
+	keys := encryptionKeys(devices)
+	if len(devices) > 0 {
+		keys = append(keys, devices[0].RecoveryKey())
+	}
+	p, err := sealNoticeTo(m.config.Device, to.Person, keys, kind, payload)
+	if err != nil {
+		return err
+	}
+	return m.enqueue(p)
+}
+
 // NotifyKey is Notify for one device of a person, of which only the encryption key is known.
 func (m *Mesh) NotifyKey(to identity.PersonID, key identity.EncryptionKey, kind string, payload []byte) error {
 	p, err := sealNoticeTo(m.config.Device, to, []identity.EncryptionKey{key}, kind, payload)

@@ -79,7 +79,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 // An envelope goes only to hosts and to its addressee, while a live grant opens keys that old.
 // Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
-// that removed it and that cut's past, and answers to what it hands over.
+// that removed it and that cut's past, and answers to what it hands over or retires.
 // A stranger gets what it would get about a space that does not exist, and
 // public documents by a rule of their own.
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
@@ -118,7 +118,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
 	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.
-		return allow(v.known(to) && v.mayKnow(to, m.Kept...) && v.mayKnow(to, m.Confirmed...) &&
+		return allow(v.known(to) && v.mayHearOf(to, m.Kept) && v.mayHearOf(to, m.Confirmed) &&
 			(len(m.Unheard) == 0 || v.membership(to) == authority.Member) &&
 			!slices.ContainsFunc(m.Overrides, func(o protocol.Override) bool { return !v.mayKnow(to, o.Record) }))
 	case *protocol.Voids: // A former member that has a void record and cannot learn so may never hand over.
@@ -192,6 +192,11 @@ func (v View) mayKnow(to identity.DeviceID, ids ...authority.RecordID) bool {
 	default:
 		return len(ids) == 0
 	}
+}
+
+// mayHearOf is mayKnow for the answer to a check. A device that a space is kept off still retires its person's others there.
+func (v View) mayHearOf(to identity.DeviceID, ids []authority.RecordID) bool {
+	return v.mayKnow(to, slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool { return v.Graph.IsAgentOf(to, id) })...)
 }
 
 func (v View) holdsAll(ids []authority.RecordID) bool {

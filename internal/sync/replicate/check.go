@@ -56,6 +56,12 @@ func (cs *checks) mayName(id authority.RecordID) bool {
 	return c.membership == authority.Member || c.space.graph.Covers(c.records.removal, id)
 }
 
+// mayAnswer is mayName for a record that the other end has asked about.
+func (cs *checks) mayAnswer(id authority.RecordID) bool {
+	c := cs.channel
+	return cs.mayName(id) || c.membership == authority.Former && c.space.graph.IsAgentOf(c.link.peer, id)
+}
+
 func (cs *checks) putCheck() {
 	c := cs.channel
 	s, m := c.space, &protocol.Check{}
@@ -75,7 +81,7 @@ func (cs *checks) putCheck() {
 
 func (cs *checks) putChecked() {
 	s, m := cs.channel.space, &protocol.Checked{}
-	cs.theirs = slices.DeleteFunc(cs.theirs, func(k check) bool { return !cs.mayName(k.id) || s.graph.IsVoid(k.id) })
+	cs.theirs = slices.DeleteFunc(cs.theirs, func(k check) bool { return !cs.mayAnswer(k.id) || s.graph.IsVoid(k.id) })
 	// A host that is leaving is not believed when it says that a record is confirmed. It has only its vote.
 	leaving := s.membership == authority.Former
 	finished := func(k check) bool { return k.confirmed && (!leaving || k.toldKept) }

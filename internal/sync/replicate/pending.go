@@ -97,14 +97,17 @@ func (ps *pendingRecords) doubtsHosts() bool {
 	return slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.trusted && !p.change.IsZero() })
 }
 
-// answerable returns the pending records that this node can hear more of. A former member hears only of its removal.
+// answerable returns the pending records that this node can hear more of. A former member hears only of
+// its removal, and of the retirements that it brings of its person's other devices.
 func (ps *pendingRecords) answerable() []*pending {
 	s := ps.space
 	if s.membership != authority.Former || len(ps.list) == 0 {
 		return ps.list
 	}
 	removal := s.graph.Removal(s.n.self)
-	return slices.DeleteFunc(slices.Clone(ps.list), func(p *pending) bool { return !s.graph.Covers(removal, p.id) })
+	return slices.DeleteFunc(slices.Clone(ps.list), func(p *pending) bool {
+		return !s.graph.Covers(removal, p.id) && !s.graph.IsAgentOf(s.n.self, p.id)
+	})
 }
 
 // awaitsOthersCut reports whether someone else's cut is pending.

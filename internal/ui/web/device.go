@@ -52,12 +52,13 @@ type retireRequest struct {
 
 // retire answers with a retirement that is still pending too, since that names the spaces.
 func (s *Server) retire(ctx context.Context, req retireRequest) (client.Retirement, error) {
-	if req.NewKey && !req.DryRun {
+	done, err := s.peer.RetireDevice(ctx, req.RetireRequest)
+	if req.NewKey && client.CodeOf(err) == client.CodeConflict { // An earlier try may have taken the key already.
 		if err := s.replaceKey(ctx, req.Recovery); err != nil {
 			return client.Retirement{}, err
 		}
+		done, err = s.peer.RetireDevice(ctx, req.RetireRequest)
 	}
-	done, err := s.peer.RetireDevice(ctx, req.RetireRequest)
 	if client.CodeOf(err) == client.CodeTimeout && len(done.Pending) > 0 {
 		err = nil
 	}
