@@ -255,3 +255,25 @@ func TestAMoveToAnotherSpaceWithdrawsThePublicCopy(t *testing.T) {
 	n.serves(link, "")
 	n.serves(n.publish("archive:story.md").Link, "A story.")
 }
+
+func TestACopyStaysUpIfItsOriginalWasMovedWithNoRecordOfTheMove(t *testing.T) {
+	n, ctx, links := newPaper(t), t.Context(), map[string]string{}
+	v, probe := n.editor.Running.Publishing.Vault, must(n.editor.Running.Names.Scope("paper/probe"))(t)
+	for _, name := range []string{"moved.md", "deleted.md"} {
+		n.editor.Write("paper:"+name, "A story.", client.Replicated)
+		links[name] = n.publish("paper:" + name).Link
+		// The rest is what release 0.2.0 stored.
+		at, public := located(t, n.editor, "paper:"+name), located(t, n.editor, "paper/@public:"+name)
+		must(v.SetNote(at.Scope, "published/"+at.Resource.String(), public.Resource[:]))(t)
+		if content := must(v.Open(at.Scope, at.Resource, [32]byte{}))(t); name == "moved.md" {
+			must(v.Put(ctx, probe, vault.Write{Path: name, New: true, Time: content.Entry.Time}, content))(t)
+		}
+		must(v.Remove(ctx, at.Scope, at.Resource))(t)
+	}
+	moved := testnet.Doc("paper/probe:moved.md")
+	until(t, "the link to follow", func() bool { _, err := n.editor.PublicCopy(ctx, moved); return err == nil })
+	n.serves(links["deleted.md"], "")
+	n.serves(links["moved.md"], "A story.")
+	must(n.editor.Remove(ctx, moved, client.WriteOptions{}))(t)
+	n.serves(links["moved.md"], "")
+}

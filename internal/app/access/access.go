@@ -184,6 +184,11 @@ func (r roster) access() []schema.Access {
 		who, level = r.view.WhoOfEither(r.g, r.scope, r.guestGroup.Team.ID)
 	}
 	out := describe.Access(who, r.names)
+	if r.guestGroup != nil && r.guestGroup.OtherGuests > 0 {
+		out = append(out, schema.Access{
+			Closed: true, Guest: true, Name: fmt.Sprintf("other guests (%d)", r.guestGroup.OtherGuests), Level: schema.Read, Through: "their own shares of this document",
+		})
+	}
 	if level > authority.None {
 		out = append(out, schema.Access{
 			Closed: true, Name: "members of a closed group", Level: describe.Level(level), Through: "only they and their admins see who they are",

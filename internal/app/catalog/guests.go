@@ -24,6 +24,9 @@ type GuestGroup struct {
 	Original item.ResourceID
 	// Hidden is set on the device of an admin of Team.
 	Hidden bool
+	// OtherGuests is how many read the original through other shares, by the latest word of an admin. Revision is that word's.
+	OtherGuests int
+	Revision    uint32
 }
 
 // GuestGroupName returns the name that a guest group is given. The guest knows it by that.
@@ -72,7 +75,17 @@ func (c *Catalog) readGuestGroup(scope vault.Scope) *GuestGroup {
 	}
 	team := vault.Scope{Space: scope.Space, ID: line[len(line)-2]}
 	level, _ := c.LevelIn(team) // an unknown space gives no rights
-	return &GuestGroup{Team: team, Original: terms.Resource, Hidden: level == authority.Admin}
+	group := &GuestGroup{Team: team, Original: terms.Resource, Hidden: level == authority.Admin}
+	notes, _ := ReadNotes[note.OtherGuests](c.Vault, scope) // with none, there are no others
+	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) {
+		for _, n := range notes {
+			later := cmp.Or(cmp.Compare(n.Note.Revision, group.Revision), cmp.Compare(int(n.Note.Count), group.OtherGuests)) > 0
+			if later && g.HadLevel(n.Author, scope.ID, authority.Admin, n.Heads) {
+				group.OtherGuests, group.Revision = int(n.Note.Count), n.Note.Revision
+			}
+		}
+	})
+	return group
 }
 
 // Hidden reports whether a scope is left out of whatever lists or searches scopes.

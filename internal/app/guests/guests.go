@@ -110,6 +110,11 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 		_, unconfirmed := s.Ledger.ConfirmRecords(ctx, l.group, req.Waiting, cuts...)
 		err = cmp.Or(err, unfinished, unconfirmed)
 	}
+	s.Life.LogFailure("preparing a share's end", s.prepareEnd(l, s.grantsOf(l)))
+	all := s.linksOf(at)
+	for _, each := range all {
+		s.Life.LogFailure("telling a guest of others", s.tellOfOthers(each, all))
+	}
 	out := schema.Shared{Link: granted.Link}
 	if shares := s.describe(l); len(shares) > 0 {
 		out.Share = shares[0]
@@ -166,7 +171,7 @@ func (s *Service) linkTo(at locate.Document, person identity.PersonID) (link, bo
 func (s *Service) begin(ctx context.Context, original *vault.Reader, person identity.PersonID) (link, error) {
 	team := original.Entry.Scope
 	l := link{
-		Share: note.Share{Resource: original.Entry.Resource, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
+		Share: note.Share{Resource: original.Entry.Resource, Version: original.Entry.Version, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
 		team:  team, group: vault.Scope{Space: team.Space}, maker: s.Device.ID(),
 	}
 	l.Deletions = strings.Join(s.deletions(team, l.Resource), "")

@@ -15,7 +15,7 @@ import (
 	"harborline/schema"
 )
 
-// Keeper tends, in the background, the shares of the scopes that this device administers.
+// Keeper tends, in the background, the shares of the scopes that this device administers. Where it may only write, it ends those whose documents have ended.
 type Keeper struct {
 	service *Service
 	wake    await.Bell
@@ -25,22 +25,26 @@ type Keeper struct {
 	// watched has each share under its copy, its original, and whatever that has become through moves.
 	watched map[item.ResourceID][]link
 	due     map[link]time.Time
+	// writes has the scopes in which this device is no admin, and so has no work that another could do first.
+	writes map[vault.Scope]bool
 }
 
 // NewKeeper returns a keeper. Pass it every event of the vault through Handle, and call Run.
 func NewKeeper(s *Service) *Keeper {
-	return &Keeper{service: s, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}}
+	return &Keeper{service: s, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, writes: map[vault.Scope]bool{}}
 }
 
 // Review looks for shares in a space whose records or notes have changed.
 func (k *Keeper) Review(space authority.SpaceID) {
 	for _, id := range k.service.Catalog.ReadableScopes(space) {
 		team := vault.Scope{Space: space, ID: id}
-		if id == space.Public() || !k.service.mayTend(team) {
+		level, _ := k.service.Catalog.LevelIn(team) // an unknown space gives no rights
+		if level < authority.Write {
 			continue
 		}
 		links := k.service.linksIn(team)
 		k.mu.Lock()
+		k.writes[team] = level < authority.Admin
 		for _, l := range links {
 			k.watch(l, l.Resource, l.copyID())
 			k.schedule(l, 0)
@@ -74,7 +78,7 @@ func (k *Keeper) Handle(e vault.Event) {
 
 // schedule needs the lock. The share's maker goes first, and any other device only once all is quiet. That spares most duplicate work.
 func (k *Keeper) schedule(l link, wait time.Duration) {
-	if me := k.service.Device.ID(); me != l.maker {
+	if me := k.service.Device.ID(); me != l.maker && !k.writes[l.team] {
 		wait += giveWay + giveWay*time.Duration(me[0])/256
 	}
 	k.due[l] = time.Now().Add(wait)
@@ -99,8 +103,12 @@ func (k *Keeper) Run(ctx context.Context) {
 			trail := k.service.Vault.Trail(l.original())
 			k.mu.Lock()
 			k.watch(l, trail.Resources()...)
+			all := slices.DeleteFunc(slices.Clone(k.watched[l.Resource]), func(other link) bool { return other.original() != l.original() })
 			k.mu.Unlock()
 			err := k.service.tend(ctx, l, &k.sums)
+			if err == nil {
+				err = k.service.tellOfOthers(l, all)
+			}
 			if err == nil || ctx.Err() != nil {
 				continue
 			}
@@ -142,17 +150,19 @@ func (s *Service) Tend(ctx context.Context, at locate.Document) (err error) {
 // The copy is erased with the document, wherever that has been moved to since.
 func (s *Service) tend(ctx context.Context, l link, known *sums) error {
 	if !s.mayTend(l.team) {
-		return nil
+		return s.endAsWriter(l)
 	}
 	if err := s.turns.Lock(ctx, l.Resource); err != nil {
 		return err
 	}
 	defer s.turns.Unlock(l.Resource)
 	erased, copyErased := s.Vault.Trail(l.original()).Fate == vault.FateErased, s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
-	if len(s.grantsOf(l)) > 0 && (erased || copyErased || s.wasDeleted(l)) {
+	if grants := s.grantsOf(l); len(grants) > 0 && (erased || copyErased || s.wasDeleted(l)) {
 		if _, err := s.revoke(l, authority.RecordID{}); err != nil {
 			return err
 		}
+	} else if len(grants) > 0 {
+		s.Life.LogFailure("preparing a share's end", s.prepareEnd(l, grants))
 	}
 	switch {
 	case erased:

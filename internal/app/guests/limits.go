@@ -13,6 +13,8 @@ const (
 	historyWait = 5 * time.Second
 	// cutsWait bounds the wait for word from most hosts. It is longer than they take to renew their leases.
 	cutsWait = 15 * time.Second
+	// maxReadyEnds is how many revocations fit a note. A share has one grant, unless an admin has added others by hand.
+	maxReadyEnds = 4
 	// maxSums caps the versions whose sums are kept in memory.
 	maxSums = 1 << 16
 )

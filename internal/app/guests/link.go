@@ -65,7 +65,48 @@ func (s *Service) deletions(in vault.Scope, resource item.ResourceID) (ids []str
 
 // wasDeleted reports whether a document has been deleted since it was shared, even if it has been restored.
 func (s *Service) wasDeleted(l link) bool {
-	return slices.ContainsFunc(s.deletions(l.team, l.Resource), func(id string) bool { return !strings.Contains(l.Deletions, id) })
+	later := slices.DeleteFunc(s.deletions(l.team, l.Resource), func(id string) bool { return strings.Contains(l.Deletions, id) })
+	if len(later) == 0 {
+		return false
+	}
+	before := s.pastOf(l)
+	return slices.ContainsFunc(later, func(id string) bool { return !before[id] })
+}
+
+// pastOf returns the IDs of the versions that the shared one builds on. Its sharer may have been unable to read some.
+func (s *Service) pastOf(l link) map[string]bool {
+	_, nearest := s.Node.Eraser.Fate(l.team.Space, l.team.ID, l.Resource, l.Version)
+	past := map[string]bool{l.Version.String(): true, nearest.String(): true}
+	for _, v := range slices.Backward(s.Node.Reader.History(l.team.Space, l.Resource)) {
+		for _, parent := range v.Parents {
+			if past[v.ID.String()] {
+				past[parent.String()] = true
+			}
+		}
+	}
+	return past
+}
+
+// tellOfOthers lets a share's guest know how many other guests read the document, given all its shares.
+func (s *Service) tellOfOthers(l link, all []link) error {
+	told := s.Catalog.GuestGroup(l.group)
+	if told == nil || !told.Hidden || len(all) < 2 || len(s.grantsOf(l)) == 0 {
+		return nil
+	}
+	others := map[identity.PersonID]bool{}
+	_ = s.Node.Graph(l.team.Space, func(g *authority.Graph) { // it has just given the grants
+		for _, other := range all {
+			for _, a := range g.Who(other.group.ID) {
+				if a.Level >= authority.Read && max(g.Level(a.Person, l.team.ID), g.Level(a.Person, l.group.ID)) < authority.Read {
+					others[a.Person] = true
+				}
+			}
+		}
+	})
+	if told.OtherGuests == len(others) {
+		return nil
+	}
+	return s.Catalog.WriteNote(l.group, note.OtherGuests{Count: uint32(len(others)), Revision: told.Revision + 1})
 }
 
 // liveGrants returns the grants that let someone read a share's copy. With none, the share has ended.

@@ -21,4 +21,16 @@ type Share struct {
 	Salt [32]byte `cbor:"4,keyasint"`
 	// Deletions are the IDs, run together, of the deletions that the document had been restored from. Any other ends the share.
 	Deletions string `cbor:"5,keyasint,omitempty"`
+	// Version is the one that was shared. No deletion before it ends the share.
+	Version item.ID `cbor:"6,keyasint,omitzero"`
 }
+
+// OtherGuests tells a guest how many others read the same document. An admin writes it in the guest's group.
+type OtherGuests struct {
+	Count uint32 `cbor:"1,keyasint,omitempty"`
+	// Revision grows with each change, so that no clock picks the count.
+	Revision uint32 `cbor:"2,keyasint,omitempty"`
+}
+
+// Topic implements [Note].
+func (OtherGuests) Topic() string { return "other-guests" }

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/app/trails"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // WithdrawDue takes down the public copies that must not be up, and erases those that are withdrawn. It goes by what
@@ -34,10 +35,25 @@ func (s *Service) tend(ctx context.Context, register publication.Register, due p
 		return nil
 	case !s.isCurrent(last.Scope) || !s.isCurrent(cmp.Or(due.Public.Scope, original.Scope)):
 		return trails.ErrTooEarly // It may since have been restored, and published again.
+	case withdraws && register.MayHaveMoved(due):
+		return s.relinkOrWithdraw(ctx, register, due)
 	case withdraws:
 		return s.withdraw(ctx, due.Public)
 	}
 	return register.Recall(original)
+}
+
+// relinkOrWithdraw ties a copy to the document that its original was moved to, and withdraws it if there is none.
+func (s *Service) relinkOrWithdraw(ctx context.Context, register publication.Register, due publication.Standing) error {
+	if !s.Node.SpaceFreshness(due.Public.Scope.Space).State.Current() {
+		return trails.ErrTooEarly
+	}
+	original, moved, err := register.MovedTo(due.Trail.Current)
+	if err == nil && moved {
+		return register.Record(original, item.ID{}, due.Public)
+	}
+	s.Life.LogFailure("looking for a public copy's original", err) // In doubt it comes down.
+	return s.withdraw(ctx, due.Public)
 }
 
 func (s *Service) isCurrent(in vault.Scope) bool {

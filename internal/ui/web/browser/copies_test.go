@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -54,5 +55,30 @@ func TestAgreeingToAMoveCarriesNoEditThatCameMeanwhile(t *testing.T) {
 	b.see("has changed")
 	if _, err := n.editor.Stat(ctx, testnet.Doc("Courier:plan.md")); client.CodeOf(err) != client.CodeNotFound {
 		t.Errorf("the wider scope has it: %v", err)
+	}
+}
+
+// withLawyer shares the draft with a contact of the editor's, for a week.
+func withLawyer(t *testing.T, n newsroom) (*testnet.Peer, client.Shared) {
+	lawyer := testnet.Device(t, "Lawyer", n.host)
+	must(n.editor.AddContact(t.Context(), "Lawyer", lawyer.Self.Card))(t)
+	n.editor.Write(draft, "The port paid.\n", client.Saved)
+	shared := must(n.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(draft), Who: "Lawyer", Level: client.Write, Until: time.Now().AddDate(0, 0, 7)}))(t)
+	must(lawyer.Join(t.Context(), shared.Link))(t)
+	return lawyer, shared
+}
+
+func TestSharingADocumentAgainKeepsTheGuestsTerms(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	_, before := withLawyer(t, n)
+	b := open(t, n.editor)
+	b.click("draft.md")
+	b.click("Share")
+	b.set("who", "Lawyer")
+	b.submit("Share")
+	b.see("Their devices are being told")
+	if now := must(n.editor.Shares(t.Context(), testnet.Doc(draft)))(t); len(now) != 1 || now[0].Level != client.Write || !now[0].Until.Equal(before.Until) {
+		t.Errorf("the share was %+v, and is %+v", before.Share, now)
 	}
 }

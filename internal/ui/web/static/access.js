@@ -28,7 +28,7 @@ export function accessView(el, signal, scope) {
     redrawHosts();
     const grants = new Map(graph.grants.map((g) => [g.grant, g]));
     const people = graph.access.filter((a) => atLeast(a.level, 'read') && !a.closed);
-    const unlisted = graph.access.some((a) => a.closed);
+    const unlisted = graph.access.filter((a) => a.closed).map((a) => (a.guest ? ` and ${a.name}` : ' and a closed group')).join('');
     const toGroups = graph.grants.filter((g) => g.live && g.group && g.scope === scope);
     const hasInvited = new Set(graph.grants.filter((g) => isMe(g.issuer)).map((g) => g.grant));
     const removable = (grant) => may('admin', scope) || (grant && (hasInvited.has(grant.grant) || removable(grants.get(grant.via))));
@@ -64,7 +64,7 @@ export function accessView(el, signal, scope) {
             checked: view.former, 'data-key': 'former', onchange: (e) => draw(graph, (view.former = e.target.checked)),
           })),
         drawGraph(graph, grants, people, view, trace)),
-      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')}${unlisted ? ' and a closed group' : ''} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
+      h('.toolbar', h('h2', `${count(people.length, 'person', 'people')}${unlisted} can read everything in `, named(place(scope))), button('Add people', () => share(scopeOf(scope)), { drawing: 'plus' })),
       scopeOf(scope).for_guest && h('p.muted', 'The team may have given the document to other guests. They would read it too, and are not listed here.'),
       paged(h('ul.rows.people'), [...toGroups, ...people], (entry) => (entry.group ? groupRow(entry) : personRow(entry)), paging),
       graph.in_groups.length > 0 && [

@@ -4,7 +4,7 @@ import { call, ref } from './api.js';
 import { changeDialog } from './confirmation.js';
 import { withConsent } from './consent.js';
 import { avatar, banner, fill, h, link, named } from './dom.js';
-import { endOf } from './share.js';
+import { endOf, lastDayOf } from './share.js';
 import { aboutAccess, aboutScope, atLeast, live, may, scopeOf, store } from './store.js';
 import { button, copyBox, dialog, field, input, pasteBox, select } from './ui.js';
 import { baseName, count, docHref, levels, personName } from './words.js';
@@ -19,9 +19,21 @@ const send = (doc, terms) => withConsent(({ confirmed }) => call('share', { doc:
 
 /** @param {Doc} doc */
 export async function shareDocument(doc) {
+  /** @type {Share[]} */
+  const shares = await call('shares', ref(doc));
   const who = select('who', [...store.contacts.map((/** @type {any} */ c) => [c.person, c.name]), ['card', 'Someone new, by their card']]);
+  const level = select('level', [['read', levels.read], ['write', levels.write]], 'read');
+  const day = input('last_day', { type: 'date', required: false });
   const more = h('.stack');
-  const adjust = () => fill(more, who.value === 'card' && field('Their card', pasteBox('card'), 'They find it under Contacts. Make sure that it really came from them.'));
+  /** @type {Share | undefined} */
+  let present;
+  const adjust = () => {
+    const before = present;
+    present = shares.findLast((share) => share.person === who.value);
+    if (present || before) [level.value, day.value] = [present?.level ?? 'read', lastDayOf(present?.until)];
+    fill(more, who.value === 'card' && field('Their card', pasteBox('card'), 'They find it under Contacts. Make sure that it really came from them.'),
+      present && banner('note', 'They have this document already, on these terms.'));
+  };
   who.onchange = adjust;
   adjust();
   const shared = await changeDialog({
@@ -30,10 +42,13 @@ export async function shareDocument(doc) {
     body: [
       h('p', 'They get this document as it is now, and every later change. They see no other document, no earlier version and none of your comments, and cannot comment.'),
       field('With', who), more,
-      field('Access', select('level', [['read', levels.read], ['write', levels.write]], 'read'), 'Changes pass between you while a device of an admin is online.'),
-      field('Last day (optional)', input('last_day', { type: 'date', required: false })),
+      field('Access', level, 'Changes pass between you while a device of an admin is online.'),
+      field('Last day (optional)', day),
     ],
-    submit: async (form) => (await send(doc, { who: form.who === 'card' ? form.card : form.who, level: form.level, until: endOf(form.last_day) })) ?? {},
+    submit: async (form) => {
+      const until = form.last_day === lastDayOf(present?.until) ? present?.until : endOf(form.last_day);
+      return (await send(doc, { who: form.who === 'card' ? form.card : form.who, level: form.level, until })) ?? {};
+    },
   });
   if (!shared?.link) return;
   await dialog({ title: 'Shared', body: [banner('good', 'Their devices are being told.'), h('p', 'You can also send them this link, which works for nobody else.'), copyBox('Link', shared.link)] });

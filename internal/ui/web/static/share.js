@@ -20,7 +20,7 @@ const levelHelp = {
 export const endOf = (day) => (day ? new Date(`${day}T24:00`).toISOString() : undefined);
 
 /** The reverse of endOf. */
-const lastDayOf = (until) => (until ? new Date(new Date(until) - 1).toLocaleDateString('sv') : '');
+export const lastDayOf = (until) => (until ? new Date(new Date(until) - 1).toLocaleDateString('sv') : '');
 
 export async function share(scope) {
   const admin = may('admin', scope.scope);

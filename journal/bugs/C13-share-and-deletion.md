@@ -1,0 +1,9 @@
+# C13: a share outlived its document's deletion, and an old deletion ended a new share
+
+- **Found by** a model tester who looked for leaks.
+- **How it showed.** With no admin online, a guest could fetch a draft a minute after a writer had deleted it. And when a new admin shared a restored document, the owner's device revoked the share by itself.
+- **Cause.** Only an admin's device could end a share. It also ended one for any deletion that the sharer had not listed, and a newcomer cannot see earlier deletions.
+- **Fix.** An admin's device signs the revocation when it shares, and leaves it in the team's notes. Any writer's device hands it in once the document has ended. A share names the version that was shared, and no deletion before that counts.
+- **Option that lost.** A rule that lets writers revoke a guest's grant would need a new rule set, and would give them that right at any time.
+- **Tests.** `TestAShareEndsWithItsDocumentWhileNoAdminIsOnline`, `TestADeletionThatTheSharerCouldNotSeeDoesNotEndTheShare`.
+- **Cost.** The access log names the admin who signed. A reader with a changed program could end a share early. Each share takes one more of its admin's notes. A share from an earlier release gains this once an admin's device has been online.
