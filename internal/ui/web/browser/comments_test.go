@@ -112,3 +112,22 @@ func TestAHalfWrittenReplyOutlastsWhatColleaguesDoToItsThread(t *testing.T) {
 	b.seeIn(".reply textarea", "And the city")
 	b.seeNo("body", "Which authority?")
 }
+
+func TestACommentOnWordsThatAColleagueTakesOutLandsOnNoOthers(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	people := n.typists(t, "The mayor was cleared. The clerk was cleared.\n", 0, "Courts desk", "Night desk")
+	a, b := people[0], people[1]
+	a.selectText("cleared", 0)
+	a.click("Comment on this")
+	a.press("Check with the court.")
+	b.selectText("was cleared", 0)
+	b.paste("resigned")
+	a.editorReads("The mayor resigned. The clerk was cleared.\n")
+	a.until(`() => (document.querySelector('dialog form').requestSubmit(), true)`)
+	a.seeIn("dialog", "have just been changed")
+	a.submit("Comment")
+	if threads := must(a.peer.Comments(t.Context(), testnet.Doc(draft)))(t).Threads; len(threads) != 1 || threads[0].Passage != nil {
+		t.Errorf("the threads are %+v", threads)
+	}
+}

@@ -197,6 +197,7 @@ export class CommentPanel {
 
   async #begin() {
     const passage = this.passages.selection;
+    let onPassage = Boolean(passage);
     const quotation = passage && h('.quotation', h('span', named(passage.quote)));
     const made = await dialog({
       title: passage ? 'Comment on this passage' : 'Comment on the whole document',
@@ -206,7 +207,12 @@ export class CommentPanel {
       submit: async ({ text }) => {
         await settled(this.#at);
         // Colleagues may have typed meanwhile, and the selection has followed that.
-        return (await this.#send({ text, passage: passage && (this.passages.selection ?? passage) })) ?? false;
+        const now = onPassage ? this.passages.selection : undefined;
+        if (onPassage && !now) {
+          onPassage = false; // the same words elsewhere are another passage
+          throw new Error('The words that you selected have just been changed. Press Comment again to comment on the whole document');
+        }
+        return (await this.#send({ text, passage: now })) ?? false;
       },
     });
     if (!made) return;
