@@ -36,8 +36,9 @@ Two people reworded one sentence while apart, and each added a paragraph at the 
 dialog then offered the two paragraphs as rivals. An added paragraph was also dropped if it shared two words in a row with the disputed sentence, as one on the same subject does.
 
 Keeping both sides of every such insertion was not built: a diff joins an added paragraph to a rewording next to it, and a moved rewording can bring back a name that was cut.
-Instead the loser's paragraphs that owe nothing to the base are lifted out before the merge and put back after it. In doubt one stays in the copy, and the dialog offers **Keep both**.
-The dialog compares the kept text with the same merge run in the loser's favour, so the two differ only where they clash.
+Lifting the loser's new paragraphs out before the merge, and putting them back after it, was built and replaced: any other failed check still dropped all of the loser's edits.
+Now each sentence of the base is followed into both texts, and decided alone. An addition that is in doubt stays in the copy, and the dialog offers it.
+The dialog compares the kept text with the same blend in the loser's favour, so the two differ only where they clash. Blending the loser with the kept text failed the property test, since the two then paired their sentences differently.
 
 ## Who merges
 

@@ -120,6 +120,8 @@ type Version struct {
 	LeftBehind bool `json:"left_behind,omitempty"`
 	// Locked marks a version whose key has not arrived. It has no path, size or time.
 	Locked bool `json:"locked,omitempty"`
+	// AfterGap marks a version whose own parent has been erased or thinned, so that Parents are the nearest ancestors left.
+	AfterGap bool `json:"after_gap,omitempty"`
 }
 
 // Action is how a version came about, unless by an edit, a rename or a deletion.

@@ -68,7 +68,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 			Action: actionNames[r.Action], Typed: r.Typed, Spell: spells[i].String(),
 			State: describe.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version && !current.Locked, SetAside: r.SetAside, Locked: r.Locked,
-			LeftBehind: slices.Contains(current.LeftBehind, r.Version),
+			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap,
 		})
 	}
 	return versions

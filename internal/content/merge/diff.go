@@ -43,6 +43,10 @@ type change struct {
 
 func (c change) isInsertion() bool { return c.start == c.end }
 
+func (c change) equals(other change) bool {
+	return c.start == other.start && c.end == other.end && slices.Equal(c.with, other.with)
+}
+
 // changes returns what turns a into b, in order. No two of them touch.
 func changes(a, b []string) []change {
 	var d differ

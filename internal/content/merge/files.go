@@ -17,6 +17,7 @@ import (
 //
 //  1. All three are text, in a format that can be edited piece by piece.
 //  2. No sentence, and outside prose no line, was changed by both in different ways.
+//     It is sure where each of those sentences ends, and which of several like lines each change is to.
 //  3. Nothing that one side cut would come back through the other side's changes.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
 func Files(name string, base, a, b []byte) (text []byte, clean bool) {
@@ -24,7 +25,7 @@ func Files(name string, base, a, b []byte) (text []byte, clean bool) {
 }
 
 // Favouring is for prose that [Files] cannot merge. It returns winner with those
-// of other's changes that conflict with nothing, and with the paragraphs that other added. If that breaks a rule, it returns winner as it is.
+// of other's changes that conflict with nothing, as [blend] says. If that breaks rule 1 or 4, it returns winner as it is.
 func Favouring(name string, base, winner, other []byte) []byte {
 	if text, clean := files(name, base, winner, other, true); clean {
 		return text
@@ -44,13 +45,13 @@ func files(name string, base, a, b []byte, favourA bool) (text []byte, clean boo
 	}
 	ext := extension(name)
 	var merged string
-	if isProse := slices.Contains(proseExtensions, ext); isProse && favourA {
-		merged, clean = withAddedParagraphs(string(base), string(a), string(b)), true
-	} else if isProse { // 2 and 3
-		merged, clean = bySentences(string(base), string(a), string(b), false)
+	if isProse(name) && favourA {
+		merged, clean = blended(string(base), string(a), string(b), false), true
+	} else if isProse(name) { // 2 and 3
+		merged, clean = bySentences(string(base), string(a), string(b))
 	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
 		// Any other file may hold prose that is wrapped over several lines.
-		_, clean = bySentences(string(base), string(a), string(b), false)
+		_, clean = bySentences(string(base), string(a), string(b))
 	}
 	text = []byte(merged)
 	if !clean || !sameEncoding(base, a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
@@ -70,6 +71,8 @@ var (
 
 func extension(name string) string { return strings.ToLower(path.Ext(name)) }
 
+func isProse(name string) bool { return slices.Contains(proseExtensions, extension(name)) }
+
 // Mergeable reports whether [Files] could merge a file with this content.
 func Mergeable(content []byte) bool {
 	return IsText(content) && !slices.ContainsFunc(opaqueStarts, func(start string) bool { return bytes.HasPrefix(content, []byte(start)) })
@@ -77,15 +80,15 @@ func Mergeable(content []byte) bool {
 
 // byLines merges whole lines. An insertion right next to a line that the other side changed is a conflict.
 func byLines(base, a, b string) (string, bool) {
-	return weave(lines(base), lines(a), lines(b), false, func(first, second change) bool {
+	return weave(lines(base), lines(a), lines(b), func(first, second change) bool {
 		return first.isInsertion() || second.isInsertion()
 	})
 }
 
 // bySentences merges whole sentences, and never makes one that neither side has.
-func bySentences(base, a, b string, favourA bool) (string, bool) {
+func bySentences(base, a, b string) (string, bool) {
 	old, ofA, ofB := sentences(base), sentences(a), sentences(b)
-	merged, clean := weave(old, withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA), favourA, func(first, second change) bool {
+	merged, clean := weave(old, withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA), func(first, second change) bool {
 		if first.isInsertion() || second.isInsertion() {
 			return first.isInsertion() && second.isInsertion()
 		}
@@ -93,11 +96,11 @@ func bySentences(base, a, b string, favourA bool) (string, bool) {
 		last := old[first.end-1]
 		return !isGap(last) && strings.HasSuffix(last, "\n")
 	})
-	written := map[string]bool{}
-	for _, sentence := range slices.Concat(ofA, ofB) {
-		written[strings.TrimSpace(sentence)] = true
+	if !clean {
+		return "", false
 	}
-	return merged, clean && !slices.ContainsFunc(sentences(merged), func(sentence string) bool {
-		return !isGap(sentence) && !written[strings.TrimSpace(sentence)]
+	written := count(slices.Concat(wholeSentences(a), wholeSentences(b)))
+	return merged, !slices.ContainsFunc(wholeSentences(merged), func(sentence string) bool {
+		return !isGap(sentence) && written[strings.TrimSpace(sentence)] == 0
 	})
 }

@@ -45,6 +45,10 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 		{"They blamed Gen. Lund and Sgt. Berg for it.", "blamed", "thanked", "for it", "for nothing"},
 		{"He broke rule no. 7 twice.", "He", "She", "twice", "never"},
 		{"The U.S. Senate approved it.", "The", "No", "approved", "rejected"},
+		{"Smith told the Calif. Senate that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told Yahoo! Finance that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told Ald. Burke of Acme Bros. Shipping that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"They paid est. $40 million to three firms, incl. Acme, last year.", "paid", "owed", "last", "this"},
 		{"Er wurde am 3. Mai verurteilt.", "Er", "Sie", "verurteilt", "entlassen"},
 		{"“Did he pay?” Lund asked.", "pay", "lie", "Lund", "Berg"},
 		{"He said... Nothing was taken.", "said", "lied", "Nothing", "Much"},
@@ -200,7 +204,8 @@ func FuzzFiles(f *testing.F) {
 		for _, name := range []string{"a.md", "a.csv", "a.yaml", "a.toml", "a.c"} {
 			merged(t, name, base, a, b)
 		}
-		if got := join(sentences(a)); got != a {
+		Choices("a.md", []byte(base), []byte(a), Favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b))
+		if got := join(wholeSentences(a)); got != a {
 			t.Fatalf("the sentences give %q, want %q", got, a)
 		}
 		got := base
@@ -243,9 +248,9 @@ func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 			if !bytes.Equal(got, text(c.want)) {
 				t.Errorf("%s: got %q, want %q", name, got, text(c.want))
 			}
-			// Favouring the loser against that leaves only the clash to choose about.
-			if rival := Favouring("a.md", text(c.base), text(c.other), got); !strings.HasPrefix(name, "no ") && len(Diff(string(got), string(rival))) != 1 {
-				t.Errorf("%s: %q stands against %q", name, rival, got)
+			// Only the clash is left to choose about.
+			if choices := Choices("a.md", text(c.base), text(c.winner), got, text(c.other)); len(choices) != 1 || strings.Contains(choices[0].Text, "wrote") {
+				t.Errorf("%s: %+v stand against %q", name, choices, got)
 			}
 		}
 	}

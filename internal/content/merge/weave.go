@@ -11,17 +11,25 @@ type sided struct {
 	side int
 }
 
-// weave returns base with the changes of both sides, or false if they conflict.
-// Changes that overlap must come to the same text. So must two that only touch, if bound says so.
-// With favourA they need not, and a's are taken.
-func weave(base, a, b []string, favourA bool, bound func(first, second change) bool) (string, bool) {
-	var all []sided
+// bothChanges returns the changes of both sides, in order.
+func bothChanges(base, a, b []string) (all []sided) {
 	for side, text := range [][]string{a, b} {
 		for _, c := range changes(base, text) {
 			all = append(all, sided{c, side})
 		}
 	}
 	slices.SortStableFunc(all, func(x, y sided) int { return cmp.Or(x.start-y.start, x.end-y.end) })
+	return all
+}
+
+// weave returns base with the changes of both sides, or false if they conflict.
+// Changes that overlap must come to the same text. So must two that only touch, if bound says so.
+// No change may be unsure of its place.
+func weave(base, a, b []string, bound func(first, second change) bool) (string, bool) {
+	all := bothChanges(base, a, b)
+	if unsure(base, a, b, all) {
+		return "", false
+	}
 	var out, cutByBoth []string
 	var added [2][]string
 	done := 0
@@ -33,7 +41,7 @@ func weave(base, a, b []string, favourA bool, bound func(first, second change) b
 		case n == 1:
 			with = group[0].with
 			added[group[0].side] = append(added[group[0].side], with...)
-		case !favourA && join(with) != join(apply(base, start, end, group, 1)):
+		case join(with) != join(apply(base, start, end, group, 1)):
 			return "", false
 		default:
 			cutByBoth = append(cutByBoth, base[start:end]...)

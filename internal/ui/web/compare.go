@@ -28,6 +28,8 @@ type span struct {
 type comparison struct {
 	Readable bool   `json:"readable"`
 	Spans    []span `json:"spans"`
+	// Passages are for a clash. They make up the text of From, and each that has a marked span is a choice.
+	Passages [][]span `json:"passages,omitempty"`
 }
 
 func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, error) {
@@ -43,29 +45,51 @@ func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, e
 		texts[i] = words.Text
 	}
 	if req.Clash {
-		texts[1] = s.ifItHadWon(ctx, req, texts[0], texts[1])
+		return comparison{Readable: true, Spans: []span{}, Passages: s.passages(ctx, req, texts[0], texts[1])}, nil
 	}
-	return comparison{true, differences(ctx, texts[0], texts[1])}, nil
+	return comparison{Readable: true, Spans: differences(ctx, texts[0], texts[1])}, nil
 }
 
-// ifItHadWon returns the text that a conflict would have come to with the loser's wordings. Failing that, it returns the loser's own.
-func (s *Server) ifItHadWon(ctx context.Context, req compareRequest, kept, lost string) string {
+// passages cuts the kept text at the places where the loser's wording can be chosen.
+func (s *Server) passages(ctx context.Context, req compareRequest, kept, lost string) (passages [][]span) {
+	name, base, winner := s.sidesOf(ctx, req)
+	done := 0
+	for i, choice := range confined.Choices(ctx, name, base, winner, kept, lost) {
+		marked := []span{{"del", kept[choice.Start:choice.End]}, {"ins", choice.Text}}
+		if i < maxMarkedChoices {
+			marked = differences(ctx, kept[choice.Start:choice.End], choice.Text)
+		}
+		passages, done = append(passages, []span{{Text: kept[done:choice.Start]}}, marked), choice.End
+	}
+	return append(passages, []span{{Text: kept[done:]}})
+}
+
+// maxMarkedChoices is how many choices have the words that differ picked out. Each takes a process.
+const maxMarkedChoices = 32
+
+// sidesOf returns the document's name, the text that won a conflict and the one from which the two sides went apart. They are nil if that is not sure.
+func (s *Server) sidesOf(ctx context.Context, req compareRequest) (name string, base, winner []byte) {
 	log, _ := s.peer.Log(ctx, req.Doc) // without it there is no base
-	history := merge.History{Parents: map[string][]string{}}
+	history := merge.History{Parents: map[string][]string{}, AfterGap: map[string]bool{}}
 	for _, v := range log {
-		history.Parents[v.Version] = v.Parents
+		history.Parents[v.Version], history.AfterGap[v.Version] = v.Parents, v.AfterGap
 	}
 	winners := slices.DeleteFunc(slices.Clone(history.Parents[req.From]), func(version string) bool { return version == req.To })
 	bases := history.Bases(winners, []string{req.To})
-	if len(bases) != 1 {
-		return lost
+	if len(bases) != 1 || history.AfterGap[req.From] {
+		return "", nil, nil
+	} else if len(winners) > 1 {
+		winners[0] = req.From // it has what they came to
 	}
-	base, err := s.read(ctx, readRequest{versionRequest: versionRequest{req.Doc, bases[0]}})
-	if err != nil || !base.Readable {
-		return lost
+	var texts [2][]byte
+	for i, version := range []string{bases[0], winners[0]} {
+		words, err := s.read(ctx, readRequest{versionRequest: versionRequest{req.Doc, version}})
+		if err != nil || !words.Readable {
+			return "", nil, nil
+		}
+		texts[i] = []byte(words.Text)
 	}
-	text, _, _ := confined.Files(ctx, log[0].Path, []byte(base.Text), []byte(lost), []byte(kept), true) // on failure it is the loser's
-	return string(text)
+	return log[0].Path, texts[0], texts[1]
 }
 
 // differences marks up a change. Edits with only a space between them read better as one.

@@ -23,6 +23,8 @@ type texts struct {
 	Base, A, B []byte
 	// Partly asks for [merge.Favouring] if the texts do not merge.
 	Partly bool
+	// Kept is what A and B came to, for [merge.Choices].
+	Kept []byte
 }
 
 type merged struct {
@@ -66,8 +68,9 @@ func (in texts) encode() []byte {
 }
 
 var (
-	mergeJob job[merged]
-	diffJob  job[[]merge.Edit]
+	mergeJob  job[merged]
+	diffJob   job[[]merge.Edit]
+	choiceJob job[[]merge.Edit]
 )
 
 func init() {
@@ -78,6 +81,7 @@ func init() {
 		return out
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
+	choiceJob = newJob("choices", func(in texts) []merge.Edit { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B) })
 }
 
 // Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a. The only error is that of ctx.
@@ -86,7 +90,7 @@ func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (te
 	if clash, _ := verdicts.Get(key); clash && !partly {
 		return nil, false, nil
 	}
-	out, err := mergeJob.ask(ctx, texts{name, base, a, b, partly})
+	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b, Partly: partly})
 	if err != nil {
 		return a, false, ctx.Err()
 	}
@@ -126,15 +130,29 @@ func Diff(ctx context.Context, before, after string) []merge.Edit {
 	return edits
 }
 
+// Choices is [merge.Choices]. The edits are always in order and within kept: failing all else, one replaces the whole.
+func Choices(ctx context.Context, name string, base, winner []byte, kept, lost string) []merge.Edit {
+	edits, err := choiceJob.ask(ctx, texts{Name: name, Base: base, A: winner, B: []byte(lost), Kept: []byte(kept)})
+	if _, fit := apply(edits, kept); err != nil || !fit {
+		return []merge.Edit{{End: len(kept), Text: lost}}
+	}
+	return edits
+}
+
 // turns reports whether edits are in order, within before, and make after of it.
 func turns(edits []merge.Edit, before, after string) bool {
+	made, fit := apply(edits, before)
+	return fit && made == after
+}
+
+func apply(edits []merge.Edit, before string) (after string, fit bool) {
 	var made []byte
 	done := 0
 	for _, e := range edits {
 		if e.Start < done || e.End < e.Start || e.End > len(before) {
-			return false
+			return "", false
 		}
 		made, done = append(append(made, before[done:e.Start]...), e.Text...), e.End
 	}
-	return string(made)+before[done:] == after
+	return string(made) + before[done:], true
 }

@@ -3,6 +3,7 @@
 package browser
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,6 +44,77 @@ func TestParagraphsAddedBesideAClashAreNoPartOfTheChoice(t *testing.T) {
 			if strings.Count(text, "The director was") != wordings || strings.Count(text, "will appeal.") != 1 || strings.Count(text, "cheered.") != 1 {
 				t.Errorf("the text is %q", text)
 			}
+		})
+	}
+}
+
+const harbour = "# Harbour board under fire\n\n" + opening + "\n\n" + invoices + "\n\nThe audit is due in May. Councillors will vote after the summer.\n"
+
+const (
+	opening  = "The port paid 3 million for the dredging. The mayor denied any role in it."
+	invoices = "A source named Karl Berg handed us the invoices last week."
+)
+
+// retype replaces each of some passages, given in pairs with their new words.
+func (w typist) retype(pairs ...string) {
+	for pair := range slices.Chunk(pairs, 2) {
+		if w.selectText(pair[0], 0); pair[1] == "" {
+			w.press(kb.Backspace)
+		} else {
+			w.paste(pair[1])
+		}
+	}
+}
+
+func TestAClashAndItsChoicesLeaveTheRestAlone(t *testing.T) {
+	t.Parallel()
+	four, five := []string{"3 million", "4 million"}, []string{"3 million", "5 million"}
+	redaction, headline := []string{"named Karl Berg", "in the port"}, []string{"Harbour board under fire", "Who paid for the dredging?"}
+	paragraph, june := []string{"last week.", "last week.\n\nNobody has checked them."}, []string{"May", "June"}
+	cut, move := []string{invoices + "\n\n", ""}, []string{opening + "\n\n", "", "summer.", "summer.\n\n" + opening}
+	for name, c := range map[string]struct {
+		// Ann's edits are made first, and then Bo's. Once they have met, Bo makes the choice, if there is one.
+		ann, bo, met []string
+		choice       string
+		chosen       []string
+	}{
+		"a redaction and a headline": {slices.Concat(four, redaction, headline), five, slices.Concat(five, redaction, headline), "Use the copy’s wording", []string{"5 million", "4 million"}},
+		"a new paragraph": {slices.Concat(four, paragraph), slices.Concat(five, june), slices.Concat(five, june, paragraph), "Keep both",
+			[]string{"dredging.", "dredging. The port paid 4 million for the dredging."}},
+		"a cut paragraph":                {cut, []string{"last week.", "last month."}, []string{"last week.", "last month."}, "Use the copy’s wording", []string{strings.Replace(cut[0], "week", "month", 1), ""}},
+		"a paragraph to bring back":      {[]string{"last week.", "last month."}, cut, cut, "Use the copy’s wording", []string{"The audit", strings.Replace(cut[0], "week", "month", 1) + "The audit"}},
+		"an addition to a cut paragraph": {cut, []string{"last week.", "last week. Two are forged."}, []string{invoices, "Two are forged."}, "", nil},
+		"a moved paragraph":              {move, []string{"denied", "admitted"}, append(slices.Clone(move), "denied", "admitted"), "", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			edited := func(text string, pairs []string) string {
+				for pair := range slices.Chunk(pairs, 2) {
+					text = strings.Replace(text, pair[0], pair[1], 1)
+				}
+				return text
+			}
+			n := newNewsroom(t)
+			people := n.typists(t, harbour, 0, "Ann", "Bo")
+			ann, bo := people[0], people[1]
+			mend := ann.cut()
+			ann.retype(c.ann...)
+			ann.peer.AwaitText(draft, edited(harbour, c.ann))
+			bo.retype(c.bo...)
+			n.editor.AwaitText(draft, edited(harbour, c.bo))
+			mend()
+			bo.editorReads(edited(harbour, c.met))
+			bo.click("Compare wordings")
+			if c.choice == "" {
+				bo.seeIn("dialog", "nothing to choose")
+			} else {
+				bo.seeIn("dialog", "In the copy")
+				if shown := bo.text("dialog"); strings.Count(shown, "In the copy") != 1 {
+					t.Errorf("the choices are %q", shown)
+				}
+				bo.click(c.choice)
+			}
+			bo.submit("Finish, and delete the copy")
+			n.editor.AwaitText(draft, edited(edited(harbour, c.met), c.chosen))
 		})
 	}
 }

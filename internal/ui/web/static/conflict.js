@@ -11,7 +11,8 @@ import { baseName, docHref } from './words.js';
  * @typedef {import('./draft.js').Conflict} Conflict
  * @typedef {import('./draft.js').Draft} Draft
  * @typedef {{ kind?: string, text: string }} Span
- * @typedef {(before: string, after: string) => boolean} Reword changes a passage, if it is still there
+ * @typedef {import('./sheet.js').Passage} Passage
+ * @typedef {(passage: Passage, wording: string) => boolean} Reword changes a passage, if it is still there
  */
 
 /**
@@ -37,18 +38,13 @@ export function conflictBanners(el, signal, draft, reword) {
 }
 
 /**
- * Cuts a comparison at the line ends that both sides have, and keeps the passages that differ.
- * @param {Span[]} compared
+ * Returns two wordings of a passage, one after the other.
+ * @param {Passage} passage
+ * @param {string} other
  */
-function passages(compared) {
-  /** @type {Span[][]} */
-  const found = [[]];
-  for (const span of compared) {
-    const [first, ...rest] = span.kind ? [span.text] : span.text.split('\n');
-    found[found.length - 1].push({ ...span, text: first });
-    found.push(...rest.map((text) => [{ text }]));
-  }
-  return found.filter((passage) => passage.some((span) => span.kind));
+function both({ lead, text, trail }, other) {
+  const isParagraph = /(^|\n)[ \t]*$/.test(lead + text.slice(0, text.search(/\S/))) && /^[ \t]*(\n|$)/.test(text.slice(text.trimEnd().length) + trail);
+  return text.trimEnd() + (isParagraph ? '\n\n' : ' ') + other.trim() + text.slice(text.trimEnd().length);
 }
 
 /**
@@ -58,20 +54,29 @@ function passages(compared) {
  */
 async function decide(draft, { kept, other, copy }, reword) {
   const compare = () => call('compare', { ...ref(draft.doc), from: kept, to: other, clash: true });
-  const compared = await compare();
-  const choices = passages(compared.spans ?? []).map((passage) => {
-    const [here, there] = ['ins', 'del'].map((kind) => passage.filter((span) => span.kind !== kind).map((span) => ({ text: span.text.replaceAll('\r', ''), kind: span.kind && 'mark' })));
-    const words = (/** @type {Span[]} */ side) => side.map((span) => span.text).join('');
-    const choose = (/** @type {string} */ text) => () => use?.replaceWith(h('small', reword?.(words(here), text)
-      ? 'It is in the document now.' : 'That passage is no longer as it was. Copy the words in by hand.'));
+  /** @type {Span[][]} */
+  const passages = (await compare()).passages ?? [];
+  const without = (/** @type {Span[]} */ passage, /** @type {string} */ kind) => passage.filter((span) => span.kind !== kind).map((span) => ({ text: span.text.replaceAll('\r', ''), kind: span.kind && 'mark' }));
+  const words = (/** @type {Span[]} */ side) => side.map((span) => span.text).join('');
+  const chosen = passages.map((passage) => words(without(passage, 'ins')));
+  const choices = passages.flatMap((passage, i) => {
+    if (!passage.some((span) => span.kind)) return [];
+    const [here, there] = [without(passage, 'ins'), without(passage, 'del')];
+    const choose = (/** @type {(passage: Passage) => string} */ wording) => () => {
+      const now = { lead: chosen.slice(0, i).join(''), text: chosen[i], trail: chosen.slice(i + 1).join('') };
+      const done = reword?.(now, wording(now));
+      if (done) chosen[i] = wording(now);
+      use?.replaceWith(h('small', done ? 'It is in the document now.' : 'That passage is no longer as it was. Copy the words in by hand.'));
+    };
     /** @type {HTMLElement | undefined} */
-    const use = reword && h('.actions', button('Use the copy’s wording', choose(words(there))),
-      Boolean(words(here).trim() && words(there).trim()) && button('Keep both', choose(`${words(here)}\n\n${words(there)}`)));
-    return h('.wordings', h('small', 'In the document'), h('p', { dir: 'auto' }, spans(here)), h('small', 'In the copy'), h('p', { dir: 'auto' }, spans(there)), use);
+    const use = reword && h('.actions', button('Use the copy’s wording', choose(() => words(there))),
+      Boolean(words(here).trim() && words(there).trim()) && button('Keep both', choose((now) => both(now, words(there)))));
+    const show = (/** @type {Span[]} */ side) => (words(side).trim() ? h('p', { dir: 'auto' }, spans(side)) : h('p.muted', 'Nothing'));
+    return h('.wordings', h('small', 'In the document'), show(here), h('small', 'In the copy'), show(there), use);
   });
   await dialog({
     title: 'Which wording is right?',
-    body: [choices, h('p', 'The copy is ', link(docHref(copy), named(baseName(copy.path))), '. Both wordings stay in the history.')],
+    body: [choices, passages.length > 0 && choices.length === 0 && h('p', 'The document has the changes of both, so there is nothing to choose.'), h('p', 'The copy is ', link(docHref(copy), named(baseName(copy.path))), '. Both wordings stay in the history.')],
     action: Boolean(reword) && 'Finish, and delete the copy',
     opened: ({ form, closed }) => {
       const close = () => form.closest('dialog')?.close();

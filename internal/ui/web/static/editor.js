@@ -39,7 +39,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
   const sheet = new Sheet(source, signal, draft, { writable, extension: passages?.extension ?? [], undercut: () => (notice = 'undercut') });
   const layouts = markdown ? modes(panes, writable) : undefined;
   passages?.attach(sheet.view, signal, () => panes.dataset.mode === 'read' && layouts?.querySelector('button')?.click());
-  const showConflicts = conflictBanners(clashes, signal, draft, writable ? (before, after) => sheet.replace(before, after) : undefined);
+  const showConflicts = conflictBanners(clashes, signal, draft, writable ? (passage, wording) => sheet.replace(passage, wording) : undefined);
 
   function drawNotes() {
     const problem = draft.failure && (draft.unsent || !draft.replica) && explain(draft.failure);

@@ -6,6 +6,7 @@ import { EditorSelection, EditorState, EditorView, insertNewline, keymap, standa
 /**
  * @typedef {import('./libraries.js').Transaction} Transaction
  * @typedef {import('./replica.js').Replica} Replica
+ * @typedef {{ lead: string, text: string, trail: string }} Passage a stretch of a document, which may be empty, and all that was before and after it
  */
 
 const afterComposing = 60; // CodeMirror reads the composed text a moment after the event
@@ -132,15 +133,14 @@ export class Sheet {
   }
 
   /**
-   * Rewords a passage. Reports whether it was there, and only once.
-   * @param {string} before
-   * @param {string} after
+   * Rewords a passage. Reports whether it was still there.
+   * @param {Passage} passage
+   * @param {string} wording
    */
-  replace(before, after) {
-    const text = this.view.state.doc.toString();
-    const from = text.indexOf(before);
-    if (from < 0 || from !== text.lastIndexOf(before)) return false;
-    this.view.dispatch({ changes: { from, to: from + before.length, insert: after } });
+  replace(passage, wording) {
+    const from = findPassage(passage, this.view.state.doc.toString());
+    if (from === undefined) return false;
+    this.view.dispatch({ changes: { from, to: from + passage.text.length, insert: wording } });
     return true;
   }
 
@@ -162,6 +162,22 @@ export class Sheet {
     this.view.dispatch(spec);
     this.view.focus();
   }
+}
+
+/**
+ * Returns where a passage is in a text that may have been edited since, by the least of its surroundings that was and is there only once.
+ * @param {Passage} passage
+ * @param {string} now
+ */
+function findPassage({ lead, text, trail }, now) {
+  const then = lead + text + trail;
+  if (now === then) return lead.length;
+  for (const [ahead, behind] of [[0, 0], [32, 32], [64, 0], [0, 64], [512, 512]]) {
+    const before = lead.slice(Math.max(0, lead.length - ahead));
+    const wanted = before + text + trail.slice(0, behind);
+    if (wanted.trim() && [then, now].every((whole) => whole.includes(wanted) && whole.indexOf(wanted) === whole.lastIndexOf(wanted))) return now.indexOf(wanted) + before.length;
+  }
+  return undefined;
 }
 
 /**

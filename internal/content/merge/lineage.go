@@ -1,0 +1,206 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// sentence is one sentence of a text, or all on one line that may be one, and where it comes from.
+type sentence struct {
+	// gap is the space before it.
+	gap, text string
+	paragraph int
+	// id is its number in the base, if it is that sentence or a rewording of it. An added one has a higher number.
+	id int
+	// at is the place in the base where it stands, and moved is set if it comes from another.
+	at    int
+	moved bool
+}
+
+// prose is a text as sentences, and the space after the last.
+type prose struct {
+	list []*sentence
+	end  string
+	// place has the position of each sentence, by its id.
+	place map[int]int
+}
+
+func proseOf(text string) *prose {
+	p, paragraph := new(prose), 0
+	for _, token := range runsOf(text, false) {
+		if isGap(token) {
+			p.end += token
+			continue
+		}
+		if strings.Contains(p.end, "\n") {
+			paragraph++
+		}
+		s := &sentence{gap: p.end, text: strings.TrimRightFunc(token, unicode.IsSpace), paragraph: paragraph, id: len(p.list), at: len(p.list)}
+		p.list, p.end = append(p.list, s), token[len(s.text):]
+	}
+	p.index()
+	return p
+}
+
+func (p *prose) index() {
+	p.place = make(map[int]int, len(p.list))
+	for i, s := range p.list {
+		p.place[s.id] = i
+	}
+}
+
+// find returns nil if the text lacks a sentence.
+func (p *prose) find(id int) *sentence {
+	if i, found := p.place[id]; found {
+		return p.list[i]
+	}
+	return nil
+}
+
+func (p *prose) texts() []string {
+	texts := make([]string, len(p.list))
+	for i, s := range p.list {
+		texts[i] = s.text
+	}
+	return texts
+}
+
+// gapBetween returns the space between two sentences, if one follows the other.
+func (p *prose) gapBetween(first, second int) (string, bool) {
+	if i := p.place[second]; i > 0 && p.list[i-1].id == first {
+		return p.list[i].gap, true
+	}
+	return "", false
+}
+
+// paragraphOf returns the sentences of the paragraph that has one.
+func (p *prose) paragraphOf(s *sentence) []*sentence {
+	byNumber := func(s *sentence, number int) int { return s.paragraph - number }
+	from, _ := slices.BinarySearchFunc(p.list, s.paragraph, byNumber)
+	to, _ := slices.BinarySearchFunc(p.list, s.paragraph+1, byNumber)
+	return p.list[from:to]
+}
+
+// trace finds out which sentence of base each one is, and numbers the added ones from firstNew.
+// A new sentence is a rewording of one that has gone if they have half of their words in common, or if it stands in its place.
+func (p *prose) trace(base *prose, firstNew int) {
+	// gone and came give the number of the change that took out a sentence of base, or put in one of p.
+	gone, came := map[int]int{}, map[*sentence]int{}
+	found, from, rest := changes(base.texts(), p.texts()), 0, p.list
+	for number, c := range append(found, change{start: len(base.list), end: len(base.list)}) {
+		for ; from < c.start; from, rest = from+1, rest[1:] {
+			rest[0].id, rest[0].at = from, from
+		}
+		for ; from < c.end; from++ {
+			gone[from] = number
+		}
+		for range c.with {
+			rest[0].id, rest[0].at, came[rest[0]] = firstNew, c.start, number
+			firstNew, rest = firstNew+1, rest[1:]
+		}
+	}
+	pair := func(old int, s *sentence) {
+		_, isGone := gone[old]
+		if _, isNew := came[s]; isGone && isNew {
+			s.id = old
+			delete(gone, old)
+			delete(came, s)
+		}
+	}
+	for _, like := range p.likenesses(base, gone, came) {
+		pair(like.old, like.now)
+	}
+	next := map[int]int{}
+	for _, s := range p.list {
+		if number, isNew := came[s]; isNew {
+			for c := found[number]; c.start+next[number] < c.end && s.id >= len(base.list); next[number]++ {
+				pair(c.start+next[number], s)
+			}
+		}
+	}
+	p.index()
+	p.markMoves(len(base.list))
+}
+
+// likeness is the share of their words that a sentence which has gone and a new one have in common.
+type likeness struct {
+	old   int
+	now   *sentence
+	share float64
+	// inPlace is set if one change took out the first and put in the second.
+	inPlace bool
+}
+
+// identical is the share of a sentence that has only moved.
+const identical = 3
+
+// score puts a fair likeness in the same place before a better one elsewhere.
+func (l likeness) score() float64 {
+	if l.inPlace && l.share >= 0.5 {
+		return l.share + 1
+	}
+	return l.share
+}
+
+// likenesses returns the pairs that may be rewordings, the likeliest first.
+func (p *prose) likenesses(base *prose, gone map[int]int, came map[*sentence]int) (found []likeness) {
+	byText, byWord, sizes := map[string][]*sentence{}, map[string][]*sentence{}, map[*sentence]int{}
+	for _, s := range p.list {
+		if _, isNew := came[s]; isNew {
+			byText[s.text] = append(byText[s.text], s)
+			for _, word := range distinctWords(s.text) {
+				byWord[word], sizes[s] = append(byWord[word], s), sizes[s]+1
+			}
+		}
+	}
+	for old, number := range gone {
+		list, shared := distinctWords(base.list[old].text), map[*sentence]int{}
+		for _, word := range list {
+			if len(byWord[word]) <= maxSharers {
+				for _, s := range byWord[word] {
+					shared[s]++
+				}
+			}
+		}
+		for s, n := range shared {
+			if share := 2 * float64(n) / float64(len(list)+sizes[s]); share >= 0.5 || came[s] == number {
+				found = append(found, likeness{old, s, share, came[s] == number})
+			}
+		}
+		if same := byText[base.list[old].text]; len(same) <= maxSharers {
+			for _, s := range same {
+				found = append(found, likeness{old, s, identical, came[s] == number})
+			}
+		}
+	}
+	slices.SortFunc(found, func(x, y likeness) int {
+		return cmp.Or(cmp.Compare(y.score(), x.score()), x.old-y.old, x.now.id-y.now.id)
+	})
+	return found
+}
+
+// markMoves marks as few of the base's sentences as explain their order.
+func (p *prose) markMoves(inBase int) {
+	var before, after []string
+	for id := range inBase {
+		if p.find(id) != nil {
+			before = append(before, strconv.Itoa(id))
+		}
+	}
+	old := slices.DeleteFunc(slices.Clone(p.list), func(s *sentence) bool { return s.id >= inBase })
+	for _, s := range old {
+		s.moved, after = true, append(after, strconv.Itoa(s.id))
+	}
+	for _, stays := range anchors(before, after) {
+		old[stays.b].moved = false
+	}
+}
+
+func distinctWords(text string) []string {
+	list := slices.DeleteFunc(words(strings.ToLower(text)), func(word string) bool { return !strings.ContainsFunc(word, isWordRune) })
+	slices.Sort(list)
+	return slices.Compact(list)
+}
