@@ -27,6 +27,6 @@ command scans. Because the scan covers just what the asker may hold, its time re
 
 - The parts of a write that never finishes stay in the scope. They are signed, accounted to a document and sent only
   to permitted peers, and `blobs` and `fetch` leave them out, but nothing collects them.
-- An item is stored only after its parents. If one version is lost on every peer, a newcomer gets none of that
-  document's later versions. Status names the document, and other documents are not held up.
+- An item is stored only after its parents. If one version is damaged on every peer, a newcomer gets that
+  document's later versions only once a writer has signed an order that passes over it. Other documents are not held up.
 - Items use a fixed binary layout, where records use CBOR, so that a frame's blobs are never copied to be parsed.

@@ -228,7 +228,10 @@ func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID,
 	if err != nil {
 		return at, item.ID{}, err
 	}
-	if version == "" {
+	if version == "" && f.Node.Reader.LacksLater(at.Scope.Space, at.Resource) {
+		return at, item.ID{}, About(doc, schema.Errorf(schema.CodeDamaged, "its latest version builds on one that no peer in reach has whole").
+			WithHint("try again once a writer's device has been online for a minute; `harborline log` lists the earlier versions, which can be read"))
+	} else if version == "" {
 		_, err = f.Unlocked(at.Scope, func() (vault.Entry, error) {
 			entry, err := f.Vault.Stat(at.Scope, at.Resource, item.ID{})
 			if entry.Deleted && doc.Resource == "" {

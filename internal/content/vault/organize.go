@@ -36,7 +36,22 @@ func (e *edit) listed() error {
 
 // Remove writes a deletion that follows every head. The history stays.
 func (v *Vault) Remove(ctx context.Context, in Scope, resource item.ResourceID) (Entry, error) {
-	return v.rewrite(ctx, in, resource, (*edit).remove)
+	return v.overAllHeads(ctx, in, resource, (*edit).remove)
+}
+
+// overAllHeads repeats a rewrite that calls followAll, for as long as there are more heads than one version can follow.
+func (v *Vault) overAllHeads(ctx context.Context, in Scope, resource item.ResourceID, fill func(*edit) (document.Written, error)) (Entry, error) {
+	entry, err := v.rewrite(ctx, in, resource, fill)
+	for err == nil && len(entry.Heads) > 1 {
+		last := entry
+		entry, err = v.write(context.WithoutCancel(ctx), in, Write{Resource: resource, Parents: []item.ID{last.Version}}, func(e *edit) (document.Written, error) {
+			e.others = last.Heads[1:]
+			e.followAll()
+			e.meta.Deleted, e.meta.Action = e.base.Deleted, e.base.Action
+			return document.Written{Content: e.base.Content}, nil
+		})
+	}
+	return entry, err
 }
 
 func (e *edit) remove() (document.Written, error) {
@@ -54,7 +69,7 @@ func (e *edit) followAll() {
 // Restore writes a new version with the content of an earlier one. It follows
 // every head, so that nothing is merged into that content later. It sends no blobs.
 func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
-	entry, err := v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
+	entry, err := v.overAllHeads(ctx, in, resource, func(e *edit) (document.Written, error) {
 		if e.locked {
 			return document.Written{}, errLocked
 		}

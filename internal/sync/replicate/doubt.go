@@ -152,6 +152,9 @@ func (d *document) judgeAll() {
 		d.noteDoubt(e, d.overlookedBy(e.id, found))
 	}
 	d.doubts.known = true
+	if len(d.heads) > 1 && slices.ContainsFunc(d.heads, func(e *entry) bool { return (former[e] == nil) != (d.doubts.unseenBy[e] == nil) }) {
+		d.announceChange()
+	}
 	for e := range former {
 		if d.doubts.unseenBy[e] == nil {
 			delete(d.doubts.short, e)
@@ -174,6 +177,15 @@ func (d *document) doubted() []*entry {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return d.doubts.unseenBy[e] == nil })
+}
+
+// soundFirst returns the heads with those in doubt last, so that one which may never be read hides no other.
+func (d *document) soundFirst() []*entry {
+	if len(d.heads) < 2 || !slices.ContainsFunc(d.heads, (*entry).inDoubt) {
+		return d.heads
+	}
+	sound := slices.DeleteFunc(slices.Clone(d.heads), (*entry).inDoubt)
+	return append(sound, slices.DeleteFunc(slices.Clone(d.heads), func(e *entry) bool { return !e.inDoubt() })...)
 }
 
 // surelyWhole reports whether, as far as erasures go, this node has on its disk all that an item needs.

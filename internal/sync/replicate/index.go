@@ -336,7 +336,9 @@ func (e *entry) setDamaged(damaged bool) {
 		e.set().digest.Add(e.rank, e.id)
 	}
 	if e.doc != nil {
-		e.doc.damaged += change
+		if e.doc.damaged += change; damaged {
+			e.scope.s.blobs.orphans.noteDamage(e.doc)
+		}
 	} else if e.kind == item.Epoch {
 		e.scope.damagedEpochs += change
 	}

@@ -54,7 +54,7 @@ type Document struct {
 }
 
 func (d *document) describe() Document {
-	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.heads), Versions: len(d.versions) + d.archivedVersions(), SetAside: d.setAside, Damaged: d.damaged > 0,
+	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.soundFirst()), Versions: len(d.versions) + d.archivedVersions(), SetAside: d.setAside, Damaged: d.damaged > 0,
 		Partial: d.blobs.absent > 0, Pinned: d.pinned()}
 }
 

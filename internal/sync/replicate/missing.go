@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -14,12 +15,37 @@ import (
 // too, the device is left with an item that it can neither read nor pass on, and hosts take nothing that builds on it.
 // So a device forgets a bare item that a current host goes on lacking. That loses no content, and if the item turns up
 // it is taken again. Where versions build on it, a writer first signs an order that lets every peer place those without it.
+//
+// A disk can damage an item, and so can all of them. A writer whose damaged copy nobody has replaced signs the same
+// order for the sake of the later versions. It keeps that copy, of which some blobs may still be good.
 
 // orphans are the bare items that a current host has been found to lack.
 type orphans struct {
 	// since is when each was first found so, and due are those that still were after missingAfter.
 	since map[*entry]time.Time
 	due   []*entry
+	// damaged are the documents with an item that has been found damaged here, and reviewAt is when to look at them.
+	damaged  []*document
+	reviewAt time.Time
+}
+
+func (m *orphans) noteDamage(d *document) {
+	m.damaged, m.reviewAt = append(remove(m.damaged, d), d), d.scope.s.wakeIn(missingAfter)
+}
+
+// reviewDamage waits until the other peers have had their turn to replace the items.
+func (m *orphans) reviewDamage() {
+	if len(m.damaged) == 0 || !m.damaged[0].scope.s.due(m.reviewAt) {
+		return
+	}
+	s := m.damaged[0].scope.s
+	m.damaged = slices.DeleteFunc(m.damaged, func(d *document) bool {
+		return d.damaged == 0 || !d.scope.held || d.scope.vouchLevel() != authority.Write ||
+			s.standing.told.state == freshness.Current && d.passOver(func(e *entry) bool { return e.damaged }) == nil
+	})
+	if len(m.damaged) > 0 {
+		m.reviewAt = s.wakeIn(missingAfter)
+	}
 }
 
 // lackedBy follows the finding that the other end of a channel lacks an item.
@@ -42,7 +68,7 @@ func (m *orphans) lackedBy(c *channel, e *entry) {
 }
 
 func (m *orphans) tick() {
-	if len(m.due) == 0 {
+	if m.reviewDamage(); len(m.due) == 0 {
 		return
 	}
 	var lost batches[*document, *entry]
@@ -61,43 +87,59 @@ func (d *document) forgetMissing(list []*entry) {
 	for _, e := range list {
 		lost[e.id] = true
 	}
-	d.recall()
-	var named []item.ID
-	held := slices.Concat(d.blobs.parts, d.versions)
-	for _, e := range held {
-		if !lost[e.id] {
-			named = append(named, d.sourcesOf(e)...)
-		}
-	}
-	order, unlinked := item.Order{Extent: item.Missing}, false
-	for _, e := range held {
-		if g := d.ghosts[e.id]; lost[e.id] && (g == nil || len(g.by) == 0) {
-			order.Targets = append(order.Targets, item.Target{ID: e.id, Parents: d.parentsOf(e)})
-			unlinked = unlinked || slices.Contains(named, e.id)
-		}
-	}
-	if unlinked && d.declareMissing(order) != nil {
+	isLost := func(e *entry) bool { return lost[e.id] }
+	if d.passOver(isLost) != nil {
 		return
 	}
-	isLost := func(e *entry) bool { return lost[e.id] }
 	sc.removeIf([]*document{d}, isLost)
 	sc.s.n.disk.remove(sc.release(AuditForgotten, isLost))
 	d.announce(ItemsErased, nil)
 }
 
-func (d *document) declareMissing(order item.Order) error {
+// passOver signs an order that links past some items, if others build on them.
+func (d *document) passOver(isLost func(*entry) bool) error {
+	d.recall()
+	var kept *entry
+	named := map[item.ID]bool{}
+	held := slices.Concat(d.blobs.parts, d.versions)
+	for _, e := range held {
+		if !isLost(e) {
+			kept = e
+			for _, id := range d.sourcesOf(e) {
+				named[id] = true
+			}
+		}
+	}
+	order, unlinked := item.Order{Extent: item.Missing}, false
+	for _, e := range held {
+		if g := d.ghosts[e.id]; isLost(e) && (g == nil || len(g.by) == 0) {
+			order.Targets = append(order.Targets, item.Target{ID: e.id, Parents: d.parentsOf(e)})
+			unlinked = unlinked || named[e.id]
+		}
+	}
+	if !unlinked {
+		return nil
+	}
+	return d.declareMissing(order, kept)
+}
+
+// declareMissing signs an order. It takes the document's nonce from an item that is whole.
+func (d *document) declareMissing(order item.Order, whole *entry) error {
 	sc := d.scope
 	stamp, err := sc.stamp(authority.Write)
 	if err != nil {
 		return err
 	}
-	first, err := sc.s.n.cfg.Store.ReadAt(d.find(order.Targets[0].ID).ref, 0, int(d.find(order.Targets[0].ID).rawSize))
+	raw, err := sc.s.n.cfg.Store.ReadAt(whole.ref, 0, int(whole.rawSize))
 	if err != nil {
 		return err
 	}
-	listed, err := item.Parse(first)
+	listed, err := item.Parse(raw)
 	if err != nil {
 		return err
+	} else if listed.ID != whole.id {
+		whole.setDamaged(true)
+		return ErrDamaged
 	}
 	for targets := range slices.Chunk(order.Targets, item.MaxTargets) {
 		part := item.Order{Extent: item.Missing, Nonce: listed.Nonce, Targets: targets}
@@ -112,4 +154,30 @@ func (d *document) declareMissing(order item.Order) error {
 		}
 	}
 	return nil
+}
+
+// LacksLater reports whether a later version of a document is known to exist, which cannot be placed for want of an earlier one.
+func (rd *Reader) LacksLater(space authority.SpaceID, resource item.ResourceID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	d := n.anyDocument(space, resource)
+	if d == nil {
+		return false
+	}
+	s := d.scope.s
+	awaited := func(id item.ID) bool { return s.item(id) == nil && !d.isGhost(id) && !d.erasedID(id) }
+	for lacked, dropped := range s.parked.givenUp {
+		if dropped.resource == resource && awaited(lacked) && awaited(dropped.id) {
+			return true
+		}
+	}
+	for _, list := range s.stranded {
+		if slices.ContainsFunc(list, func(st stored) bool {
+			return st.item.Kind == item.Version && st.item.Resource == resource && awaited(st.item.ID)
+		}) {
+			return true
+		}
+	}
+	return false
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
 )
 
@@ -37,18 +38,39 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 			return report, failure
 		}
 	}
-	report.Damaged = len(damaged)
+	lost := n.lostItems()
+	report.Damaged = len(damaged) + lost
 
 	patience, cancel := context.WithTimeout(ctx, parkFor)
 	defer cancel()
 	_ = n.wait(patience, func() (*broadcast, error) {
 		damaged = slices.DeleteFunc(damaged, func(e *entry) bool { return !e.damaged })
-		if report.Repaired = report.Damaged - len(damaged); len(damaged) == 0 {
+		if report.Repaired = report.Damaged - lost - len(damaged); len(damaged) == 0 {
 			return nil, nil
 		}
 		return &n.progress, nil
 	})
 	return report, ctx.Err()
+}
+
+// lostItems counts those that the store has lost without a trace, but for the stored items that need them.
+func (n *Node) lostItems() (count int) {
+	n.lock()
+	defer n.unlock()
+	for _, s := range n.order {
+		waiting := map[item.ID]bool{}
+		for _, list := range s.stranded {
+			for _, st := range list {
+				waiting[st.item.ID] = true
+			}
+		}
+		for lacked := range s.stranded {
+			if !waiting[lacked] {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // verify rehashes one item, and counts its blobs that are here.
