@@ -11,8 +11,9 @@ type TreeWritten struct {
 
 // Check returns an error of [CodeTimeout] if a write, or the withdrawal of a public copy, fell short of what was to be waited for.
 func (t TreeWritten) Check(opts WriteOptions) (err error) {
+	trouble := ""
 	for _, w := range t.Documents {
-		err = cmp.Or(err, w.Takedown.Check(opts.Wait))
+		err, trouble = cmp.Or(err, w.Takedown.Check(opts.Wait)), cmp.Or(trouble, w.Trouble)
 	}
-	return cmp.Or(err, opts.Check(t.State))
+	return cmp.Or(err, opts.Explain(t.State, trouble))
 }

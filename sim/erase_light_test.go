@@ -15,7 +15,7 @@ func TestASavedRenameByALightDeviceOutlivesTheErasureOfItsParent(t *testing.T) {
 	}
 	d.w.net.split(d.bert, d.hosts[0])
 	in := first.entry.Scope
-	entry, err := d.bert.vault.Move(t.Context(), in, first.entry.Resource, in, "renamed")
+	entry, err := d.bert.vault.Rename(t.Context(), in, first.entry.Resource, "renamed")
 	d.w.must(err)
 	d.bert.settle()
 	renamed := &write{author: d.bert, entry: entry, content: first.content}

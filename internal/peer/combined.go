@@ -11,6 +11,8 @@ import (
 	"harborline/internal/app/documents"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
+	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/unsaved"
 	"harborline/internal/authority"
@@ -217,6 +219,13 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	} else if err != nil {
 		return moved, err
 	}
+	batch := progress.NewBatch(opts)
+	if !moves.IsAlone(receiver.node, receiver.device.ID(), target) { // No record of the move may tie the two identities, so nothing finishes it later.
+		if _, err := receiver.Progress.Await(ctx, to.Scope, moved.Version, schema.WriteOptions{Timeout: opts.Timeout}); err != nil {
+			return moved, schema.Errorf(schema.CodeInDoubt, "the document has been copied to %q, but the copy is not saved yet, so it also stays where it was", input.Clip(to.String())).
+				WithHint("delete it there with `harborline rm`, once `harborline status` shows nothing unsaved")
+		}
+	}
 	// The deletion is of what was copied, so an edit made meanwhile stays.
 	source := schema.Doc{Scope: at.Scope.ID.String(), Resource: at.Resource.String()}
 	// It is no move to anyone else, since that would tie the two identities together. So a public copy comes down.
@@ -231,8 +240,11 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 		c.life.LogFailure("moving a pin", err)
 	}
 	moved.Takedown = removed.Takedown
-	moved.State, err = receiver.Progress.Await(ctx, to.Scope, moved.Version, opts)
-	return moved, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, err)
+	copied, err := item.ParseID(moved.Version)
+	batch.Note(err)
+	moved.State = progress.Weaker(batch.Await(ctx, receiver.Progress, target.Space, copied), c.Documents.Moves().Await(ctx, at.Doc(), batch))
+	moved.Trouble = batch.Trouble
+	return moved, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, opts.Explain(moved.State, moved.Trouble))
 }
 
 // WithdrawInvitation takes back an invitation of whichever identity made it.

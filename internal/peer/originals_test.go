@@ -70,7 +70,11 @@ func (n paper) moveAsBefore(mover *testnet.Peer, from, to client.Doc) {
 		return len(copies) == 1 && copies[0].Link.Serial == 0
 	})
 	target := must(mover.Running.Names.Scope(to.Scope))(n.T)
-	moved := must(mover.Running.Publishing.Vault.Move(n.Context(), at.Scope, at.Resource, target, to.Path))(n.T)
+	moved, seen, err := mover.Running.Publishing.Vault.Copy(n.Context(), at.Scope, at.Resource, target, to.Path)
+	if err != nil {
+		n.Fatal(err)
+	}
+	must(mover.Running.Publishing.Vault.Supersede(n.Context(), at.Scope, at.Resource, seen, moved.Resource))(n.T)
 	link(mover, vault.Doc{Scope: target, Resource: moved.Resource}, at.Resource)
 }
 

@@ -64,6 +64,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	}
 	if p.role != mesh.RoleCommunity {
 		p.life.Go(p.Operator.Budget.Run)
+		p.life.Go(p.Documents.Moves().Run)
 		p.life.Go(p.runUpkeep)
 	} else {
 		p.life.Go(p.Monitor.Run)

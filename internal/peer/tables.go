@@ -6,6 +6,7 @@ import (
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
 	"harborline/internal/app/links"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -18,12 +19,16 @@ type tables struct {
 	joined      home.Table[authority.SpaceID, links.Link]
 	cancelled   home.Table[authority.SpaceID, bool]
 	notices     home.Table[string, joining.PendingNotice]
+	moves       *moves.Open
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	handouts    *handoutFiles
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
 	if t.invitations, err = home.LoadTable[invitations.ID, invitations.Invitation](h, "invitations.json"); err != nil {
+		return t, err
+	}
+	if t.moves, err = moves.Load(h); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"harborline/internal/app/settle"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/replicate"
@@ -35,6 +36,7 @@ func Error(err error) *schema.Error {
 		{replicate.ErrContentGone, schema.CodeNotFound, "unless a peer that is away has it, write the document again, or restore or erase a version; `harborline log` lists them"},
 		{vault.ErrSetAside, schema.CodeNotFound, "`harborline set-aside` lists its versions, which `get --version` reads and a writer can accept"},
 		{vault.ErrNotFound, schema.CodeNotFound, "`harborline ls SCOPE` lists the documents, and `harborline status` shows whether more are on their way"},
+		{await.ErrBusy, schema.CodeUnavailable, "nothing was changed; let that write finish, or stop it, and try again"},
 		{vault.ErrExists, schema.CodeExists, ""},
 		{vault.ErrNoKey, schema.CodeNoKey, "it comes as soon as another reader of the scope is online; try again then"},
 		{document.ErrBadPath, schema.CodeInvalid, "use a relative path with / between its parts"},

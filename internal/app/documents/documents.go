@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/disclosure"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publishing"
@@ -37,6 +38,7 @@ type Service struct {
 	Role     mesh.Role
 	Settling *settle.Watcher
 	Pinned   *trails.Watcher
+	Moving   *moves.Open
 	Vault    *vault.Vault
 	// TypingSlack is passed to [typing.Load].
 	TypingSlack time.Duration

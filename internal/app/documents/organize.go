@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
+	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
@@ -15,20 +17,21 @@ import (
 )
 
 // alter is write for an operation on a document that exists, or once did.
-func (s *Service) alter(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, op func(locate.Document) (vault.Entry, error)) (schema.Written, error) {
+func (s *Service) alter(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, op func(context.Context, locate.Document) (vault.Entry, error)) (schema.Written, error) {
+	ctx = progress.Patient(ctx, opts.Timeout)
 	return s.write(ctx, doc, opts, false, func(vault.Scope, vault.Write) (vault.Entry, error) {
 		at, err := s.Finder.Find(doc)
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		return op(at)
+		return op(ctx, at)
 	})
 }
 
 // Remove deletes a document, and takes its public copy down. Its history stays.
 func (s *Service) Remove(ctx context.Context, doc schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
 	var takedown *schema.Takedown
-	out, err := s.alter(ctx, doc, opts, func(at locate.Document) (_ vault.Entry, err error) {
+	out, err := s.alter(ctx, doc, opts, func(ctx context.Context, at locate.Document) (_ vault.Entry, err error) {
 		if takedown, err = s.Publishing.TakeDown(ctx, at); err != nil {
 			return vault.Entry{}, err
 		}
@@ -38,15 +41,23 @@ func (s *Service) Remove(ctx context.Context, doc schema.Doc, opts schema.WriteO
 	return out, s.Publishing.ConfirmTakedown(ctx, takedown, opts, err)
 }
 
-// Move renames a document, or makes it anew in another scope and deletes the old one. It never overwrites.
+// Move renames a document, or makes it anew in another scope and ends the old one once that is saved. It never overwrites.
+// The state is the weaker of those two steps.
 func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
 	if to.Path == "" {
 		return schema.Written{}, locate.ErrNoPath()
 	} else if locate.IsBlank(to.Path) {
 		return schema.Written{}, locate.ErrBlankPath()
 	}
+	if _, err := progress.NewWait(opts); err != nil {
+		return schema.Written{}, err
+	}
 	var takedown *schema.Takedown
-	out, err := s.alter(ctx, from, opts, func(at locate.Document) (vault.Entry, error) {
+	var original vault.Doc
+	var written vault.Entry
+	unwaited := opts
+	unwaited.Wait = schema.Pending
+	out, err := s.alter(ctx, from, unwaited, func(ctx context.Context, at locate.Document) (vault.Entry, error) {
 		target, err := s.Names.Scope(cmp.Or(to.Scope, from.Scope))
 		if err != nil {
 			return vault.Entry{}, err
@@ -57,20 +68,37 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 		if err := s.Settler().Merge(ctx, at.Scope, at.Resource); err != nil {
 			return vault.Entry{}, err
 		}
+		if err := s.Moves().CheckFree(at.Resource); err != nil {
+			return vault.Entry{}, err
+		}
 		takedown = s.Publishing.LeavingPublic(at, target)
 		moved, err := s.moveGuarded(ctx, at, target, to.Path, opts.Consent)
 		if err == nil && takedown == nil && target != at.Scope && target != publication.ScopeOf(target.Space) {
 			takedown, err = s.Publishing.Moved(ctx, at.Doc(), vault.Doc{Scope: moved.Scope, Resource: moved.Resource})
 		}
+		original, written = at.Doc(), moved
 		return moved, err
 	})
-	out.Takedown = takedown
-	return out, s.Publishing.ConfirmTakedown(ctx, takedown, opts, err)
+	if err != nil {
+		return out, err
+	}
+	batch, ended := progress.NewBatch(opts), schema.Replicated
+	if written.Scope != original.Scope {
+		ended = s.Moves().Await(ctx, original, batch)
+	}
+	out.State = progress.Weaker(ended, batch.Await(ctx, s.Progress, written.Scope.Space, written.Version))
+	out.Takedown, out.Trouble = takedown, batch.Trouble
+	return out, s.Publishing.ConfirmTakedown(ctx, takedown, opts, opts.Explain(out.State, out.Trouble))
+}
+
+// Moves returns what finishes this device's moves.
+func (s *Service) Moves() moves.Service {
+	return moves.Service{Open: s.Moving, Settler: s.Settler(), Life: s.Life, Progress: s.Progress}
 }
 
 // Restore makes an earlier version's text current again, by writing it anew on top of every concurrent version.
 func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
-	return s.alter(ctx, doc, opts, func(at locate.Document) (vault.Entry, error) {
+	return s.alter(ctx, doc, opts, func(ctx context.Context, at locate.Document) (vault.Entry, error) {
 		old, err := s.Finder.VersionOf(s.Finder.OwnerOf(at, doc, version), version)
 		if err == nil {
 			err = s.Disclosure.PassAgain(ctx, old, opts.Consent)
@@ -82,22 +110,18 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 	})
 }
 
-// moveCleaned moves a version of a document as the cleaned copy that the guard made of it.
-func (s *Service) moveCleaned(ctx context.Context, at locate.Document, version item.ID, to vault.Scope, path string, cleaned io.Reader) (vault.Entry, error) {
+// copyCleaned begins a move with the cleaned copy that the guard made.
+func (s *Service) copyCleaned(ctx context.Context, to vault.Scope, path string, cleaned io.Reader) (vault.Entry, error) {
 	if _, err := s.Vault.Lookup(to, path); err == nil {
 		return vault.Entry{}, vault.ErrExists
 	}
-	moved, err := s.Vault.Put(ctx, to, vault.Write{Path: path, New: true, Action: document.MovedHere}, cleaned)
-	if err == nil {
-		_, err = s.Vault.Supersede(context.WithoutCancel(ctx), at.Scope, at.Resource, []item.ID{version}, moved.Resource)
-	}
-	return moved, err
+	return s.Vault.Put(ctx, to, vault.Write{Path: path, New: true, Action: document.MovedHere}, cleaned)
 }
 
-// moveGuarded takes a document to a scope, if the guard lets it.
+// moveGuarded renames a document, or begins its move to another scope if the guard lets it.
 func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.Scope, path string, consent schema.Consent) (vault.Entry, error) {
 	if at.Scope == to {
-		return s.moveWhole(ctx, at, to, path)
+		return s.Vault.Rename(ctx, at.Scope, at.Resource, path)
 	}
 	if err := cmp.Or(s.Names.Require(at.Scope, authority.Write), s.Catalog.CheckNotGuestCopy(at.Scope, "moved"), s.Catalog.CheckNotGuestGroup(to, anotherDocument)); err != nil {
 		return vault.Entry{}, err
@@ -110,11 +134,18 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	if to == publication.ScopeOf(to.Space) {
-		return s.Publishing.MoveToPublic(ctx, at, version, to, path, passed.Content)
+	var copied vault.Entry
+	seen := []item.ID{version}
+	switch {
+	case to == publication.ScopeOf(to.Space):
+		copied, err = s.Publishing.MoveToPublic(ctx, to, path, passed.Content)
+	case passed.Cleaned:
+		copied, err = s.copyCleaned(ctx, to, path, passed.Content)
+	default:
+		copied, seen, err = s.Vault.Copy(ctx, at.Scope, at.Resource, to, path)
 	}
-	if passed.Cleaned {
-		return s.moveCleaned(ctx, at, version, to, path, passed.Content)
+	if err == nil {
+		s.Moves().Add(moves.Move{From: at.Doc(), Seen: seen, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version})
 	}
-	return s.moveWhole(ctx, at, to, path)
+	return copied, err
 }

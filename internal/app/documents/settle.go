@@ -50,7 +50,7 @@ func (s *Service) Accept(ctx context.Context, doc schema.Doc, version string, op
 
 // Decline ends the review of a set-aside version, and leaves the document as it is.
 func (s *Service) Decline(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
-	return s.alter(ctx, doc, opts, func(at locate.Document) (vault.Entry, error) {
+	return s.alter(ctx, doc, opts, func(ctx context.Context, at locate.Document) (vault.Entry, error) {
 		id, err := s.Finder.Version(at, version)
 		if err != nil {
 			return vault.Entry{}, err
@@ -62,7 +62,7 @@ func (s *Service) Decline(ctx context.Context, doc schema.Doc, version string, o
 // decide is alter for an operation that may make a conflict copy.
 func (s *Service) decide(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, op func(locate.Document) (settle.Outcome, error)) (schema.Written, error) {
 	var out settle.Outcome
-	written, err := s.alter(ctx, doc, opts, func(at locate.Document) (_ vault.Entry, err error) {
+	written, err := s.alter(ctx, doc, opts, func(_ context.Context, at locate.Document) (_ vault.Entry, err error) {
 		out, err = op(at)
 		return out.Entry, err
 	})
@@ -70,17 +70,4 @@ func (s *Service) decide(ctx context.Context, doc schema.Doc, opts schema.WriteO
 		written.ConflictCopy = out.Copy.Path
 	}
 	return written, err
-}
-
-// moveWhole moves a document with all the concurrent versions that are here.
-func (s *Service) moveWhole(ctx context.Context, at locate.Document, to vault.Scope, path string) (vault.Entry, error) {
-	moved, err := s.Vault.Move(ctx, at.Scope, at.Resource, to, path)
-	if err != nil && moved.Version != (item.ID{}) {
-		return moved, schema.Errorf(schema.CodeInDoubt, "the document is now in %s, but it could not be deleted where it was: %v", s.Catalog.ScopePath(to), err).
-			WithHint("delete it there with `harborline rm`")
-	} else if err == nil && to != at.Scope {
-		// What fails here stays for review.
-		s.Life.LogFailure("moving concurrent versions", s.Settler().Follow(ctx, at.Scope, at.Resource, func(vault.Entry) bool { return true }))
-	}
-	return moved, err
 }

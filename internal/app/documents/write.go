@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,7 +19,10 @@ import (
 	"harborline/schema"
 )
 
-const anotherDocument = "another document"
+const (
+	anotherDocument = "another document"
+	changedSince    = "has changed since the version that was edited"
+)
 
 // Put writes content as a new version, creating the document if need be. If
 // the wait runs out, the result comes with an error of [schema.CodeTimeout].
@@ -36,6 +40,10 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 	if err != nil {
 		return schema.Written{}, err
 	}
+	if content, err = readFirst(content, opts.Size); err != nil {
+		return schema.Written{}, err
+	}
+	ctx = progress.Patient(ctx, opts.Timeout)
 	var removed []schema.Warning
 	out, err := s.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		if err := audience.CheckSize(in, opts.Size); err != nil {
@@ -52,8 +60,21 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 	return out, err
 }
 
+// readFirst reads the start of an input of unknown size, and so all of most, before the write keeps others from its document.
+func readFirst(content io.Reader, size int64) (io.Reader, error) {
+	if size > 0 {
+		return content, nil
+	}
+	start, err := io.ReadAll(io.LimitReader(content, maxBufferedFile))
+	if len(start) < maxBufferedFile {
+		return bytes.NewReader(start), err
+	}
+	return io.MultiReader(bytes.NewReader(start), content), err
+}
+
 // Commit is Put for content that the application cut into chunks itself.
 func (s *Service) Commit(ctx context.Context, doc schema.Doc, pieces []schema.Piece, opts schema.WriteOptions) (schema.Written, error) {
+	ctx = progress.Patient(ctx, opts.Timeout)
 	openEnded := slices.ContainsFunc(pieces, func(piece schema.Piece) bool { return piece.Count < 0 })
 	return s.write(ctx, doc, opts, openEnded, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		var base []vault.ChunkInfo
@@ -115,7 +136,7 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, opts schema.WriteOp
 	if err != nil {
 		return schema.Written{}, err
 	}
-	entry, err := s.writeIn(ctx, in, doc, opts, pin, store)
+	entry, err := s.writeIn(progress.Patient(ctx, opts.Timeout), in, doc, opts, pin, store)
 	if errors.Is(err, vault.ErrForbidden) {
 		err = cmp.Or(s.Names.Require(in, authority.Write), err)
 	}
@@ -150,7 +171,7 @@ func (s *Service) writeIn(ctx context.Context, in vault.Scope, doc schema.Doc, o
 		return vault.Entry{}, err
 	}
 	if pin || opts.Base != "" || opts.Create || len(opts.Merge) > 0 {
-		unlock, err := s.lockDocument(ctx, documentKey{in.ID, cmp.Or(doc.Resource, doc.Path)})
+		unlock, err := s.lockDocument(ctx, in, w)
 		if err != nil {
 			return vault.Entry{}, err
 		}
@@ -185,7 +206,7 @@ func (s *Service) chooseParents(in vault.Scope, w *vault.Write, opts schema.Writ
 			current, err = s.Vault.Stat(in, base.Resource, item.ID{})
 		}
 		if current.Version != base.Version && !opts.Fork {
-			return cmp.Or(err, s.Conflict(current, "has changed since the version that was edited"))
+			return cmp.Or(err, s.Conflict(current, changedSince))
 		}
 	} else if !exists {
 		if len(opts.Merge) > 0 {
@@ -195,6 +216,15 @@ func (s *Service) chooseParents(in vault.Scope, w *vault.Write, opts schema.Writ
 		return nil
 	}
 	w.Resource, w.Parents = base.Resource, []item.ID{base.Version}
+	if opts.Base != "" && !opts.Fork {
+		w.Check = func() error {
+			now, err := s.Vault.Stat(in, base.Resource, item.ID{})
+			if err == nil && now.Version != base.Version {
+				return s.Conflict(now, changedSince)
+			}
+			return err
+		}
+	}
 	if byPath {
 		w.Path = ""
 	}

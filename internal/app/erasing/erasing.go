@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/comments"
@@ -15,6 +16,7 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/naming"
+	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/publishing"
 	"harborline/internal/app/settle"
@@ -101,7 +103,7 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 		return schema.Erased{}, err
 	}
 	at = s.Finder.OwnerOf(at, req.Doc, req.Version)
-	j := s.begin(ctx, at.Scope, req.DryRun)
+	j := s.begin(progress.Patient(ctx, time.Duration(req.Timeout)), at.Scope, req.DryRun)
 	j.out.Resource, j.out.Path = at.Resource.String(), req.Doc.Path
 	only, err := s.versionsMeant(at, req)
 	if err == nil {

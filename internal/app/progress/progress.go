@@ -12,6 +12,7 @@ import (
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/naming"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -45,6 +46,14 @@ func NewWait(opts schema.WriteOptions) (wait, error) {
 		}
 	}
 	return wait{}, schema.Errorf(schema.CodeInvalid, "cannot wait for %q", input.Clip(string(opts.Wait))).WithHint("use local, saved or replicated")
+}
+
+// leastPatience leaves a request that waits for no other peer the time for this device's own short writes to end.
+const leastPatience = 5 * time.Second
+
+// Patient returns a context in which a request waits for another write to its document no longer than its timeout.
+func Patient(ctx context.Context, timeout time.Duration) context.Context {
+	return await.WithPatience(ctx, max(cmp.Or(timeout, schema.DefaultTimeout), leastPatience))
 }
 
 // AwaitAll waits for some versions with one deadline, and gives each one's state to reached.

@@ -334,8 +334,8 @@ func (s *Service) List(space string) ([]schema.Publication, error) {
 	return list, nil
 }
 
-// MoveToPublic writes what the guard passed, which may be a cleaned copy. The original stays in its history.
-func (s *Service) MoveToPublic(ctx context.Context, at locate.Document, version item.ID, public vault.Scope, path string, content io.Reader) (vault.Entry, error) {
+// MoveToPublic begins such a move with what the guard passed, which may be a cleaned copy.
+func (s *Service) MoveToPublic(ctx context.Context, public vault.Scope, path string, content io.Reader) (vault.Entry, error) {
 	unlock, err := s.lockPublic(ctx, public)
 	if err != nil {
 		return vault.Entry{}, err
@@ -346,9 +346,5 @@ func (s *Service) MoveToPublic(ctx context.Context, at locate.Document, version 
 	} else if !errors.Is(err, vault.ErrNotFound) {
 		return vault.Entry{}, err
 	}
-	moved, err := s.Vault.Put(ctx, public, vault.Write{Path: path, New: true}, content)
-	if err == nil {
-		_, err = s.Vault.Supersede(context.WithoutCancel(ctx), at.Scope, at.Resource, []item.ID{version}, moved.Resource)
-	}
-	return moved, err
+	return s.Vault.Put(ctx, public, vault.Write{Path: path, New: true}, content)
 }

@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
-	"time"
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/describe"
@@ -22,6 +21,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
@@ -89,7 +89,7 @@ func (s Service) Remove(ctx context.Context, at schema.Doc, opts schema.WriteOpt
 		return schema.TreeWritten{}, err
 	}
 	return f.each(ctx, f, opts, func(doc schema.Document) (schema.Written, error) {
-		return f.Documents.Remove(ctx, ref(doc), schema.WriteOptions{Wait: schema.Pending})
+		return f.Documents.Remove(ctx, ref(doc), schema.WriteOptions{Wait: schema.Pending, Timeout: opts.Timeout})
 	})
 }
 
@@ -112,7 +112,7 @@ func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Writ
 		return schema.TreeWritten{}, err
 	}
 	return source.each(ctx, target, opts, func(doc schema.Document) (schema.Written, error) {
-		one := schema.WriteOptions{Wait: schema.Pending, Consent: opts.Consent}
+		one := schema.WriteOptions{Wait: schema.Pending, Timeout: opts.Timeout, Consent: opts.Consent}
 		if leaves && opts.Base != "" {
 			one.Base = doc.Version
 		}
@@ -189,17 +189,19 @@ func (f folder) each(ctx context.Context, target folder, opts schema.WriteOption
 		written.Blobs = nil
 		out.Documents = append(out.Documents, written)
 	}
-	deadline := time.Now().Add(cmp.Or(opts.Timeout, schema.DefaultTimeout))
-	for i := range out.Documents {
+	batch := progress.NewBatch(opts)
+	for i, doc := range f.docs {
 		w := &out.Documents[i]
-		opts.Timeout = max(time.Until(deadline), time.Nanosecond)
-		state, err := target.Progress.Await(ctx, target.scope.ID.String(), w.Version, opts)
-		if err = f.Publishing.ConfirmTakedown(ctx, w.Takedown, opts, err); err != nil && schema.CodeOf(err) != schema.CodeTimeout {
-			return out, describe.DoneHere(err)
+		version, err := item.ParseID(w.Version)
+		batch.Note(err)
+		w.State = batch.Await(ctx, target.Progress, target.scope.Space, version)
+		if f.scope != target.scope {
+			resource, err := item.ParseResourceID(doc.Resource)
+			batch.Note(err)
+			w.State = progress.Weaker(w.State, f.Documents.Moves().Await(ctx, vault.Doc{Scope: f.scope, Resource: resource}, batch))
 		}
-		if w.State = state; !state.Reached(out.State) {
-			out.State = state
-		}
+		_ = f.Publishing.ConfirmTakedown(ctx, w.Takedown, batch.Options(), opts.Check(w.State)) // Check reports it.
+		w.Trouble, out.State = batch.Trouble, progress.Weaker(out.State, w.State)
 	}
 	return out, out.Check(opts)
 }

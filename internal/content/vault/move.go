@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,32 +14,27 @@ import (
 // ErrMoved is a write to where a document was before it moved to another scope.
 var ErrMoved = errors.New("the document has been moved elsewhere")
 
-// Move renames a document. Within a scope it keeps its resource and history. In
-// another scope it is a new document, and the old one is deleted for good: an edit
-// that is made meanwhile is left behind, and does not bring it back.
-//
-// If the result has a Version, the new document is there even if there is an error.
-func (v *Vault) Move(ctx context.Context, from Scope, resource item.ResourceID, to Scope, path string) (Entry, error) {
-	target, err := v.begin(ctx, to)
+// Rename gives a document another path in its scope.
+func (v *Vault) Rename(ctx context.Context, in Scope, resource item.ResourceID, path string) (Entry, error) {
+	target, err := v.reserve(ctx, in, path, resource)
 	if err != nil {
 		return Entry{}, err
 	}
 	defer target.end()
-	if err := target.take(turn{scope: target.s, path: path}); err != nil {
-		return Entry{}, err
+	return target.rewrite(Write{Resource: resource, Path: path}, func(e *edit) (document.Written, error) {
+		e.meta.Time = e.base.Time
+		return document.Written{Content: e.base.Content}, e.current()
+	})
+}
+
+// Copy begins a move: it makes a new document in another scope, and returns it with the versions that it stands for.
+// Pass those to [Vault.Supersede] once the copy is safe.
+func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, to Scope, path string) (copied Entry, seen []item.ID, _ error) {
+	target, err := v.reserve(ctx, to, path, resource)
+	if err != nil {
+		return Entry{}, nil, err
 	}
-	if there, err := target.s.lookup(path); err == nil && there.live() && there.doc.Resource != resource {
-		return Entry{}, fmt.Errorf("%w: remove or rename it first", ErrExists)
-	} else if err != nil && !errors.Is(err, ErrNotFound) {
-		return Entry{}, err
-	}
-	if from == to {
-		return target.rewrite(Write{Resource: resource, Path: path}, func(e *edit) (document.Written, error) {
-			e.meta.Time = e.base.Time
-			return document.Written{Content: e.base.Content}, e.current()
-		})
-	}
-	var moved Entry
+	defer target.end()
 	_, err = v.rewrite(ctx, from, resource, func(e *edit) (_ document.Written, err error) {
 		if err := e.current(); err != nil {
 			return document.Written{}, err
@@ -47,16 +43,35 @@ func (v *Vault) Move(ctx context.Context, from Scope, resource item.ResourceID, 
 		if !target.s.public {
 			w.Mode, w.Time = e.base.Mode, e.base.Time
 		}
-		moved, err = target.write(w, func(target *edit) (document.Written, error) {
+		copied, err = target.write(w, func(target *edit) (document.Written, error) {
 			d := target.draft()
 			d.Bulk = true // It may be one of a folder's thousands.
 			return d.Write(sized{e.base.NewReader(e.s.runs(e.base)), e.base.Size()})
 		})
-		// Once the copy is made, a caller that gives up must not leave the document in both places.
-		e.ctx = context.WithoutCancel(ctx)
-		return e.leaveFor(moved.Resource), err
+		seen = e.parents
+		return document.Written{}, cmp.Or(err, errUnchanged)
 	})
-	return moved, err
+	return copied, seen, err
+}
+
+// reserve begins an edit at a path that no other listed document has.
+func (v *Vault) reserve(ctx context.Context, in Scope, path string, resource item.ResourceID) (*edit, error) {
+	e, err := v.begin(ctx, in)
+	if err == nil {
+		err = e.take(turn{scope: e.s, path: path})
+	}
+	if err != nil {
+		return nil, err
+	}
+	there, err := e.s.lookup(path)
+	if err == nil && there.live() && there.doc.Resource != resource {
+		err = fmt.Errorf("%w: remove or rename it first", ErrExists)
+	}
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		e.end()
+		return nil, err
+	}
+	return e, nil
 }
 
 // current fails unless the edit's base is a listed document's latest version.
@@ -82,7 +97,7 @@ func (e *edit) leaveFor(successor item.ResourceID) document.Written {
 }
 
 // Supersede ends a document whose given versions have been taken into another, or
-// are not wanted there. Any other edit of it is left behind, as by Move.
+// are not wanted there. That is final: any other edit of it is left behind, and does not bring it back.
 func (v *Vault) Supersede(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, successor item.ResourceID) (Entry, error) {
 	w := Write{Resource: resource, Parents: seen, Action: document.MovedAway}
 	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) { return e.leaveFor(successor), nil })

@@ -31,6 +31,8 @@ type Write struct {
 	// of the write. Nil means the current version only: a concurrent edit stays
 	// a head until a write names it.
 	Parents []item.ID
+	// Check, if set, can refuse the write once its content has been read. This device makes no other write to the document meanwhile.
+	Check func() error
 	// Mode defaults to the parent's, and Time to now.
 	Mode   fs.FileMode
 	Time   time.Time
@@ -160,6 +162,9 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 		return Entry{}, err
 	}
 	written, err := fill(e)
+	if err == nil && w.Check != nil {
+		err = e.check(w)
+	}
 	var entry Entry
 	if errors.Is(err, errUnchanged) {
 		entry = e.base.entry()
@@ -170,6 +175,15 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 	}
 	entry.Path, entry.Heads = cmp.Or(name, entry.Path), append([]item.ID{entry.Version}, e.others...)
 	return entry, nil
+}
+
+func (e *edit) check(w Write) error {
+	if len(w.Parents) > 0 { // Otherwise it has its turn.
+		if err := e.take(turn{scope: e.s, resource: w.Resource}); err != nil {
+			return err
+		}
+	}
+	return w.Check()
 }
 
 // locate finds the base and the parents.

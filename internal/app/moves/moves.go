@@ -1,0 +1,242 @@
+// Package moves finishes the moves of documents to other scopes. A move makes a copy and then ends the original.
+// It ends it only once the copy is saved, so that the loss of this device leaves the document listed somewhere.
+package moves
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline/internal/app/home"
+	"harborline/internal/app/lifetime"
+	"harborline/internal/app/progress"
+	"harborline/internal/app/settle"
+	"harborline/internal/authority"
+	"harborline/internal/base/await"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// lookEvery paces the looks at the moves that no request is waiting for.
+const lookEvery = 250 * time.Millisecond
+
+// Move is one whose original has yet to end.
+type Move struct {
+	From vault.Doc `json:"from"`
+	// Seen are the versions that were copied.
+	Seen []item.ID `json:"seen"`
+	To   vault.Doc `json:"to"`
+	Copy item.ID   `json:"copy"`
+}
+
+// Open are the moves under way, by their originals. They are stored many at a time, since a folder may have thousands.
+type Open struct {
+	table home.Table[item.ResourceID, Move]
+	wake  await.Bell
+	// ending and storing keep two callers from doing the same.
+	ending  await.Locks[item.ResourceID]
+	storing sync.Mutex
+
+	mu      sync.Mutex
+	moves   map[item.ResourceID]Move
+	changed bool
+}
+
+// Load reads the moves that the last run left.
+func Load(h *home.Home) (*Open, error) {
+	table, err := home.LoadTable[item.ResourceID, Move](h, "moves.json")
+	if err != nil {
+		return nil, err
+	}
+	o := &Open{table: table, wake: await.NewBell(), moves: map[item.ResourceID]Move{}}
+	maps.Copy(o.moves, table.Get())
+	return o, nil
+}
+
+func (o *Open) lookup(original item.ResourceID) (Move, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	m, open := o.moves[original]
+	return m, open
+}
+
+func (o *Open) list() []Move {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Values(o.moves))
+}
+
+func (o *Open) edit(change func(map[item.ResourceID]Move)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	change(o.moves)
+	o.changed = true
+	o.wake.Ring()
+}
+
+// Service finishes moves.
+type Service struct {
+	Open    *Open
+	Settler settle.Settler
+
+	Life     *lifetime.Lifetime
+	Progress *progress.Tracker
+}
+
+// CheckFree refuses to move a document that is on its way elsewhere already.
+func (s Service) CheckFree(original item.ResourceID) error {
+	if _, open := s.Open.lookup(original); open {
+		return schema.Errorf(schema.CodeConflict, "it is being moved already, and stays here until its copy is saved").
+			WithHint("`harborline status` shows which peers are in reach")
+	}
+	return nil
+}
+
+// Add takes over a move whose copy has been made.
+func (s Service) Add(m Move) {
+	s.Open.edit(func(moves map[item.ResourceID]Move) { moves[m.From.Resource] = m })
+}
+
+// Run works until ctx ends.
+func (s Service) Run(ctx context.Context) {
+	for await.Sleep(ctx, lookEvery) == nil {
+		open := s.Open.list()
+		for _, m := range open {
+			s.Life.LogFailure("finishing a move", s.advance(ctx, m.From.Resource))
+		}
+		err := s.store(ctx)
+		if s.Life.LogFailure("storing moves", err); err == nil && len(open) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-s.Open.wake:
+			}
+		}
+	}
+}
+
+// Await waits for a document's end where it was moved from, and returns the state of that.
+// While the copy is not saved, the end is only owed, which counts as local.
+func (s Service) Await(ctx context.Context, original vault.Doc, b *progress.Batch) schema.State {
+	node, wanted := s.Settler.Node, b.Options()
+	if m, open := s.Open.lookup(original.Resource); open {
+		// A caller who waits for less is still spared seeing it in both places, unless the device is offline.
+		beyondHere := wanted.Wait != schema.Pending && (wanted.Wait != schema.Local || node.Freshness(m.To.Scope.Space, m.To.Scope.ID).State.Current())
+		if beyondHere && !s.mayEnd(m) {
+			bounded, cancel := s.Life.Bound(ctx, wanted.Timeout)
+			_, _ = node.Writes.Await(bounded, m.To.Scope.Space, m.Copy, replicate.Saved) // advance looks again
+			cancel()
+		}
+		b.Note(s.advance(context.WithoutCancel(ctx), original.Resource))
+	}
+	if _, open := s.Open.lookup(original.Resource); open {
+		if wanted.Wait == schema.Pending {
+			return schema.Pending
+		} else if err := s.store(context.WithoutCancel(ctx)); err != nil {
+			b.Note(err)
+			return schema.Pending
+		}
+		return schema.Local
+	}
+	end, err := s.Settler.Vault.Stat(original.Scope, original.Resource, item.ID{})
+	if err == nil && !end.Deleted {
+		err = errors.New("the document has been copied, but could not be ended where it was")
+	}
+	if b.Note(err); err != nil {
+		return schema.Local
+	}
+	return b.Await(ctx, s.Progress, original.Scope.Space, end.Version)
+}
+
+// mayEnd reports whether the copy is as safe as it can be.
+func (s Service) mayEnd(m Move) bool {
+	node := s.Settler.Node
+	return node.Writes.State(m.To.Scope.Space, m.Copy) >= replicate.Saved || IsAlone(node, s.Settler.Device, m.To.Scope)
+}
+
+// IsAlone reports whether no other peer may hold a scope, so that nothing written there is ever saved.
+func IsAlone(node *replicate.Node, self identity.DeviceID, in vault.Scope) (alone bool) {
+	_ = node.Graph(in.Space, func(g *authority.Graph) { // In an unknown space it is not.
+		alone = len(g.Hosts()) == 0 && !slices.ContainsFunc(g.Members(), func(device identity.DeviceID) bool {
+			return device != self && g.DeviceLevel(device, in.ID) >= authority.Read
+		})
+	})
+	return alone
+}
+
+// advance ends a move's original if it is time. It gives the move up if the copy, or the right to end the original, has gone.
+func (s Service) advance(ctx context.Context, original item.ResourceID) error {
+	if err := s.Open.ending.Lock(ctx, original); err != nil {
+		return err
+	}
+	defer s.Open.ending.Unlock(original)
+	m, open := s.Open.lookup(original)
+	if !open {
+		return nil
+	}
+	_, here := s.Settler.Node.Latest.Document(m.To.Scope.Space, m.To.Resource)
+	if here && !s.mayEnd(m) {
+		return nil
+	} else if here {
+		if err := s.end(ctx, m); err != nil && !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, replicate.ErrErased) {
+			return err
+		}
+	}
+	s.Open.edit(func(moves map[item.ResourceID]Move) { delete(moves, original) })
+	return nil
+}
+
+// end can be repeated after a crash.
+func (s Service) end(ctx context.Context, m Move) error {
+	v, from := s.Settler.Vault, m.From
+	if now, err := v.Stat(from.Scope, from.Resource, item.ID{}); err != nil {
+		return err
+	} else if now.Action == document.MovedAway && now.Successor == m.To.Resource {
+		return nil
+	}
+	if IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.
+		if _, err := s.Settler.Node.Writes.Await(ctx, m.To.Scope.Space, m.Copy, replicate.Local); err != nil {
+			return err
+		}
+	}
+	if _, err := v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
+		return err
+	}
+	// What fails here stays for review.
+	s.Life.LogFailure("moving concurrent versions", s.Settler.Follow(ctx, from.Scope, from.Resource, func(vault.Entry) bool { return true }))
+	return nil
+}
+
+// store makes the open moves durable, after the versions that began and ended them.
+func (s Service) store(ctx context.Context) error {
+	o := s.Open
+	o.storing.Lock()
+	defer o.storing.Unlock()
+	o.mu.Lock()
+	changed, moves := o.changed, map[item.ResourceID]Move(nil)
+	if o.changed = false; changed {
+		moves = maps.Clone(o.moves)
+	}
+	o.mu.Unlock()
+	if !changed || len(moves)+len(o.table.Get()) == 0 {
+		return nil
+	}
+	err := s.Settler.Node.Sync(ctx)
+	if err == nil {
+		err = o.table.Edit(func(stored map[item.ResourceID]Move) error {
+			clear(stored)
+			maps.Copy(stored, moves)
+			return nil
+		})
+	}
+	if err != nil {
+		o.edit(func(map[item.ResourceID]Move) {})
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package peer_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/peer"
+	"harborline/tools/testnet"
+)
+
+var hurried = client.WriteOptions{Timeout: 200 * time.Millisecond, Consent: client.Consent{Confirmed: true}}
+
+// withArchive gives Ana a second space, on a host of its own.
+func (c *colleagues) withArchive() *testnet.Peer {
+	host := testnet.Community(c.T, 1)[0]
+	newSpace(c.T, c.ana, "archive", host)
+	c.ana.Write("archive:welcome", "welcome", client.Saved)
+	return host
+}
+
+func (c *colleagues) leaveAnaAlone() {
+	for _, p := range []*testnet.Peer{c.ben, c.cat, c.host} {
+		p.Stop()
+	}
+}
+
+func TestAMoveEndsTheOriginalOnlyOnceTheCopyIsSaved(t *testing.T) {
+	c := newColleagues(t)
+	host := c.withArchive()
+	host.Stop()
+	moved, err := c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("archive:story.md"), hurried)
+	if wantCode(t, err, client.CodeTimeout); moved.State != client.Local {
+		t.Errorf("the move is %s", moved.State)
+	}
+	c.ana.Write("news:later.md", "later", client.Saved)
+	c.ana.Stop()
+	c.awaitPaths(c.ben, "news", "later.md", "story.md")
+
+	host.Start()
+	c.ana.Start().AwaitText("archive:story.md", draft)
+	c.awaitPaths(c.ben, "news", "later.md")
+}
+
+func TestAMoveIsOnlyAsSafeAsTheEndOfItsOriginal(t *testing.T) {
+	c := newColleagues(t)
+	c.withArchive()
+	c.ana.Write("news:drafts/one.md", "one", client.Saved)
+	c.leaveAnaAlone()
+	moved, err := c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("archive:story.md"), hurried)
+	if wantCode(t, err, client.CodeTimeout); moved.State != client.Local {
+		t.Errorf("the move is %s", moved.State)
+	}
+	tree, err := c.ana.MoveTree(t.Context(), testnet.Doc("news:drafts"), testnet.Doc("archive:drafts"), hurried)
+	if wantCode(t, err, client.CodeTimeout); tree.State != client.Local {
+		t.Errorf("the move of a folder is %s", tree.State)
+	}
+}
+
+func TestAFolderWhoseWaitIsBrokenOffIsNotCalledSaved(t *testing.T) {
+	c := newColleagues(t)
+	c.ana.Write("news:drafts/one.md", "one", client.Saved)
+	c.leaveAnaAlone()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan client.TreeWritten)
+	go func() {
+		tree, _ := peer.Combined{Peer: c.ana.Running}.Trees().Remove(ctx, testnet.Doc("news:drafts"), client.WriteOptions{Wait: client.Replicated, Timeout: time.Hour})
+		result <- tree
+	}()
+	c.awaitPaths(c.ana, "news", "story.md")
+	cancel()
+	if tree := <-result; tree.State.Reached(client.Saved) {
+		t.Errorf("with no host, the deletion is %s", tree.State)
+	}
+}
+
+// stalledPut begins a write whose input stops after so many bytes, until finish is called.
+func (c *colleagues) stalledPut(doc client.Doc, bytes int, opts client.WriteOptions) (finish func() error) {
+	input, feed := io.Pipe()
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.ana.Running.Documents.Put(c.Context(), doc, input, opts)
+		result <- err
+	}()
+	must(io.WriteString(feed, strings.Repeat("x", bytes)))(c.T)
+	return func() error { return errors.Join(feed.Close(), <-result) }
+}
+
+func TestAConditionalWriteFailsIfItsBaseIsReplacedDuringTheUpload(t *testing.T) {
+	c := newColleagues(t)
+	finish := c.stalledPut(client.Doc{Scope: "news", Resource: c.story.Resource}, 3<<20, client.WriteOptions{Base: c.story.Version})
+	c.ben.Write("news:story.md", bensEdit, client.Saved)
+	c.ana.AwaitText("news:story.md", bensEdit)
+	wantCode(t, finish(), client.CodeConflict)
+}
+
+func TestOfTwoWritesOnOneBaseOneSucceedsHoweverTheyNameTheDocument(t *testing.T) {
+	c := newColleagues(t)
+	opts := client.WriteOptions{Base: c.story.Version}
+	finish := c.stalledPut(client.Doc{Scope: "news", Resource: c.story.Resource}, 3<<20, opts)
+	opts.Timeout = time.Second
+	_, err := c.ana.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(anasEdit), opts)
+	if first := finish(); (first == nil) == (err == nil) {
+		t.Errorf("one write gave %v, and the other %v", first, err)
+	}
+}
+
+func TestAStalledPutHoldsNoOtherRequestPastItsTimeout(t *testing.T) {
+	c, doc := newColleagues(t), testnet.Doc("news:story.md")
+	finish := c.stalledPut(doc, 1000, client.WriteOptions{})
+	c.ana.Write("news:story.md", anasEdit, client.Saved)
+	if err := finish(); err != nil {
+		t.Fatal(err)
+	}
+	finish = c.stalledPut(doc, 3<<20, client.WriteOptions{})
+	_, err := c.ana.Remove(t.Context(), doc, client.WriteOptions{Timeout: time.Second})
+	wantCode(t, err, client.CodeUnavailable)
+	_, err = c.ana.Erase(t.Context(), client.EraseRequest{Doc: doc, Waiting: client.Waiting{Timeout: client.Duration(time.Second)}})
+	wantCode(t, err, client.CodeUnavailable)
+	if err := finish(); err != nil {
+		t.Fatal(err)
+	}
+}
