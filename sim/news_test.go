@@ -14,7 +14,7 @@ import (
 func (p *peer) checkNamed(to *peer, m protocol.Message, frame []byte) {
 	for _, g := range p.graphs {
 		_, saysVoid := m.(*protocol.Voids)
-		if g.Membership(to.id) != authority.Former {
+		if g.Membership(to.id) != authority.Former || p.handsOverTo(to, g) {
 			continue
 		}
 		for _, at := range g.Missing(g.Removal(to.id)) {

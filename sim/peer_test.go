@@ -101,6 +101,8 @@ type peer struct {
 	durable   store.Ref
 	received  map[item.ID]int
 	bytesIn   int
+	// successors have shown this process their lineage.
+	successors map[*peer]bool
 	// upsets counts the changes of its state that could have cost it an item.
 	upsets int
 	// destroyed has the scope of each item that this process has destroyed for an erasure.
@@ -155,7 +157,7 @@ func (p *peer) start() {
 	p.upsets++
 	p.boots = append(p.boots, boot{w.now, p.skew})
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
-	p.listed = map[item.ID]bool{}
+	p.listed, p.successors = map[item.ID]bool{}, map[*peer]bool{}
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	p.compared = map[identity.DeviceID]time.Time{}
@@ -378,7 +380,11 @@ func (p *peer) sent(to *peer, frame []byte) {
 	to.bytesIn += len(frame)
 	p.noteStanding(m)
 	p.checkScope(to, m)
-	p.checkNamed(to, m, frame)
+	if lineage, ok := m.(*protocol.Lineage); ok {
+		p.checkLineage(to, lineage)
+	} else {
+		p.checkNamed(to, m, frame)
+	}
 	if piece, ok := m.(*protocol.Piece); ok {
 		m = p.checkPiece(to, piece)
 	}
@@ -448,6 +454,7 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 	switch {
 	case p.destroyed[it.ID] == it.Scope:
 		p.w.t.Fatalf("%s sent an item that it had destroyed", p.name)
+	case p.handsOverTo(to, g):
 	case g == nil || g.Membership(to.id) != authority.Member || g.DeviceLevel(to.id, it.Scope) < authority.Hold:
 		p.w.t.Fatalf("%s sent %s an item that its own records forbid", p.name, to.name)
 	case slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool { return !g.Has(head) }):
@@ -494,7 +501,7 @@ func (p *peer) checkScope(to *peer, m protocol.Message) {
 		return
 	}
 	for _, g := range p.graphs {
-		if g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, set.Scope) >= authority.Hold &&
+		if p.handsOverTo(to, g) || g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, set.Scope) >= authority.Hold &&
 			(!set.Envelopes || g.IsHost(to.id)) {
 			return
 		}
@@ -514,7 +521,7 @@ func (p *peer) checkRecord(to *peer, raw []byte) {
 	r, err := authority.ParseTrusted(raw)
 	p.w.must(err)
 	g := p.graphs[r.Space()]
-	if g.Membership(to.id) != authority.Member && !g.Covers(g.Removal(to.id), r.ID()) {
+	if g.Membership(to.id) != authority.Member && !g.Covers(g.Removal(to.id), r.ID()) && !p.handsOverTo(to, g) {
 		p.w.t.Fatalf("%s sent %s a record from after its removal", p.name, to.name)
 	}
 }

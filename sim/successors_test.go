@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 )
 
@@ -39,13 +42,59 @@ func (d office) replaceOthers(count int, drained bool) {
 	}
 }
 
-func TestAHostThatReturnsAfterManyReplacementsIsNotNeededForEver(t *testing.T) {
+// checkLineage requires a host to show a former member nothing but the hosts' appointments, and the devices of those appointed.
+func (p *peer) checkLineage(to *peer, m *protocol.Lineage) {
+	for _, raw := range m.List {
+		r, err := authority.ParseTrusted(raw)
+		p.w.must(err)
+		g := p.graphs[r.Space()]
+		shows := r.Kind() == authority.KindGrant && r.ByHosts() && !r.Learner() || r.Kind() == authority.KindDevice && p.w.byID[r.Chain().Device()].community
+		if !shows || !g.IsHost(p.id) || g.Membership(to.id) != authority.Former {
+			p.w.t.Fatalf("%s showed %s a %v record as its lineage", p, to, r.Kind())
+		}
+	}
+	to.successors[p] = true
+}
+
+// handsOverTo reports whether this is a former member, to which a true host has shown its lineage.
+func (p *peer) handsOverTo(host *peer, g *authority.Graph) bool {
+	return p.successors[host] && g != nil && g.Membership(p.id) == authority.Former
+}
+
+// awayWithLastCopy has one host alone save a write and a note, whose author is then lost. The host goes down.
+func (d office) awayWithLastCopy() (away *peer, saved []item.ID) {
+	away, lost := d.peers[0], d.w.person("lost")
+	d.owner.start()
+	d.staff(lost)
+	d.converge(time.Minute)
+	d.owner.crash()
+	d.w.net.split(away, lost)
+	saved = append(saved, d.save(lost, d.root, "story").entry.Version)
+	note, err := lost.vault.SetNote(vault.Scope{Space: d.id, ID: d.root}, "name", []byte("legal"))
+	d.w.must(err)
+	lost.settle()
+	saved = append(saved, note)
+	d.writes = d.writes[:len(d.writes)-1] // Nobody else can have it for now.
+	d.w.run(20 * time.Second)
+	away.node.Commit()
+	lost.crash()
+	away.crash()
+	for _, p := range slices.Concat(d.peers[1:], []*peer{d.ada, d.ben}) { // What is on its way would still arrive.
+		p.restart()
+	}
+	d.w.net.heal()
+	if d.w.run(10 * time.Second); d.peers[1].stored[note] != 0 || d.peers[1].stored[saved[0]] != 0 {
+		d.w.t.Fatal("the host does not have the only copy")
+	}
+	return away, saved
+}
+
+func TestAHostThatReturnsAfterManyReplacementsHandsOverItsLastCopy(t *testing.T) {
 	for _, drained := range []bool{false, true} {
-		for later := 1; later <= 3; later++ {
+		for later := 1; later <= 5; later++ {
 			t.Run(fmt.Sprintf("%d later, drained: %v", later, drained), func(t *testing.T) {
 				w, d := newOffice(t, 3, 3, 3)
-				away := d.peers[0]
-				away.node.Commit()
+				away, saved := d.awayWithLastCopy()
 				d.replace(away, false)
 				d.replaceOthers(later, drained)
 				away.start()
@@ -53,23 +102,23 @@ func TestAHostThatReturnsAfterManyReplacementsIsNotNeededForEver(t *testing.T) {
 				d.findsHosts(away)
 				w.run(time.Minute)
 				st := d.statusAt(away)
-				if st.Membership != authority.Former || st.Needed || away.node.Copies() != (replicate.Copies{}) {
-					t.Errorf("it is %v, needed: %v, with %+v", st.Membership, st.Needed, away.node.Copies())
+				if st.Membership != authority.Former || st.Needed || st.Bytes > 0 || away.node.Copies() != (replicate.Copies{}) {
+					t.Errorf("it is %v, needed: %v, with %d bytes and %+v", st.Membership, st.Needed, st.Bytes, away.node.Copies())
 				}
-				if st.Outlived != (st.Bytes > 0) || st.Outlived != (later == 3) {
-					t.Errorf("it keeps %d bytes, and is outlived: %v", st.Bytes, st.Outlived)
+				for _, host := range d.hosts() {
+					if slices.ContainsFunc(saved, func(id item.ID) bool { return host.stored[id] == 0 }) {
+						t.Errorf("%s lacks what only the returning host had", host)
+					}
 				}
 			})
 		}
 	}
 }
 
-// An owner may remove a host that has the only copy, so the word of later hosts says nothing of what it holds.
-func TestAHostThatAnOwnerRemovedStaysNeededThoughItsSuccessorsAreWell(t *testing.T) {
+// An owner may remove a host that has the only copy, so later hosts that are well say nothing of what it holds.
+func TestAHostThatAnOwnerRemovedStaysNeededUntilItsSuccessorsHaveAll(t *testing.T) {
 	w, d := newOffice(t, 3, 3, 3)
-	away := d.peers[0]
-	away.node.Commit()
-	away.crash()
+	away, saved := d.awayWithLastCopy()
 	d.owner.start()
 	w.run(10 * time.Second)
 	w.must(d.remove(d.owner, away, d.root))
@@ -79,11 +128,38 @@ func TestAHostThatAnOwnerRemovedStaysNeededThoughItsSuccessorsAreWell(t *testing
 	w.run(10 * time.Second)
 	d.owner.crash()
 	d.replaceOthers(2, false)
+	for _, host := range d.hosts() {
+		host.setQuota(1)
+	}
 	away.start()
 	d.findsHosts(away)
 	if w.run(time.Minute); !d.statusAt(away).Needed {
 		t.Errorf("it is not needed: %+v", d.statusAt(away))
 	}
+	for _, host := range d.hosts() {
+		host.setQuota(0)
+	}
+	w.within(2*time.Minute, "it has handed over", func() bool { return !d.statusAt(away).Needed })
+	if have := slices.DeleteFunc(d.hosts(), func(p *peer) bool { return p.stored[saved[0]] == 0 }); len(have) < 2 {
+		t.Errorf("only %v have its write", have)
+	}
+}
+
+func TestAMemberErasesThoughEveryHostWasReplacedAfterItsRemoval(t *testing.T) {
+	w, d := newOffice(t, 3, 3, 3)
+	away := w.person("away")
+	d.owner.start()
+	w.must(d.grant(d.owner, away, d.root, authority.Read))
+	d.converge(20 * time.Second)
+	away.node.Commit()
+	away.crash()
+	w.must(d.remove(d.owner, away, d.root))
+	w.run(10 * time.Second)
+	d.owner.crash()
+	d.replaceOthers(4, false)
+	away.start()
+	d.findsHosts(away)
+	w.within(time.Minute, "it has erased the space", func() bool { return d.statusAt(away).Membership == authority.Former && d.statusAt(away).Bytes == 0 })
 }
 
 func TestAMemberWhoIsRemovedWhileAwayErasesThoughItKnewNoneOfTheHosts(t *testing.T) {
@@ -101,4 +177,23 @@ func TestAMemberWhoIsRemovedWhileAwayErasesThoughItKnewNoneOfTheHosts(t *testing
 	away.start()
 	d.findsHosts(away)
 	w.within(time.Minute, "it has erased the space", func() bool { return d.statusAt(away).Membership == authority.Former && d.statusAt(away).Bytes == 0 })
+}
+
+func TestADismissedHostHandsOverAnErasureThatOnlyItHas(t *testing.T) {
+	w, d := newOffice(t, 4, 3, 3)
+	away, lost := d.peers[0], d.ada
+	mistake := d.save(lost, d.root, "mistake")
+	w.run(10 * time.Second)
+	w.net.split(away, lost)
+	w.run(time.Minute) // Their connections end, so nothing crosses late.
+	d.erase(lost, mistake, true)
+	w.run(5 * time.Second)
+	orders := away.node.Reader.Items(d.id, d.root, item.Erasure)
+	lost.crash()
+	w.within(10*time.Minute, "the host is replaced", func() bool { return !d.ben.graphs[d.id].IsHost(away.id) })
+	w.net.heal()
+	w.within(2*time.Minute, "it has handed over", func() bool { return d.statusAt(away).Bytes == 0 })
+	if len(orders) != 1 || d.peers[1].stored[orders[0]] == 0 {
+		t.Errorf("the hosts lack the order, of %d", len(orders))
+	}
 }

@@ -26,12 +26,18 @@ func (g *Graph) Learners() []identity.DeviceID {
 	return deviceIDs(g.holderDevices(), (*enrolment).learner)
 }
 
-// FailedLearners returns the devices that were learners, were never made hosts, and are no members now, in order.
-func (g *Graph) FailedLearners() []identity.DeviceID {
-	return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
-		return !e.member() && !slices.ContainsFunc(e.person.grants, (*grant).makesHost) &&
-			slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.record.Learner() })
-	})
+// FailedLearners returns the devices that are no members now, each with how often it has been a learner since it was last made a host.
+func (g *Graph) FailedLearners() map[identity.DeviceID]int {
+	failures := map[identity.DeviceID]int{}
+	for _, e := range g.holderDevices() {
+		for _, x := range e.person.grants {
+			promoted := func(later *grant) bool { return later.makesHost() && g.compareAge(later.at, x.at) > 0 }
+			if !e.member() && x.record.Learner() && !slices.ContainsFunc(e.person.grants, promoted) {
+				failures[e.chain.Device()]++
+			}
+		}
+	}
+	return failures
 }
 
 // Unwelcome returns, in order, the devices that the hosts must not choose: the members other than relays,

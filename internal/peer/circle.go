@@ -30,7 +30,7 @@ func (p *Peer) circle() mesh.Circle {
 	}
 	for _, space := range p.node.Spaces() {
 		_ = p.node.Graph(space, func(g *authority.Graph) {
-			for _, relay := range slices.Concat(g.Relays(), g.FormerRelays(), g.Learners(), g.FailedLearners()) {
+			for _, relay := range slices.Concat(g.Relays(), g.FormerRelays(), g.Learners(), slices.Collect(maps.Keys(g.FailedLearners()))) {
 				circle[relay] = max(circle[relay], mesh.Shown)
 			}
 			for _, host := range slices.Concat(g.Hosts(), g.FormerHosts()) {

@@ -39,7 +39,7 @@ func (d *Drain) Progress() schema.Drain {
 	out := schema.Drain{Draining: HostingOffer(d.Settings.Get().Policy, 0).Hosting == mesh.HostNobody, Stuck: []schema.StuckSpace{}}
 	directory := d.Mesh.Directory()
 	for _, status := range d.Node.Status() {
-		holds, stuck := status.HandingOver && !status.Outlived || status.Needed, schema.StuckSpace{Space: status.Space.String()}
+		holds, stuck := status.HandingOver || status.Needed, schema.StuckSpace{Space: status.Space.String()}
 		_ = d.Node.Graph(status.Space, func(g *authority.Graph) { // without its records, a space needs nothing
 			if g.IsHost(d.Device) || g.IsLearner(d.Device) {
 				holds, stuck.Owners, stuck.Reason = true, describe.IDs(g.Owners()), d.obstacle(g, status, directory)

@@ -227,31 +227,35 @@ func find(entries []mesh.Entry, key identity.DeviceID) (mesh.Entry, bool) {
 }
 
 // candidates returns the best n peers that are willing to be recruited. Those that have failed as learners come last.
+// One failure may only mean that it was no longer wanted. After each further one, it waits longer.
 func (l *look) candidates(ctx context.Context, action Action, n int) []identity.Card {
-	var unwelcome, failed []identity.DeviceID
-	_ = l.Node.Graph(l.council.Space, func(g *authority.Graph) { unwelcome, failed = g.Unwelcome(), g.FailedLearners() }) // a node never drops a graph
-	ranked := l.ranked
-	if action == Rebalance {
-		ranked, unwelcome = ranked[:min(len(ranked), mesh.OwnerPool)], append(unwelcome, failed...)
-	}
-	var fresh, tried []mesh.Entry
-	for _, e := range ranked {
-		switch {
-		case slices.Contains(unwelcome, e.Key):
-		case slices.Contains(failed, e.Key):
-			tried = append(tried, e)
-		default:
-			fresh = append(fresh, e)
-		}
-	}
+	var (
+		unwelcome []identity.DeviceID
+		failures  map[identity.DeviceID]int
+	)
+	_ = l.Node.Graph(l.council.Space, func(g *authority.Graph) { unwelcome, failures = g.Unwelcome(), g.FailedLearners() }) // a node never drops a graph
 	since := l.now.Sub(l.memory.recruited)
-	if len(failed) >= eagerFailures && since < min(l.Waits.Urgent<<min(len(failed)-eagerFailures, 10), l.Waits.Usual) {
+	if since < l.Waits.afterFailures(len(failures)-eagerFailures) {
 		return nil
 	}
-	if since >= l.Waits.Usual {
-		fresh = append(fresh, tried...)
+	ranked := l.ranked
+	if action == Rebalance {
+		ranked = ranked[:min(len(ranked), mesh.OwnerPool)]
 	}
-	return l.Network.Willing(ctx, fresh, l.council.Owners, n)
+	ranked = slices.DeleteFunc(slices.Clone(ranked), func(e mesh.Entry) bool {
+		failed := failures[e.Key]
+		return slices.Contains(unwelcome, e.Key) || action == Rebalance && failed > 0 || since < l.Waits.afterFailures(failed-eagerTries)
+	})
+	slices.SortStableFunc(ranked, func(a, b mesh.Entry) int { return failures[a.Key] - failures[b.Key] })
+	return l.Network.Willing(ctx, ranked, l.council.Owners, n)
+}
+
+// afterFailures is how long to recruit nobody, once so many more have failed than are tried at once.
+func (w Waits) afterFailures(excess int) time.Duration {
+	if excess < 0 {
+		return 0
+	}
+	return min(w.Urgent<<min(excess, 10), w.Usual)
 }
 
 // propose reports whether it asked the other hosts to approve a step.

@@ -21,6 +21,8 @@ const (
 	spareUplink = 0.5
 	// eagerFailures is how many learners may fail before each further one waits, since each is shown who belongs to the space.
 	eagerFailures = 3
+	// eagerTries is how often one peer may fail as a learner before each further try waits.
+	eagerTries = 2
 	// looksPerReview is how much more often a space is looked at while a step is due.
 	looksPerReview = 60
 	// proposalsPerReview is how often a step is proposed again.

@@ -112,8 +112,6 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if status.Needed {
 		out.Reason = "this peer is no longer a host, but is still needed: keep it on until most of the hosts have what it holds, and the space leaves `harborline ls`; " +
 			"if an owner removed it and the hosts below are gone too, ask an owner to add this peer again, so that it learns of their successors"
-	} else if status.Outlived {
-		out.Reason = "this peer was replaced, and so were all the hosts that it knew: the space no longer needs it, though its old copy stays on this disk"
 	} else if status.Listed && out.State != schema.InSync {
 		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
 	} else if out.State != schema.InSync {

@@ -394,3 +394,20 @@ func TestAnOrderIsFoundByEachTargetUntilItIsCut(t *testing.T) {
 		r.drop(1)
 	}
 }
+
+func TestAFileThatIsCutShortIsDiscardedBeforeItIsRead(t *testing.T) {
+	r := newRig(t, nil)
+	for range 12 { // Later changes reuse the first pages, so that a start may need none of the last.
+		r.add(20, 1, 2)
+	}
+	var used int64
+	r.must(r.file.Load().db.View(func(tx *bolt.Tx) error { used = tx.Size(); return nil }))
+	r.must(r.Close())
+	sound, page := r.bytes(), int64(os.Getpagesize())
+	for size := used - page; size > 4*page; size -= page {
+		r.must(os.WriteFile(path(r.dir, r.state), sound[:size], 0o600))
+		if r.reopen(); r.found.Discarded == nil {
+			t.Fatalf("a file with %d of its %d bytes was kept", size, used)
+		}
+	}
+}

@@ -84,6 +84,12 @@ func openFile(path string, key [32]byte, noSync bool) (_ *file, err error) {
 	f.db.AllocSize = 1 << 20
 	var salt []byte
 	err = f.db.View(func(tx *bolt.Tx) error {
+		// bbolt maps the file as it finds it. Pages beyond its end would be some other part of the process's memory.
+		if info, err := os.Stat(path); err != nil {
+			return err
+		} else if info.Size() < tx.Size() {
+			return fmt.Errorf("%w: it is cut short", ErrDamaged)
+		}
 		if b := tx.Bucket([]byte{byte(headTable)}); b != nil {
 			salt = slices.Clone(b.Get([]byte("salt")))
 		}

@@ -41,6 +41,8 @@ type View struct {
 	Paused bool
 	// Doubted is set if the receiver's appointment as a host is not known to be confirmed.
 	Doubted bool
+	// Successor is set if the sender is a former member, and the receiver has shown by its lineage that it was made a host since.
+	Successor bool
 	// Lease is the sender's lease of the space, or nil.
 	Lease Lease
 	// Hosting is set if the sender is a live host, and Latest has the supported
@@ -70,7 +72,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //
 // Content, which includes its digests, IDs and keys, goes out only if:
 //
-//  1. the receiver may hold the scope by the sender's records now;
+//  1. the receiver may hold the scope by the sender's records now, or is a former member's successor;
 //  2. the sender holds every authority head that the item cites;
 //  3. the two agree about the graph;
 //  4. the sender knows of no records that it lacks, unless this is a live write passing through;
@@ -79,7 +81,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 // An envelope goes only to hosts and to its addressee, while a live grant opens keys that old.
 // Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
-// that removed it and that cut's past, and answers to what it hands over or retires.
+// that removed it and that cut's past, the hosts' lineage since, and answers to what it hands over or retires.
 // A stranger gets what it would get about a space that does not exist, and
 // public documents by a rule of their own.
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
@@ -107,6 +109,11 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 			ids[i] = r.ID()
 		}
 		return allow(v.mayKnow(to, ids...))
+	case *protocol.Lineage:
+		return allow(v.membership(to) == authority.Former && !slices.ContainsFunc(m.List, func(raw []byte) bool {
+			id, err := authority.IDOf(raw)
+			return err != nil || !v.Graph.InLineage(id)
+		}))
 	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dated:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
@@ -176,6 +183,9 @@ func (v View) membership(to identity.DeviceID) authority.Membership {
 	if v.Graph == nil {
 		return authority.Stranger
 	}
+	if v.Successor {
+		return authority.Member
+	}
 	return v.Graph.Membership(to)
 }
 
@@ -213,7 +223,7 @@ func (v View) Content(to identity.DeviceID, scope authority.ScopeID) Verdict {
 
 func (v View) content(to identity.DeviceID, scope authority.ScopeID) Verdict {
 	switch {
-	case !Holds(v.Graph, to, scope): // Rule 1.
+	case !v.Successor && !Holds(v.Graph, to, scope): // Rule 1.
 		return Drop
 	case !v.Agreed: // Rule 3.
 		return Wait
@@ -226,7 +236,7 @@ func (v View) content(to identity.DeviceID, scope authority.ScopeID) Verdict {
 }
 
 func (v View) serves(to identity.DeviceID, scope authority.ScopeID) bool {
-	if v.leased() {
+	if v.leased() || v.Successor {
 		return true
 	}
 	if scope == v.Graph.Space().Public() { // Anyone may read that.
@@ -246,7 +256,7 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 	if v.Graph == nil || v.Graph.Space() != it.Space || !v.holdsAll(it.Heads) { // Rule 2.
 		return Drop
 	}
-	if it.Kind == item.Envelope && (it.To != to && !IsHost(v.Graph, to) || it.To == to && !delivers(v.Graph, it)) {
+	if it.Kind == item.Envelope && (it.To != to && !v.Successor && !IsHost(v.Graph, to) || it.To == to && !delivers(v.Graph, it)) {
 		return Drop
 	}
 	return v.Foresee(to, it.Scope, it.Kind, live)

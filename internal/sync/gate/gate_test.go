@@ -198,3 +198,11 @@ func TestCutOvertakesAWriteUnderWay(t *testing.T) {
 		t.Fatal("the cut counted as seen while a forbidden write was under way")
 	}
 }
+
+func TestALineageCarriesNoOtherRecord(t *testing.T) {
+	s := newStory(t)
+	s.expect(&protocol.Lineage{}, s.former)
+	for i := range s.g.Len() {
+		s.expect(&protocol.Lineage{List: [][]byte{s.g.At(i).Bytes()}})
+	}
+}

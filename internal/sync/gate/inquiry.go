@@ -12,8 +12,8 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
-// An inquiry asks one peer whether it hosts one space. It is the space's fingerprint, and then the asker's key and
-// signature, sealed under a key that is derived from the space's ID. So a peer that does not know the space does not learn who asks.
+// An inquiry asks one peer whether it hosts one space. It is the space's fingerprint, and then the asker's signature and
+// chain, sealed under a key that is derived from the space's ID. So a peer that does not know the space does not learn who asks.
 
 const inquiryDomain = "inquiry"
 
@@ -35,22 +35,33 @@ func Inquire(device *identity.Device, space authority.SpaceID, host identity.Dev
 	if err != nil {
 		return nil, err
 	}
-	fingerprint, asker, signature := FingerprintOf(space, host), device.ID(), device.Sign(inquiryDomain, slices.Concat(space[:], host[:]))
-	return aead.Seal(fingerprint[:], nil, slices.Concat(asker[:], signature[:]), nil), nil
+	fingerprint, signature := FingerprintOf(space, host), device.Sign(inquiryDomain, slices.Concat(space[:], host[:]))
+	return aead.Seal(fingerprint[:], nil, slices.Concat(signature[:], device.Chain().Marshal()), nil), nil
 }
 
-// inquirer opens the sealed part of an inquiry, and returns the device that signed it.
-func inquirer(sealed []byte, space authority.SpaceID, self identity.DeviceID) (asker identity.DeviceID, ok bool) {
+// inquirer opens the sealed part of an inquiry, and returns the chain of the device that signed it.
+func inquirer(sealed []byte, space authority.SpaceID, self identity.DeviceID) (asker identity.Chain, ok bool) {
+	const signatureSize = 64
 	aead, err := inquiryCipher(space, self)
 	if err != nil {
 		return asker, false
 	}
 	plain, err := aead.Open(nil, nil, sealed, nil)
-	if err != nil || len(plain) != len(asker)+64 {
+	if err != nil || len(plain) < signatureSize {
 		return asker, false
 	}
-	asker = identity.DeviceID(plain)
-	return asker, identity.Verify(asker, inquiryDomain, slices.Concat(space[:], self[:]), [64]byte(plain[len(asker):]))
+	asker, err = identity.ParseChain(plain[signatureSize:])
+	return asker, err == nil && identity.Verify(asker.Device(), inquiryDomain, slices.Concat(space[:], self[:]), [signatureSize]byte(plain))
+}
+
+// mayFind reports whether a device may learn that this peer hosts a space. One that a member has just recovered
+// is in no record yet, and would be enrolled as soon as it called.
+func (v View) mayFind(asker identity.Chain) bool {
+	if Decide(asker.Device(), v, &protocol.Open{}) == Send {
+		return true
+	}
+	_, enrols := v.Graph.Enrol(asker)
+	return enrols
 }
 
 // Answer returns the fingerprints of the spaces that some inquiries are about, if this peer hosts them and may name them to the asker.
@@ -66,7 +77,7 @@ func (w Window) Answer(inquiries [][]byte, self identity.DeviceID) (list []Finge
 		if sealed[fingerprint] == nil {
 			return
 		}
-		if asker, ok := inquirer(sealed[fingerprint], v.Graph.Space(), self); ok && Decide(asker, v, &protocol.Open{}) == Send {
+		if asker, ok := inquirer(sealed[fingerprint], v.Graph.Space(), self); ok && v.mayFind(asker) {
 			list = append(list, fingerprint)
 		}
 	})

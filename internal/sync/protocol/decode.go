@@ -118,6 +118,8 @@ func (d *decoder) message(t tag) Message {
 		return d.votes()
 	case tagVoids:
 		return &Voids{IDs: d.recordIDs(MaxRecords)}
+	case tagLineage:
+		return (*Lineage)(d.records())
 	case tagMotion:
 		return &Motion{Raw: d.Rest()}
 	case tagApproval:

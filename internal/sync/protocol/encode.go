@@ -60,6 +60,7 @@ const (
 	tagPiece
 	tagMotion
 	tagApproval
+	tagLineage
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

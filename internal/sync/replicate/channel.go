@@ -44,6 +44,7 @@ type channel struct {
 	// Authority.
 	admission admission
 	records   recordFlow
+	lineage   lineage
 	checks    checks
 	votes     voteFlow
 	lease     channelLease
@@ -181,8 +182,13 @@ func (c *channel) detach() {
 // reassess brings the channel in line with the graph.
 func (c *channel) reassess() {
 	s := c.space
-	c.host = gate.IsHost(s.graph, c.link.peer)
-	c.records.reassess(s.graph.Membership(c.link.peer))
+	membership := s.graph.Membership(c.link.peer)
+	if c.host = gate.IsHost(s.graph, c.link.peer); c.withSuccessor() {
+		c.host, membership = true, authority.Member
+	} else if !c.heedsLineage() {
+		c.lineage.theirs = authority.Successors{}
+	}
+	c.records.reassess(membership)
 	c.compare.sets = append(c.compare.sets, make([]comparison, len(s.sets)-len(c.compare.sets))...)
 	for _, set := range s.sets {
 		shared := set.scope.held && (!set.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, set.scope)
@@ -209,12 +215,13 @@ func (c *channel) view() gate.View {
 		return gate.View{}
 	}
 	return gate.View{
-		Graph:   s.graph,
-		Invited: c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer)),
-		Agreed:  c.answered() && c.records.allSent(),
-		Paused:  s.fresh.Paused(),
-		Lease:   lease{s},
-		Doubted: c.host && s.pending.doubts(c.link.peer),
+		Graph:     s.graph,
+		Invited:   c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer)),
+		Agreed:    c.answered() && c.records.allSent(),
+		Paused:    s.fresh.Paused(),
+		Lease:     lease{s},
+		Successor: c.withSuccessor(),
+		Doubted:   c.host && s.pending.doubts(c.link.peer),
 	}
 }
 

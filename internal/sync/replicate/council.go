@@ -174,7 +174,12 @@ func (s *space) filledLearner() bool {
 		return false
 	}
 	primary, state := s.routes.primary, s.fresh.Overall(s.n.now).State
-	return state.Current() || state == freshness.CutOff && primary != nil && primary.serves() && primary.inSync()
+	return state.Current() || primary != nil && primary.inSync() && (state == freshness.CutOff && primary.serves() || primary.fullButReady())
+}
+
+// fullButReady reports whether the other end is a host that takes nothing more, and serves what it has.
+func (c *channel) fullButReady() bool {
+	return c.host && c.theirs&unwilling == protocol.NoRoom && c.theirs&protocol.Ready != 0
 }
 
 // crossedAppointment returns the change that a new record would have made, if it appoints a host and a pending dismissal of

@@ -17,9 +17,9 @@ import (
 // a version's ancestors, so the usual case costs one ID for each document.
 //
 // An item is safe once two live holders have it. A dismissed host also waits until most of the hosts have it,
-// and gives them the keys and vouches, which no device may have fetched yet.
+// and gives them what belongs to no document too, which no device may have fetched yet.
 type handOver struct {
-	// tips are the items that are not safe yet: the latest versions, and a dismissed host's keys and vouches.
+	// tips are the items that are not safe yet: the latest versions, and a dismissed host's other items.
 	tips []*entry
 	// byHost is set if this node lost the scope as a host.
 	byHost bool
@@ -143,38 +143,20 @@ func (h *handOver) done(sc *scope) bool {
 		!slices.ContainsFunc(sc.s.channels, func(c *channel) bool { return c.host && c.link.well() })
 }
 
-// keysAndVouches returns what a dismissed host hands over besides the documents.
-func (sc *scope) keysAndVouches() []*entry {
+// besidesDocuments returns the keys, notes, vouches and erasures that a dismissed host hands over.
+// Thinnings are left out, since without one the hosts only keep more.
+func (sc *scope) besidesDocuments() []*entry {
+	x := &sc.erasures
 	return slices.DeleteFunc(slices.Clone(sc.keysAndNotes), func(e *entry) bool {
-		return e.kind != item.Epoch && e.kind != item.Envelope && e.kind != item.Vouch || e.beyondHandOver()
+		return e.beyondHandOver() || e.kind == item.Erasure && x.onlyThinnings(e.id) || e.kind == item.Erased && x.onlyThinnings(x.reported[e]...)
 	})
 }
 
 // dismissed reports whether this node was a host, and is none now.
 func (s *space) dismissed() bool { return slices.Contains(s.graph.FormerHosts(), s.n.self) }
 
-// needed reports whether the space still depends on this dismissed host.
-func (s *space) needed() bool { return s.unreleased() && !s.outlived() }
-
-// outlived reports whether the hosts replaced this one, and have all been replaced in turn. It is told of no later record, so it
-// may send their successors nothing. Each of those was filled before it was appointed. Their word deletes nothing here.
-func (s *space) outlived() bool {
-	successors := 0
-	for _, c := range s.channels {
-		switch {
-		case !c.link.well() || c.theirs == 0 || c.theirs&protocol.Removed != 0:
-		case c.host:
-			return false
-		case c.opener && c.membership == authority.Stranger && c.theirs&protocol.Current != 0:
-			successors++
-		}
-	}
-	return successors > 0 && 2*successors > len(s.graph.Hosts()) &&
-		!slices.ContainsFunc(s.graph.Removal(s.n.self), func(id authority.RecordID) bool { return !s.graph.Record(id).ByHosts() })
-}
-
-// unreleased reports whether this dismissed host has yet to hand over what it holds, or to have its vote counted.
-func (s *space) unreleased() bool {
+// needed reports whether this dismissed host has yet to hand over what it holds, or to have its vote counted.
+func (s *space) needed() bool {
 	return s.graph != nil && !s.host && s.dismissed() &&
 		(s.pending.concerns(s.n.self) || slices.ContainsFunc(s.scopes, func(sc *scope) bool { return sc.handOver != nil }))
 }

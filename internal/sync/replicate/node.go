@@ -63,6 +63,8 @@ type Config struct {
 	// Admit says whether a community peer hosts for these owners. Nil admits all.
 	// It is called under the node's lock.
 	Admit func(owners []identity.PersonID) bool
+	// Hosted says whether it took a space on before its store was lost. It takes that back whatever Admit says. It may be nil.
+	Hosted func(authority.SpaceID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
 	// Overhead, if set, replaces maxOverheadBytes. It is for tests.
@@ -125,12 +127,13 @@ type Node struct {
 	uplink      uplink.Scheduler
 	queuedItems uint64
 
-	links   []*Link
-	watch   linkWatch
-	dialer  dialer
-	offers  map[authority.SpaceID]*offer
-	offered int // bytes of records of spaces not yet adopted
-	strange strangeLoad
+	links    []*Link
+	watch    linkWatch
+	dialer   dialer
+	offers   map[authority.SpaceID]*offer
+	declined declinedOffers
+	offered  int // bytes of records of spaces not yet adopted
+	strange  strangeLoad
 
 	disk        disk
 	archiver    archiver
@@ -261,13 +264,14 @@ func (n *Node) Tick() time.Time {
 	n.disk.tick()
 	n.carried.Trim(n.now)
 	n.Budget.tick()
+	n.declined.tick(n)
 	for _, s := range n.order {
 		if n.reached(s.next) {
 			s.tick()
 		}
 	}
 	next := earlier(earlier(n.watch.at, n.disk.lazyAt), n.uplink.Next())
-	next = earlier(next, n.Budget.planAt)
+	next = earlier(earlier(next, n.Budget.planAt), n.declined.checkAt)
 	for _, s := range n.order {
 		next = earlier(next, s.next)
 	}

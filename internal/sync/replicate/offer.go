@@ -3,8 +3,10 @@ package replicate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 )
 
@@ -51,10 +53,10 @@ func (a *admission) consider(records []*authority.Record) error {
 			return err
 		}
 	}
-	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
-	if full || (n.cfg.Admit != nil && !n.cfg.Admit(g.Owners())) {
+	if !n.admits(c.spaceID, g.Owners()) {
 		a.dropOffer()
-		a.declined = true
+		a.declined, a.owners = true, g.Owners()
+		n.declined.add(c)
 		c.wake()
 		return nil
 	}
@@ -64,6 +66,38 @@ func (a *admission) consider(records []*authority.Record) error {
 	a.dropOffer()
 	c.votes.marked = g.Void()
 	return n.space(c.spaceID).apply(allRecords(g), c)
+}
+
+// admits reports whether the operator's policy and quota let this node take a space on.
+func (n *Node) admits(space authority.SpaceID, owners []identity.PersonID) bool {
+	full := n.cfg.Quota > 0 && n.bytes >= n.cfg.Quota
+	return !full && (n.cfg.Admit == nil || n.cfg.Admit(owners)) || n.cfg.Hosted != nil && n.cfg.Hosted(space)
+}
+
+// declinedOffers are the channels on which this node has said no. The policy may change, and room may come.
+type declinedOffers struct {
+	channels []*channel
+	checkAt  time.Time
+}
+
+func (d *declinedOffers) add(c *channel) {
+	if d.channels = append(d.channels, c); len(d.channels) == 1 {
+		d.checkAt = c.link.n.now.Add(diskRetry)
+		c.link.n.wakeAt(d.checkAt)
+	}
+}
+
+// tick ends the connections whose offers would be taken now. Their records were dropped, and come again only on a new one.
+func (d *declinedOffers) tick(n *Node) {
+	if !n.reached(d.checkAt) {
+		return
+	}
+	d.channels, d.checkAt = slices.DeleteFunc(d.channels, func(c *channel) bool { return c.closed }), time.Time{}
+	for _, c := range d.channels {
+		if d.checkAt = n.now.Add(diskRetry); n.spaces[c.spaceID] != nil || n.admits(c.spaceID, c.admission.owners) {
+			c.link.port.Close()
+		}
+	}
 }
 
 func (a *admission) joinOffer(records []*authority.Record) error {

@@ -412,7 +412,7 @@ func (ps *pendingRecords) sendChecks() {
 	voters := ps.voters()
 	changing := len(voters.Changing) > 0
 	for _, c := range ps.space.channels {
-		if voters.Has(c.link.peer) || voters.Len() == 0 && c.membership == authority.Member || changing && ps.space.graph.IsOwner(c.link.peer) {
+		if voters.Has(c.link.peer) || c.withSuccessor() || voters.Len() == 0 && c.membership == authority.Member || changing && ps.space.graph.IsOwner(c.link.peer) {
 			c.checks.due = true
 			c.wake()
 		}

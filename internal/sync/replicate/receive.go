@@ -84,6 +84,8 @@ func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() erro
 		return l.prepareHello(m)
 	case *protocol.RawRecords:
 		return l.prepareRecords(number, m)
+	case *protocol.Lineage:
+		return l.prepareLineage(number, m)
 	case *protocol.Votes:
 		return l.prepareVotes(number, m)
 	case *protocol.Item:

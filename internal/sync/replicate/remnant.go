@@ -203,7 +203,7 @@ func (h *handOver) owed(sc *scope) []*entry {
 		}
 	}
 	if h.byHost {
-		list = append(sc.keysAndVouches(), list...)
+		list = append(sc.besidesDocuments(), list...)
 	}
 	return list
 }

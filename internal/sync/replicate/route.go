@@ -229,7 +229,7 @@ func (rt *routes) toHosts() bool {
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
-	case s.fresh.DoubtsDisk(), s.unreleased():
+	case s.fresh.DoubtsDisk(), s.needed():
 		need = len(candidates)
 	case s.graph != nil && rt.takesShortcuts():
 		need = len(candidates)

@@ -243,7 +243,7 @@ func (s *space) tick() {
 
 // holds reports whether a device may hold one of the space's scopes, and is meant to.
 func (s *space) holds(device identity.DeviceID, sc *scope) bool {
-	return gate.Holds(s.graph, device, sc.id) && !s.graph.IsRelay(device)
+	return gate.Holds(s.graph, device, sc.id) && !s.graph.IsRelay(device) || s.hasSuccessor(device)
 }
 
 func ids(entries []*entry) []item.ID {

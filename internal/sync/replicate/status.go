@@ -80,8 +80,6 @@ type SpaceStatus struct {
 	HandingOver bool
 	// Needed is set on a dismissed host until the space can do without it.
 	Needed bool
-	// Outlived is set on one that keeps its copy all the same, since every host that it could have handed it to has been replaced.
-	Outlived bool
 	// Leaving are the dismissed hosts in reach that still hold some of the space.
 	Leaving []identity.DeviceID
 	// Released is set while this host serves on its operator's word, and not on that of most hosts.
@@ -183,7 +181,6 @@ func (rp *reporter) outline() SpaceStatus {
 		Serving: s.fresh.Serves(s.n.now), Pending: s.pending.own(), ToReview: len(s.review.waiting()),
 		Peers: rp.peers(), Incomplete: rp.stuck(), Bytes: s.bytes, Writes: s.writes, Problem: rp.trouble()}
 	st.Needed, st.Leaving, st.Released = s.needed(), s.leaving(), s.fresh.Released()
-	st.Outlived = s.unreleased() && !st.Needed
 	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.blobs.absent
 	if s.graph != nil {
 		st.Lease = s.graph.Lease()

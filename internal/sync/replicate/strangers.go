@@ -30,6 +30,8 @@ type admission struct {
 	// offer is the space that it wants this node to host, and declined is set once the operator's policy has refused that.
 	offer    *offer
 	declined bool
+	// owners are those of a space that was declined.
+	owners []identity.PersonID
 }
 
 // strangeLoad is the channels that strangers have opened, and the bytes of records held back on them.
