@@ -378,3 +378,27 @@ func TestANameNeverStandsInForAnotherSpacesID(t *testing.T) {
 		t.Errorf("the short ID of news means %+v, %v", found, err)
 	}
 }
+
+func TestAnUnsavedCommentIsExportedWhenAccessIsLost(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
+	newSpace(t, ana, "desk", host)
+	ana.Share(ben, "desk", client.Write)
+	ana.Write("desk:story.md", "The port was sold in May.", client.Saved)
+	ben.AwaitText("desk:story.md", "The port was sold in May.")
+	ben.Stop()
+	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk"}))(t)
+	ana.Stop()
+	host.Stop()
+
+	ben.Start()
+	events := ben.Events(client.WatchOptions{Kinds: []client.EventKind{client.EventExported}})
+	must(ben.Comment(ctx, client.CommentRequest{Doc: testnet.Doc("desk:story.md"), Text: "It was June.", Wait: client.Local}))(t)
+	host.Start()
+	ben.AwaitStatus("to hear of the removal", func(s client.Status) bool { return s.Spaces[0].Removed })
+	files := must(filepath.Glob(filepath.Join(must(events.Next())(t).Exported, "*comment*")))(t)
+	if len(files) != 1 || string(must(os.ReadFile(files[0]))(t)) != "It was June." {
+		t.Errorf("the export has %q", files)
+	}
+}

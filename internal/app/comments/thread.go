@@ -35,6 +35,15 @@ type entry struct {
 	Settled []item.ID `cbor:"6,keyasint,omitempty"`
 }
 
+// Words returns the text in a remark's data. One that only resolves or reopens a thread has none.
+func Words(data []byte) string {
+	var e entry
+	if codec.Unmarshal(data, &e) != nil {
+		return ""
+	}
+	return e.Text
+}
+
 type remark struct {
 	vault.Remark
 	entry

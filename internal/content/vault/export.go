@@ -1,16 +1,18 @@
 package vault
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"harborline/internal/base/atrest"
 	"harborline/internal/sync/item"
 )
 
 // export writes the latest unsaved version of each document in a lost scope as
-// a file, because nobody else may ever accept it.
+// a file, and each unsaved remark, because nobody else may ever accept it.
 func (v *Vault) export(id Scope) {
 	unsaved := v.node.Writes.Unsaved(id.Space, id.ID)
 	s := find(v.loaded(id.Space), id.ID)
@@ -18,6 +20,7 @@ func (v *Vault) export(id Scope) {
 		s = v.newScope(id)
 	}
 	var work []*version
+	var remarks []Remark
 	var failed error
 	followed := map[item.ID]bool{}
 	for _, id := range unsaved {
@@ -27,20 +30,34 @@ func (v *Vault) export(id Scope) {
 			for _, parent := range ver.item.Parents {
 				followed[parent] = true
 			}
-		} else if !errors.Is(err, ErrNotFound) { // which is any other kind of item
+			continue
+		} else if errors.Is(err, errMargin) {
+			var remark Remark
+			if remark, err = s.openRemark(id); err == nil && v.config.RemarkWords != nil && v.config.RemarkWords(remark.Data) != "" {
+				remarks = append(remarks, remark)
+			}
+		}
+		if !errors.Is(err, ErrNotFound) { // which is any other kind of item
 			failed = errors.Join(failed, err)
 		}
 	}
 	var batch string
-	for _, ver := range work {
-		if followed[ver.item.ID] || ver.Deleted {
-			continue
-		}
+	add := func(of item.ID, name string, open func() io.Reader) {
 		// The name follows the work, so exporting again after a crash makes no second copy.
-		if batch == "" {
-			batch = id.ID.String()[:8] + "-" + ver.item.ID.String()[:8]
+		batch = cmp.Or(batch, id.ID.String()[:8]+"-"+of.String()[:8])
+		failed = errors.Join(failed, v.exportFile(open, batch+"/"+name, batch+"/"+of.String()[:16]+".unsaved"))
+	}
+	for _, ver := range work {
+		if !followed[ver.item.ID] && !ver.Deleted {
+			add(ver.item.ID, ver.Path, func() io.Reader { return ver.NewReader(s.runs(ver)) })
 		}
-		failed = errors.Join(failed, s.exportVersion(batch, ver))
+	}
+	for _, remark := range remarks {
+		name := "comment " + remark.ID.String()[:8] + ".txt"
+		if subject, err := s.view(remark.Subject); err == nil && subject.Path != "" { // Its words matter more than its place.
+			name = subject.Path + " " + name
+		}
+		add(remark.ID, name, func() io.Reader { return strings.NewReader(v.config.RemarkWords(remark.Data)) })
 	}
 	if batch == "" && failed == nil {
 		return
@@ -55,11 +72,11 @@ func (v *Vault) export(id Scope) {
 	v.config.Observe(exported)
 }
 
-func (s *scope) exportVersion(batch string, ver *version) error {
-	if s.v.config.ExportDir == "" {
+// exportFile writes a file under the first of some names that will do.
+func (v *Vault) exportFile(open func() io.Reader, names ...string) error {
+	if v.config.ExportDir == "" {
 		return errors.New("no folder is set for unsaved work")
 	}
-	exports := atrest.Tree{Dir: s.v.config.ExportDir, Key: s.v.config.ExportKey}
-	_, err := exports.Add(func() io.Reader { return ver.NewReader(s.runs(ver)) }, batch+"/"+ver.Path, batch+"/"+ver.item.ID.String()[:16]+".unsaved")
+	_, err := atrest.Tree{Dir: v.config.ExportDir, Key: v.config.ExportKey}.Add(open, names...)
 	return err
 }

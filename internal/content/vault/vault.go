@@ -53,6 +53,8 @@ type Config struct {
 	// With an ExportKey it is sealed there, names too.
 	ExportDir string
 	ExportKey *atrest.Key
+	// RemarkWords, if set, returns what a person wrote in a remark's data, so that an unsaved one can be exported.
+	RemarkWords func(data []byte) string
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
