@@ -375,7 +375,8 @@ func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
 			notLater = append(notLater, other)
 		}
 	}
-	return !r.underVoid(it) && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
+	byVoidSeat := len(it.Grants) == 1 && truth.IsVoid(it.Grants[0]) && truth.Record(it.Grants[0]).Kind() == authority.KindSuccession
+	return !byVoidSeat && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
 		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, notLater)
 	})
 }
@@ -393,7 +394,7 @@ func (r *schedule) writesOnAfterAll(it *item.Item) bool {
 	})
 }
 
-// underVoid reports whether an item rests on a void grant or succession, and so counts for nothing.
+// underVoid reports whether an item rests on a void grant or succession, and so need not count.
 func (r *schedule) underVoid(it *item.Item) bool {
 	truth := r.owner.graphs[r.id]
 	return slices.ContainsFunc(it.Grants, truth.IsVoid) || !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)

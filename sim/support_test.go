@@ -204,3 +204,42 @@ func TestWithoutHostsAReadersReceiptSavesOnlyAnOwnersWrite(t *testing.T) {
 	w.net.split(n.owner, n.ben)
 	w.within(30*time.Second, "the reader saves the owner's", n.write(n.owner, n.root, "other").isSaved)
 }
+
+func TestAWriteCountsIfItsAuthorCouldWriteAllAlongByAnotherRoute(t *testing.T) {
+	for _, firstByGroup := range []bool{false, true} {
+		t.Run(fmt.Sprint("first through a group ", firstByGroup), func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			desk, story := n.group(n.owner), n.group(n.owner)
+			w.must(n.grant(n.owner, n.ada, desk, authority.Write))
+			own, byGroup := authority.Audience{Person: n.ada.device.Person()}, authority.Audience{Scope: desk}
+			first, second := own, byGroup
+			if firstByGroup {
+				first, second = byGroup, own
+			}
+			sign := func(build func(*authority.Graph) (*authority.Record, error)) authority.RecordID {
+				records, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) { return one(build(g)) })
+				w.must(err)
+				w.run(5 * time.Second)
+				return records[0].ID()
+			}
+			open := func(to authority.Audience) authority.RecordID {
+				return sign(func(g *authority.Graph) (*authority.Record, error) {
+					return g.Grant(n.owner.device, authority.Terms{To: to, Scope: story, Level: authority.Write})
+				})
+			}
+			old := open(first)
+			w.net.split(n.ada)
+			open(second)
+			sign(func(g *authority.Graph) (*authority.Record, error) { return g.Revoke(n.owner.device, old, false) })
+			offline := n.write(n.ada, story, "story")
+			w.net.heal()
+			if w.run(time.Minute); !offline.currentOn(n.owner) {
+				t.Fatal("it is set aside")
+			}
+			w.must(n.remove(n.ada, n.ada, n.root))
+			if w.run(time.Minute); !offline.currentOn(n.owner) {
+				t.Error("it is set aside once she has left")
+			}
+		})
+	}
+}

@@ -8,7 +8,7 @@ import (
 
 // An item names one route to its author's right, and the author may have had others. New terms are a new grant and then
 // a cut of the old one, and a learner's grant is cut while its host's lives. So a dead grant passes what was done
-// under it to an heir: a grant of the same right, which each cut that ended it had seen and left alive.
+// under it to an heir: a grant or a route of the same right, which each cut that ended it had seen and left alive.
 // A grant that follows the cut is no heir, so a person who is let back in revives nothing.
 
 // Speaks reports whether a device that named some grants has been a writer of a scope ever since, or is a host.
@@ -34,16 +34,65 @@ func (g *Graph) inherited(id identity.DeviceID, on ScopeID, grants []RecordID) [
 		}
 		named = append(named, x)
 	}
-	wrote := slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return g.suffices(named, e.person, s, want) })
+	for _, e := range g.enrolmentsOf(id) {
+		if g.suffices(named, e.person, s, want) {
+			return grantIDs(g.inheritedRoute(named, e.person, s, want))
+		}
+	}
 	for i, x := range named {
-		switch {
-		case wrote:
-			named[i] = g.lastHeir(x, map[*grant]bool{}, func(y *grant) bool { return y.gives(s, want) || y.gives(x.scope, x.level) })
-		case x.level == Hold:
+		if x.level == Hold {
 			named[i] = g.lastHeir(x, map[*grant]bool{}, (*grant).makesHost)
 		}
 	}
 	return grantIDs(named)
+}
+
+// inheritedRoute returns the last heirs of a route by which p had a level on s, or those of another route that was there when it ended.
+func (g *Graph) inheritedRoute(named []*grant, p *person, s *scope, want Level) []*grant {
+	heir := func(x *grant) *grant {
+		return g.lastHeir(x, map[*grant]bool{}, func(y *grant) bool { return y.gives(s, want) || y.gives(x.scope, x.level) })
+	}
+	heirs := func(route []*grant) (last []*grant) {
+		for _, x := range route {
+			last = append(last, heir(x))
+		}
+		return last
+	}
+	last := heirs(named)
+	if !slices.ContainsFunc(last, func(x *grant) bool { return !x.live() }) {
+		return last
+	}
+	ends := g.firstKillers(named...)
+	other := routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return g.liveInAll(y, ends) && heir(y).live() })
+	if other == nil && slices.Equal(last, named) {
+		other = routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return g.liveInAll(y, ends) })
+	}
+	if other == nil {
+		return last
+	}
+	return heirs(other)
+}
+
+// routeAmong returns some usable grants that give p a level on s, or nil.
+func routeAmong(p *person, s *scope, want Level, visited map[*scope]bool, usable func(*grant) bool) []*grant {
+	visited[s] = true
+	leads := func(x *grant) bool { return x.gives(s, want) && usable(x) }
+	if i := slices.IndexFunc(p.grants, leads); i >= 0 {
+		return []*grant{p.grants[i]}
+	}
+	for _, t := range s.feeders {
+		if i := slices.IndexFunc(t.grants, leads); i >= 0 && !visited[t.from] {
+			if route := routeAmong(p, t.from, want, visited, usable); route != nil {
+				return append(route, t.grants[i])
+			}
+		}
+	}
+	return nil
+}
+
+// liveInAll reports whether a grant is live in each of some pasts.
+func (g *Graph) liveInAll(y *grant, ends []view) bool {
+	return !slices.ContainsFunc(ends, func(past view) bool { return !past.has(y.at) || g.deadIn(y, past) })
 }
 
 // lastHeir follows x from heir to heir among the grants that serve, to a live one if it can.
@@ -57,8 +106,7 @@ func (g *Graph) lastHeir(x *grant, tried map[*grant]bool, serves func(*grant) bo
 		others = x.to.grants
 	}
 	for _, y := range slices.Backward(others) {
-		missed := func(past view) bool { return !past.has(y.at) || g.deadIn(y, past) }
-		if tried[y] || !serves(y) || slices.ContainsFunc(ends, missed) {
+		if tried[y] || !serves(y) || !g.liveInAll(y, ends) {
 			continue
 		}
 		if last = g.lastHeir(y, tried, serves); last.live() {
@@ -68,11 +116,13 @@ func (g *Graph) lastHeir(x *grant, tried map[*grant]bool, serves func(*grant) bo
 	return last
 }
 
-// firstKillers returns the past of each cut that kills x and follows no other that does.
-func (g *Graph) firstKillers(x *grant) (pasts []view) {
+// firstKillers returns the past of each cut that kills one of some grants, and follows no other that does.
+func (g *Graph) firstKillers(grants ...*grant) (pasts []view) {
 	var at []position
-	for c := range g.killers(x) {
-		at = append(at, c.at)
+	for _, x := range grants {
+		for c := range g.killers(x) {
+			at = append(at, c.at)
+		}
 	}
 	slices.Sort(at)
 	var first []position

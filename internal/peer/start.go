@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"harborline/internal/app/events"
+	"harborline/internal/app/comments"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
@@ -176,7 +177,7 @@ func (p *Peer) openStore() (err error) {
 	}
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Log: p.log,
-		ExportKey: p.everyday().home.Key(), HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
+		ExportKey: p.everyday().home.Key(), RemarkWords: comments.Words, HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
 	})
 	p.settling = p.newSettleWatcher()
 	return nil

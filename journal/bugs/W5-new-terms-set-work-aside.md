@@ -9,9 +9,10 @@
 **Fix.** A dead grant has an heir if each cut that first ended it had seen another grant of the same right, and left that alive (`authority/heir.go`). Versions and vouches count
 through heirs, and a later removal is dated by the cut that ends the last one. A grant that follows or crosses the cut is no heir, so nobody who is let back in revives a late edit,
 and no later record can turn a no into a yes. Work that this bug set aside counts after the upgrade.
+The fix's own tester, a model, found that the other right can also be by another route, such as a group's grant. That counts too.
 
-**Tests.** `TestAWriteCountsIfItsAuthorCouldWriteAllAlong`, `TestAWriteUnderFormerTermsIsInTimeForALaterRemoval`.
+**Tests.** `TestAWriteCountsIfItsAuthorCouldWriteAllAlong`, `TestAWriteCountsIfItsAuthorCouldWriteAllAlongByAnotherRoute`, `TestAWriteUnderFormerTermsIsInTimeForALaterRemoval`.
 
 **Cost.** None on the path of a write.
 
-**What is left.** Work that names a void grant goes to review, even if its author had another.
+**What is left.** Work that names a void change of owners goes to review, even if its author had another.
