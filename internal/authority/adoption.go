@@ -3,14 +3,17 @@ package authority
 import (
 	"iter"
 	"slices"
+
+	"harborline/internal/identity"
 )
 
 // Anyone may give up their own grant, dead or not, and retire their own device. Neither names a right that
 // a cut could end, and both can reach the people whom the signer let in. A cut that keeps such a person's grant, and leaves
 // its issuer without the right to make it, adopts it. The issuer has no more say over it, so those records can be late too.
 
-// adopters yields the cuts that adopt x.
-func (g *Graph) adopters(x *grant) iter.Seq[*cut] {
+// adopters yields the cuts that adopt x. A thief must not shelter an accomplice so, or make the retirement of
+// their device late. So a succession that has a rival adopts nothing, nor does a cut by a device that is being retired.
+func (g *Graph) adopters(x *grant, retired identity.DeviceID) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
 		issuer := x.signer.person
 		keepers := g.unseaters(issuer, x.record)
@@ -21,7 +24,8 @@ func (g *Graph) adopters(x *grant) iter.Seq[*cut] {
 			keepers = g.touching(x.via)
 		}
 		for c := range keepers {
-			if g.spares(c, x) && !g.mayIssueIn(g.pastOf(c.at), issuer, x.scope, x.level, x.to == nil) && !yield(c) {
+			doubtful := c.term != nil && g.contested(c.term) || c.signer != nil && c.signer.chain.Contains(retired)
+			if !doubtful && g.spares(c, x) && !g.mayIssueIn(g.pastOf(c.at), issuer, x.scope, x.level, x.to == nil) && !yield(c) {
 				return
 			}
 		}
@@ -33,8 +37,8 @@ func (g *Graph) mayIssueIn(v view, p *person, on *scope, level Level, toScope bo
 	return p.ownerIn(v) || slices.ContainsFunc(p.grants, func(x *grant) bool { return x.canIssue(on, level, toScope) && v.has(x.at) && !g.deadIn(x, v) })
 }
 
-func (g *Graph) adopted(x *grant) bool {
-	for range g.adopters(x) {
+func (g *Graph) adopted(x *grant, retired identity.DeviceID) bool {
+	for range g.adopters(x, retired) {
 		return true
 	}
 	return false
@@ -43,7 +47,7 @@ func (g *Graph) adopted(x *grant) bool {
 // adoptedBelow returns the children of x that a cut of it by e must keep.
 func (g *Graph) adoptedBelow(e *enrolment, x *grant) (ids []RecordID) {
 	for child := x.child; child != nil && e.person == x.to && !e.person.owner(); child = child.sibling {
-		if g.adopted(child) {
+		if g.adopted(child, identity.DeviceID{}) {
 			ids = append(ids, child.record.id)
 		}
 	}
@@ -54,7 +58,7 @@ func (g *Graph) adoptedBelow(e *enrolment, x *grant) (ids []RecordID) {
 func (g *Graph) adoptionsAgainst(r *Record) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
 		for _, x := range g.ownInviteesCutBy(r) {
-			for c := range g.adopters(x) {
+			for c := range g.adopters(x, r.Chain().Device()) {
 				if !yield(c) {
 					return
 				}

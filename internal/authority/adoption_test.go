@@ -34,3 +34,14 @@ func TestARetireIsLateIfItTakesWhatWasAdopted(t *testing.T) {
 	equal(t, "the enders of one that had seen it", len(s.g.Enders(aware)), 0)
 	equal(t, "the invitee is live", s.g.Live(staff), true)
 }
+
+func TestAStolenDeviceAdoptsNobodyFromItsOwnRetirement(t *testing.T) {
+	s := tell(t, newsroom)
+	right := s.grantOnTerms("olga", "temp", Terms{Level: Admin})
+	accomplice := s.grantOnTerms("temp", "friend", Terms{Level: Write})
+	s.add(must(s.g.Revoke(dev("temp"), right, true)))
+	retire := must(s.g.Retire(recovery("temp"), must(recovery("temp").Retire(dev("temp").Chain())), nil))
+	s.add(retire)
+	equal(t, "its enders", len(s.g.Enders(retire)), 0)
+	equal(t, "the accomplice is live", s.g.Live(accomplice), false)
+}

@@ -156,7 +156,7 @@ func (g *Graph) Retire(signer Signer, notice identity.Retirement, keep []RecordI
 	}
 	keep = slices.Clone(keep)
 	for _, x := range g.issuedUnder(notice.Device()) {
-		if g.adopted(x) {
+		if g.adopted(x, notice.Device()) {
 			keep = append(keep, x.record.id)
 		}
 	}
@@ -171,7 +171,7 @@ func (g *Graph) Exclude(signer Signer, device identity.Chain) (*Record, error) {
 	}
 	d := Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Chain: device}
 	for _, x := range g.issuedUnder(device.Device()) {
-		if x.state != deadWithRest || g.adopted(x) {
+		if x.state != deadWithRest || g.adopted(x, device.Device()) {
 			d.Keep = append(d.Keep, x.record.id)
 		}
 	}
@@ -182,7 +182,7 @@ func (g *Graph) Exclude(signer Signer, device identity.Chain) (*Record, error) {
 // that it or a device below it signed, that no cut has adopted, and that are live
 // or have live grants kept below them.
 func (g *Graph) SignedBy(id identity.DeviceID) []Grant {
-	return g.describeAll(slices.DeleteFunc(g.issuedUnder(id), func(x *grant) bool { return x.state == deadWithRest || g.adopted(x) }))
+	return g.describeAll(slices.DeleteFunc(g.issuedUnder(id), func(x *grant) bool { return x.state == deadWithRest || g.adopted(x, id) }))
 }
 
 // issuedUnder returns a fresh slice of the grants that a device, or one below it, signed.
