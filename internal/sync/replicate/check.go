@@ -143,6 +143,11 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		}
 		cs.theirs = append(cs.theirs, k)
 	}
+	if c.membership == authority.Former { // It may take another cut for its removal, if it has a void grant in force.
+		void = append(void, slices.DeleteFunc(slices.Clone(s.graph.Void()), func(id authority.RecordID) bool {
+			return !isGrant(s.graph.Record(id)) || !s.graph.Covers(c.records.known, id)
+		})...)
+	}
 	for batch := range slices.Chunk(void, protocol.MaxRecords) {
 		c.send(controlLane, &protocol.Voids{IDs: batch})
 	}
