@@ -85,6 +85,9 @@ func (s *Service) Can(ctx context.Context, who string, level schema.Level, targe
 			return schema.Answer{}, err
 		}
 	}
+	if err := s.awaitVerdicts(ctx, scope, person, wanted); err != nil {
+		return schema.Answer{}, err
+	}
 	names, certain := s.Names.In(scope.Space), false
 	out, err := answer(ctx, s, scope, func(g *authority.Graph) schema.Answer {
 		var why authority.Explanation
