@@ -14,6 +14,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
+	p.AccessLog.Clerk.Resume()
 	p.Spaces.ForgetIntroductions()
 	p.Devices.ReportRecoveryFile()
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }

@@ -12,7 +12,6 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/naming"
-	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -56,8 +55,11 @@ func (s *Service) ask(ctx context.Context, target string) (q question, err error
 	if level, _ := s.Catalog.LevelIn(catalog.RootOf(space)); level < authority.Admin {
 		return q, schema.Errorf(schema.CodeForbidden, "only an admin of the space sees its history of access").WithHint("`harborline who` shows who has access now")
 	}
+	pending := s.Clerk.Pending(space) // before the notes, which get the time as a cut leaves these
 	s.Clerk.Flush()
+	var void []authority.RecordID
 	records, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]*authority.Record, error) {
+		void = g.Void()
 		records := make([]*authority.Record, g.Len())
 		for i := range records {
 			records[i] = g.At(i)
@@ -67,41 +69,15 @@ func (s *Service) ask(ctx context.Context, target string) (q question, err error
 	if err != nil {
 		return q, err
 	}
-	q.line, q.names = newTimeline(records, s.claims(space, records)), s.Names.In(space)
+	said := s.claims(space, records)
+	q.line, q.names = newTimeline(records, said.made), s.Names.In(space)
+	for _, m := range q.line {
+		m.void, m.pendingUntil, m.expiry = slices.Contains(void, m.ID()), said.of(m.Record).last, said.isExpiry(m.Record)
+		if pending[m.ID()] {
+			m.pendingUntil = never
+		}
+	}
 	return q, s.Node.Seen(ctx)
-}
-
-// claims returns what is said of each record's time. Only its signer's word counts, if that is a device
-// that could write a note. A host cannot, and signs a revocation only on a grant's end date.
-func (s *Service) claims(space authority.SpaceID, records []*authority.Record) func(*authority.Record) (int64, bool) {
-	type claim struct {
-		record note.ShortID
-		author identity.DeviceID
-	}
-	said, saidByAnyone, now := map[claim]int64{}, map[note.ShortID]int64{}, time.Now().Unix()
-	for _, scope := range s.Catalog.ReadableScopes(space) {
-		for _, page := range pagesFrom(s.Vault, vault.Scope{Space: space, ID: scope}, 0) {
-			for _, t := range page.Note.Records {
-				if t.Unix > 0 && t.Unix <= now+int64(clockSlack.Seconds()) {
-					said[claim{t.Record, page.Author}], saidByAnyone[t.Record] = t.Unix, t.Unix
-				}
-			}
-		}
-	}
-	byID := make(map[authority.RecordID]*authority.Record, len(records))
-	for _, r := range records {
-		byID[r.ID()] = r
-	}
-	return func(r *authority.Record) (at int64, known bool) {
-		if via := byID[r.Via()]; r.Kind() == authority.KindRevoke && via != nil && via.Level() == authority.Hold {
-			at = int64(byID[r.Target()].Until())
-			return at, at != 0 && at <= now
-		}
-		if at, known = said[claim{shorten(r.ID()), r.Signer()}]; !known && r.DeviceRecord() == (authority.RecordID{}) {
-			at, known = saidByAnyone[shorten(r.ID())]
-		}
-		return at, known
-	}
 }
 
 // Log yields the changes of access to a scope and the groups inside it, the oldest first.
@@ -121,10 +97,10 @@ func (q question) changes(yield func(schema.AccessChange, error) bool) {
 		if m.Kind() == authority.KindSuccession {
 			before = g.Charters()
 		}
-		if err := g.Add(m.Record); err != nil {
+		if err := m.addTo(g); err != nil {
 			yield(schema.AccessChange{}, err)
 			return
-		} else if !isLogged(m.Record) {
+		} else if !isLogged(m.Record) || m.expiry && len(g.EndedBy(m.ID())) == 0 { // Several peers may each end one grant.
 			continue
 		}
 		// Admins come from the scopes above, and readers through any group.
@@ -219,6 +195,8 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 		change.Person, change.Text = describe.ID(grant.To.Person), fmt.Sprintf("%s revoked this: %s", words.Person(signer), grant.Text(words))
 		if via := g.Record(m.Via()); via != nil && via.Level() == authority.Hold {
 			change.Text = "A host ended this grant: " + grant.Text(words)
+		} else if m.expiry {
+			change.By, change.Text = "", "This grant reached its end: "+grant.Text(words)
 		}
 	case authority.KindRemove:
 		change.Person, change.Text = m.Person().String(), fmt.Sprintf("%s removed %s from %s", words.Person(signer), words.Person(m.Person()), words.Scope(m.Scope()))
@@ -226,6 +204,9 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 		change.Person, change.Text = m.Chain().Person().String(), fmt.Sprintf("The device %.8s of %s was locked out", m.Chain().Device(), words.Person(m.Chain().Person()))
 	default:
 		change.Text = q.describeSuccession(before, m.Charter(), signer)
+	}
+	if m.void {
+		change.Text = "This came too late, and had no effect: " + change.Text
 	}
 	return change
 }

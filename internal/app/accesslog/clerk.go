@@ -30,6 +30,8 @@ type Clerk struct {
 	latest  map[vault.Scope]writtenPage
 	mu      sync.Mutex
 	waiting map[vault.Scope][]note.Time
+	// following has, for each space, the cuts that are yet to be seen confirmed, the oldest first.
+	following map[authority.SpaceID][]followedCut
 }
 
 type writtenPage struct {
@@ -55,7 +57,10 @@ func (c *Clerk) Note(space authority.SpaceID, records []*authority.Record) (adde
 		c.Flush()
 		c.awaitSaved(scope)
 	}
-	return func() { c.note(space, others) }
+	return func() {
+		c.note(space, others)
+		c.Follow(space, others)
+	}
 }
 
 // note queues the present time for some records, and returns the scopes that it is to be written in.

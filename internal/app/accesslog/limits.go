@@ -13,3 +13,6 @@ const departureWait = 2 * time.Second
 
 // maxNamed is how many of those who lost access a change names in words.
 const maxNamed = 50
+
+// confirmRetry is how often a pending cut is looked at while no peer is in reach.
+const confirmRetry = time.Second

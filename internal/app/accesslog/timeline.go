@@ -16,6 +16,20 @@ const never = math.MaxInt64
 type moment struct {
 	*authority.Record
 	earliest, latest int64
+	// void is set if it has had no effect.
+	void bool
+	// expiry is set for a revoke that a peer signed by itself, because an end date had come.
+	expiry bool
+	// pendingUntil is when most hosts first had a cut, if that took a while. Until then the others went on as before.
+	pendingUntil int64
+}
+
+// addTo replays a moment.
+func (m *moment) addTo(g *authority.Graph) error {
+	if m.void {
+		return g.AddVoid(m.Record)
+	}
+	return g.Add(m.Record)
 }
 
 // timeline is a space's records in order of time, each after its past.
@@ -57,12 +71,16 @@ func (line timeline) readers(scopes []authority.ScopeID, from, until int64) (who
 		return nil, false, err
 	}
 	best := map[identity.PersonID]authority.Access{}
-	look := func() {
+	now := func() (readers []authority.Access) {
 		for _, scope := range scopes {
-			for _, access := range g.Who(scope) {
-				if access.Level >= authority.Read && access.Level > best[access.Person].Level {
-					best[access.Person] = access
-				}
+			readers = append(readers, g.Who(scope)...)
+		}
+		return readers
+	}
+	count := func(readers []authority.Access) {
+		for _, access := range readers {
+			if access.Level >= authority.Read && access.Level > best[access.Person].Level {
+				best[access.Person] = access
 			}
 		}
 	}
@@ -72,17 +90,25 @@ func (line timeline) readers(scopes []authority.ScopeID, from, until int64) (who
 			break
 		}
 		within := m.latest >= from
-		if addsHost := m.Kind() == authority.KindGrant && m.Level() == authority.Hold; within && isLogged(m.Record) && !addsHost && m.earliest != m.latest {
+		if addsHost := m.Kind() == authority.KindGrant && m.Level() == authority.Hold; within && isLogged(m.Record) && !addsHost && !m.void && m.earliest != m.latest {
 			certain = false
 		}
-		if within && m.IsCut() {
-			look() // Only a cut takes access away.
+		var before []authority.Access
+		if m.IsCut() && (within || m.pendingUntil >= from) { // Only a cut takes access away.
+			before = now()
 		}
-		if err := g.Add(m.Record); err != nil {
+		if err := m.addTo(g); err != nil {
 			return nil, false, err
 		}
+		if !within && len(before) > 0 { // It was made earlier, so it speaks only for those whom it cut.
+			losses := g.Outcome([]*authority.Record{m.Record}).Losses
+			before = slices.DeleteFunc(before, func(a authority.Access) bool {
+				return !slices.ContainsFunc(losses, func(loss authority.Loss) bool { return loss.Person == a.Person })
+			})
+		}
+		count(before)
 	}
-	look()
+	count(now())
 	for _, access := range best {
 		who = append(who, access)
 	}

@@ -1,0 +1,82 @@
+package accesslog
+
+import (
+	"time"
+
+	"harborline/internal/app/note"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+)
+
+// claims are what the devices' notes say about the times of a space's records.
+type claims struct {
+	records  map[authority.RecordID]*authority.Record
+	byAuthor map[claim]span
+	byAnyone map[note.ShortID]span
+	now      int64
+}
+
+type claim struct {
+	record note.ShortID
+	author identity.DeviceID
+}
+
+// span is the first and the last time that is noted for a record: when it was made, and when it was confirmed.
+type span struct{ first, last int64 }
+
+func (s span) with(at int64) span {
+	if s.first == 0 {
+		return span{at, at}
+	}
+	return span{min(s.first, at), max(s.last, at)}
+}
+
+func (s *Service) claims(space authority.SpaceID, records []*authority.Record) claims {
+	c := claims{make(map[authority.RecordID]*authority.Record, len(records)), map[claim]span{}, map[note.ShortID]span{}, time.Now().Unix()}
+	for _, r := range records {
+		c.records[r.ID()] = r
+	}
+	for _, scope := range s.Catalog.ReadableScopes(space) {
+		for _, page := range pagesFrom(s.Vault, vault.Scope{Space: space, ID: scope}, 0) {
+			for _, t := range page.Note.Records {
+				if by := (claim{t.Record, page.Author}); t.Unix > 0 && t.Unix <= c.now+int64(clockSlack.Seconds()) {
+					c.byAuthor[by], c.byAnyone[t.Record] = c.byAuthor[by].with(t.Unix), c.byAnyone[t.Record].with(t.Unix)
+				}
+			}
+		}
+	}
+	return c
+}
+
+// of returns what is said of a record, or the zero span. Only its signer's word counts, if that is a device that could write a note.
+func (c claims) of(r *authority.Record) span {
+	said, known := c.byAuthor[claim{shorten(r.ID()), r.Signer()}]
+	if !known && r.DeviceRecord() == (authority.RecordID{}) {
+		return c.byAnyone[shorten(r.ID())]
+	}
+	return said
+}
+
+// isExpiry reports whether a revoke was signed because a date had come. A host signs no other,
+// and a device that does so in a space without hosts notes no time for it.
+func (c claims) isExpiry(r *authority.Record) bool {
+	if r.Kind() != authority.KindRevoke {
+		return false
+	}
+	if via := c.records[r.Via()]; via != nil && via.Level() == authority.Hold {
+		return true
+	}
+	until := int64(c.records[r.Target()].Until())
+	return until != 0 && until <= c.now && len(r.Keep()) == 0 && c.of(r) == span{}
+}
+
+// made returns when a record was made, if that is known. The expiry of a grant with no date of its own follows that of its heir.
+func (c claims) made(r *authority.Record) (at int64, known bool) {
+	if c.isExpiry(r) {
+		at = int64(c.records[r.Target()].Until())
+		return at, at <= c.now
+	}
+	at = c.of(r).first
+	return at, at != 0
+}
