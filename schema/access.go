@@ -53,8 +53,8 @@ type Granted struct {
 	Level Level `json:"level"`
 	// Why is set if they still have more than was asked for, in any term. It tells in words where that comes from.
 	Why string `json:"why,omitempty"`
-	// Regranted counts the grants of their invitees that this person has made anew, so that they follow the new end date.
-	Regranted int `json:"regranted,omitempty"`
+	// Until is when the grant ends, if it does. It is earlier than was asked for if the granter's own access ends first.
+	Until time.Time `json:"until,omitzero"`
 	// Confirmation is set if the new terms took something away.
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }

@@ -83,6 +83,10 @@ func (s *Service) grant(ctx context.Context, req schema.GrantRequest, o *grantin
 	link.Grant = &o.grant
 	out.Grant, out.Link = o.grant.String(), link.String()
 	out.Level, out.Why = s.standingAfter(o)
+	_ = s.Node.Graph(scope.Space, func(g *authority.Graph) {
+		made, _ := g.Describe(o.grant)
+		out.Until = describe.Date(made.Until)
+	})
 	if req.Name != "" {
 		_, unsaved := s.Contacts.SaveContact(req.Name, card, contacts.CheckNewContact)
 		err = cmp.Or(err, describe.DoneHere(unsaved))
