@@ -7,8 +7,8 @@ import (
 	"net"
 	"sync"
 
-	"harborline/internal/app/events"
 	"harborline/internal/app/comments"
+	"harborline/internal/app/events"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"

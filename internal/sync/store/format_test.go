@@ -15,12 +15,15 @@ func TestEncodingsAreFixed(t *testing.T) {
 	putHead(&head, mark, e, []byte("me"), checksum([]byte("abc")))
 	control := make([]byte, headerSize)
 	header{incarnation: [16]byte{0xaa}, file: FileID{1, 2}, durable: 3, absent: 4, behind: format - 1}.put(control)
+	current := make([]byte, headerSize)
+	header{}.put(current)
 	for _, c := range []struct {
 		got  []byte
 		want string
 	}{
 		{head[:], "010203040506070809000000000000000200000003000000b73f4b36a3ecae75"},
 		{control[:36], "686172626f726c696e652073746f726501000000aa000000000000000000000000000000"},
+		{current[:20], "686172626f726c696e652073746f726502000000"},
 		{control[36:], "0100000000000000020000000000000003000000000000000400000000000000d1d57f28"},
 		{index(nil).add(e, []byte("me")), "09000000000000004000000002000000030000006d65"},
 		{intent{absent: 5, runs: runsOf([]Ref{2, 3, 4, 200})}.encode(), "0e000000050102c301008450577a"},
