@@ -277,3 +277,13 @@ func TestACopyStaysUpIfItsOriginalWasMovedWithNoRecordOfTheMove(t *testing.T) {
 	must(n.editor.Remove(ctx, moved, client.WriteOptions{}))(t)
 	n.serves(links["moved.md"], "")
 }
+
+func TestDeletingASpaceSaysThatItsPublicCopiesAreWithdrawn(t *testing.T) {
+	n := newPaper(t)
+	n.editor.Write("paper:story.md", "A story.", client.Replicated)
+	link := n.publish("paper:story.md").Link
+	if gone := must(n.editor.DeleteScope(t.Context(), client.DeleteScopeRequest{Scope: "paper"}))(t); len(gone.Withdrawn) != 1 || len(gone.Stays) > 0 {
+		t.Errorf("the owner is told %+v", gone)
+	}
+	n.serves(link, "")
+}

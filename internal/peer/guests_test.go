@@ -153,8 +153,11 @@ func TestNoCopyIsMadeOfAGuestsCopy(t *testing.T) {
 	_, err = s.editor.CreateGroup(ctx, s.group+"/inner")
 	wantCode(t, err, client.CodeForbidden)
 	newSpace(t, s.gus, "own")
-	_, err = s.gus.Move(ctx, copied, testnet.Doc("own:story.md"), confirmed)
-	wantCode(t, err, client.CodeForbidden)
+	must(s.gus.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	for _, to := range []string{"own:story.md", "tips:story.md"} {
+		_, err = s.gus.Move(ctx, copied, testnet.Doc(to), confirmed)
+		wantCode(t, err, client.CodeForbidden)
+	}
 }
 
 func TestWhoCouldReadADocumentIncludesItsPastGuests(t *testing.T) {
@@ -192,10 +195,13 @@ func TestAGuestsEditsMergeWithTheTeamsWhicheverAdminsAreOnline(t *testing.T) {
 	deputy.AwaitText(s.copy, merged)
 	must(s.gus.Remove(ctx, testnet.Doc(s.copy), client.WriteOptions{}))(t)
 	s.gus.AwaitText(s.copy, merged)
+	deputy.Stop()                                                 // Two admins who pass one edit on at the same moment make two versions, which would be counted below.
 	s.gus.Write(s.copy, "One.\n\nTwo.\n\nThree.\n", client.Saved) // an old text, and yet an edit
 	s.reporter.AwaitText(storyDoc, "One.\n\nTwo.\n\nThree.\n")
 	before := len(must(s.reporter.Log(ctx, testnet.Doc(storyDoc)))(t))
+	s.editor.AwaitStatus("to have sent everything", func(s client.Status) bool { return s.Spaces[0].Unsaved == 0 })
 	s.editor.Stop()
+	deputy.Start()
 	s.gus.Write(s.copy, "Last.\n", client.Saved)
 	s.reporter.AwaitText(storyDoc, "Last.\n")
 	if after, listed := len(must(s.reporter.Log(ctx, testnet.Doc(storyDoc)))(t)), must(s.reporter.List(ctx, "paper", client.ListOptions{}))(t); after != before+1 || len(listed) != 2 {

@@ -252,8 +252,8 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Publishing = publishing.Service{
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure, Remove: p.Documents.Remove,
-		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
+		Disclosure: p.disclosure,
+		Holder:     func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
 	}
 	*p.Documents = documents.Service{
 		Device: p.device, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Moving: kept.moves, Vault: p.vault, TypingSlack: p.config.TypingSlack,

@@ -192,6 +192,9 @@ func (c *Checker) PassAgain(ctx context.Context, old vault.Entry, consent schema
 
 // PassDocument takes the current version of a document through the guard, on its way to another scope.
 func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
+	if err := c.Catalog.CheckNotGuestCopy(at.Scope, "moved"); err != nil && to != at.Scope {
+		return audience.Passed{}, item.ID{}, err
+	}
 	content, err := c.Vault.Open(at.Scope, at.Resource, item.ID{})
 	if err == nil {
 		err = audience.CheckSize(to, content.Entry.Size)

@@ -123,7 +123,7 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	if at.Scope == to {
 		return s.Vault.Rename(ctx, at.Scope, at.Resource, path)
 	}
-	if err := cmp.Or(s.Names.Require(at.Scope, authority.Write), s.Catalog.CheckNotGuestCopy(at.Scope, "moved"), s.Catalog.CheckNotGuestGroup(to, anotherDocument)); err != nil {
+	if err := cmp.Or(s.Names.Require(at.Scope, authority.Write), s.Catalog.CheckNotGuestGroup(to, anotherDocument)); err != nil {
 		return vault.Entry{}, err
 	}
 	if old, ok := s.Publishing.Publications().Claimed(at.Doc()); ok && !old.Deleted && old.Scope != at.Scope && to == publication.ScopeOf(to.Space) {

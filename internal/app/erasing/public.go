@@ -79,10 +79,8 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	level, _ := j.Catalog.LevelIn(public.Scope) // on failure it is none
 	mayErase := level == authority.Admin && c.Proven
 	switch {
-	case withdraws && mayErase:
-		j.out.Withdrawn = append(j.out.Withdrawn, public.Path)
 	case withdraws:
-		j.takedowns = append(j.takedowns, &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path})
+		j.takedowns = append(j.takedowns, &schema.Takedown{Scope: public.Scope.ID.String(), Resource: public.Resource.String(), Path: public.Path, Withdrawn: mayErase})
 	case !public.Deleted && public.Scope != at.Scope && !takenOver:
 		j.stays("the public copy %q, which was made from another version", public.Path)
 	}
@@ -90,17 +88,12 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 		j.stays("the history of the public copy %q, which the space's members can read until an admin erases it", public.Path)
 	}
 	switch {
-	case j.dryRun || len(doomed) == 0:
+	case j.dryRun || len(doomed) == 0 || !withdraws && !mayErase:
 		return nil
-	case withdraws && mayErase:
-		_, err = j.Vault.Remove(j.ctx, public.Scope, public.Resource)
-	case withdraws:
-		err = j.Publishing.Publications().Recall(at.Doc())
+	case !mayErase:
+		return j.Publishing.Publications().Recall(at.Doc())
 	}
-	if err != nil || !mayErase {
-		return err
-	}
-	erasures, err := j.Vault.EraseVersions(j.ctx, public.Scope, public.Resource, doomed)
+	erasures, err := j.Publishing.Erase(j.ctx, vault.Doc{Scope: public.Scope, Resource: public.Resource}, doomed, withdraws)
 	return j.note(public.Scope, erasures, err)
 }
 

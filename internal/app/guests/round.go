@@ -79,11 +79,16 @@ func (r *round) load() (err error) {
 	if err := errors.Join(r.Node.Latest.AwaitHistory(ctx, r.team.Space, r.Resource), r.Node.Latest.AwaitHistory(ctx, r.team.Space, r.copyID())); err != nil {
 		return err
 	}
-	if r.ours, err = r.Vault.Log(r.team, r.Resource); err != nil {
+	if err := r.loadOurs(); err != nil {
 		return err
 	}
-	r.withheld = len(r.ours) < len(r.Node.Reader.History(r.team.Space, r.Resource))
 	r.theirs, err = r.Vault.Log(r.group, r.copyID())
+	return err
+}
+
+func (r *round) loadOurs() (err error) {
+	r.ours, err = r.Vault.Log(r.team, r.Resource)
+	r.withheld = len(r.ours) < len(r.Node.Reader.History(r.team.Space, r.Resource))
 	return err
 }
 
@@ -165,7 +170,7 @@ func (r *round) awaitCuts() error {
 	for i, v := range r.theirs {
 		r.theirs[i].SetAside = !counts[v.Version]
 	}
-	return nil
+	return r.loadOurs() // Another admin's device may have taken them in meanwhile.
 }
 
 func (r *round) takeIn(settled map[item.ID]bool) error {
@@ -173,6 +178,8 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 		return nil
 	} else if err := r.awaitCuts(); err != nil {
 		return err
+	} else if r.wasDeleted(r.link) && r.Vault.Trail(r.original()).Fate != vault.FateListed { // It has ended during the wait.
+		return nil
 	}
 	took := false
 	for _, v := range r.theirs {

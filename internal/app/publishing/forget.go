@@ -21,7 +21,7 @@ func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID) (fail
 			failed = errors.Join(failed, s.settle(ctx, public))
 		}
 		if doc.Versions > 1 {
-			failed = errors.Join(failed, s.eraseWithdrawn(ctx, public))
+			failed = errors.Join(failed, s.eraseWithdrawnInTurn(ctx, public))
 		}
 	}
 	return failed
@@ -76,7 +76,41 @@ func missedWithdrawal(log []vault.Revision) map[item.ID]bool {
 	return missed
 }
 
-// eraseWithdrawn leaves the withdrawal, which is what makes followers delete their copies. It also
+func (s *Service) eraseWithdrawnInTurn(ctx context.Context, public publication.Doc) error {
+	unlock, err := s.lockPublic(ctx, public.Scope)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return s.eraseWithdrawn(ctx, public)
+}
+
+// Erase destroys those of some public versions that are still there. With withdraw, it first withdraws their document.
+func (s *Service) Erase(ctx context.Context, public publication.Doc, versions []item.ID, withdraw bool) ([]item.ID, error) {
+	unlock, err := s.lockPublic(ctx, public.Scope)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if withdraw {
+		if _, err := s.Vault.Remove(ctx, public.Scope, public.Resource); err != nil && !errors.Is(err, vault.ErrNotFound) {
+			return nil, err
+		}
+	}
+	for { // Another admin's device that hears of the withdrawal erases them too.
+		erasures, err := s.Vault.EraseVersions(ctx, public.Scope, public.Resource, versions)
+		left := slices.DeleteFunc(slices.Clone(versions), func(id item.ID) bool { return len(s.Vault.Revisions(public.Scope, public.Resource, id)) == 0 })
+		switch {
+		case err == nil || len(left) == len(versions):
+			return erasures, err
+		case len(left) == 0:
+			return erasures, nil
+		}
+		versions = left
+	}
+}
+
+// eraseWithdrawn needs the public scope's lock. It leaves the withdrawal, which is what makes followers delete their copies. It also
 // leaves what was written straight into the public scope, since that may be nowhere else.
 func (s *Service) eraseWithdrawn(ctx context.Context, public publication.Doc) error {
 	if !s.administers(public.Scope) {

@@ -43,8 +43,6 @@ type Service struct {
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
 
-	// Remove deletes a document.
-	Remove func(ctx context.Context, doc schema.Doc, opts schema.WriteOptions) (schema.Written, error)
 	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
 	Holder func(space authority.SpaceID) *Service
 

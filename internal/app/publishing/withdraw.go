@@ -3,12 +3,13 @@ package publishing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
-	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
@@ -30,36 +31,39 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	if len(copies) == 0 {
 		return schema.Written{}, errNoPublicCopy(req.Doc)
 	}
-	public := copies[0].Public
 	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
-	written := describe.Written(public)
-	if !public.Deleted {
-		if err := s.withdrawOthers(ctx, at, copies); err != nil {
-			return schema.Written{}, err
-		}
-		written, err = s.Remove(ctx, schema.Doc{Scope: public.Scope.ID.String(), Resource: public.Resource.String()}, opts)
+	wait, err := progress.NewWait(opts)
+	if err == nil && copies[0].Up() {
+		err = s.withdrawAll(ctx, at, copies)
 	}
+	if err != nil {
+		return schema.Written{}, err
+	}
+	// The withdrawal may be that of the background work, or of another admin's device.
+	public, err := s.Publications().Current(copies[0].Public.Resource)
+	if err != nil {
+		return schema.Written{}, err
+	}
+	written, err := s.Progress.Finish(ctx, wait, public)
 	written.Takedown = takedownOf(copies, "")
-	if err = s.ConfirmTakedown(ctx, written.Takedown, opts, err); public.Deleted {
-		written.State = describe.State(s.Node.Writes.State(public.Scope.Space, public.Version))
-	}
-	if schema.CodeOf(err) == schema.CodeTimeout {
+	if err = s.ConfirmTakedown(ctx, written.Takedown, opts, err); schema.CodeOf(err) == schema.CodeTimeout {
 		err = nil
 	}
 	return written, err
 }
 
-// withdrawOthers withdraws all of some copies but the first, and recalls any that this device has not heard of.
-func (s *Service) withdrawOthers(ctx context.Context, at locate.Document, copies []publication.Copy) error {
-	if err := s.Names.Require(copies[0].Public.Scope, authority.Write); err != nil || at.Scope == copies[0].Public.Scope {
-		return err
+// withdrawAll withdraws some copies, and recalls any that this device has not heard of.
+func (s *Service) withdrawAll(ctx context.Context, at locate.Document, copies []publication.Copy) error {
+	err := s.Names.Require(copies[0].Public.Scope, authority.Write)
+	if err == nil && at.Scope != copies[0].Public.Scope {
+		err = s.Publications().Recall(at.Doc())
 	}
-	for _, c := range copies[1:] {
-		if err := s.withdraw(ctx, c.Public); err != nil {
-			return err
+	for _, c := range copies {
+		if err == nil {
+			err = s.withdraw(ctx, c.Public)
 		}
 	}
-	return s.Publications().Recall(at.Doc())
+	return err
 }
 
 // takedownOf describes the withdrawal of some copies. The original's path stands in for that of a remote one.
@@ -97,7 +101,7 @@ func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown
 	takedown.Confirmed = takedown.Withdrawn
 	for i := 0; takedown.Withdrawn && i < len(copies); i++ {
 		public := copies[i]
-		s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawn(s.Life.Ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
+		s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawnInTurn(s.Life.Ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
 		reached, _ := s.Node.Cuts.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
 		takedown.Confirmed = takedown.Confirmed && reached.Confirmed
 	}
@@ -202,8 +206,9 @@ func (s *Service) withdraw(ctx context.Context, public vault.Entry) error {
 	if now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{}); err != nil || now.Version != public.Version || now.Deleted {
 		return err
 	}
-	if _, err := s.Vault.Remove(ctx, public.Scope, public.Resource); err != nil {
+	if _, err := s.Vault.Remove(ctx, public.Scope, public.Resource); err != nil && !errors.Is(err, vault.ErrNotFound) { // Another admin's may have just come.
 		return err
 	}
-	return s.eraseWithdrawn(ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource})
+	s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawn(ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
+	return nil
 }
