@@ -69,10 +69,12 @@ type Document struct {
 	Time    time.Time `json:"time,omitzero"`
 	Written time.Time `json:"written,omitzero"`
 	// Author is the person who wrote the version.
-	Author     string `json:"author"`
-	State      State  `json:"state"`
-	Deleted    bool   `json:"deleted,omitempty"`
-	Executable bool   `json:"executable,omitempty"`
+	Author string `json:"author"`
+	// PassedOn is set if the author only passed the version on, between a guest and the team.
+	PassedOn   bool  `json:"passed_on,omitempty"`
+	State      State `json:"state"`
+	Deleted    bool  `json:"deleted,omitempty"`
+	Executable bool  `json:"executable,omitempty"`
 	// Moved marks a deleted document that went on in another place. It takes no more writes.
 	Moved bool `json:"moved,omitempty"`
 	// Concurrent lists the other versions that nothing has built on yet.

@@ -289,6 +289,7 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 		State: describe.State(f.Node.Writes.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
 		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
+		PassedOn: entry.Action == document.Mirrored,
 	}
 	if entry.Previewed {
 		doc.State = describe.State(replicate.Saved) // A host has it.

@@ -82,3 +82,16 @@ func TestSharingADocumentAgainKeepsTheGuestsTerms(t *testing.T) {
 		t.Errorf("the share was %+v, and is %+v", before.Share, now)
 	}
 }
+
+func TestAGuestsEditIsNotShownAsTheAdminsOwn(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	lawyer, shared := withLawyer(t, n)
+	lawyer.AwaitText(shared.Group+":draft.md", "The port paid.\n")
+	lawyer.Write(shared.Group+":draft.md", "The port paid twice.\n", client.Saved)
+	b := open(t, n.editor)
+	b.click("draft.md")
+	b.editorReads("The port paid twice.\n")
+	b.see("Changed by a guest")
+	b.seeNo("body", "Changed by you")
+}

@@ -49,7 +49,8 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
 
     function showHeading() {
       if (!doc || !scopeOf(scope)) return;
-      fill(byline, 'Changed by ', named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
+      const otherSide = scopeOf(scope).for_guest ? 'the team' : 'a guest';
+      fill(byline, 'Changed by ', doc.passed_on ? otherSide : named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
       const line = lineage(scopeOf(scope));
       const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.damaged, doc.online_only, doc.pinned, line, mayPublish(scope)]);
       if (shownHeading === key) return;
