@@ -2,6 +2,7 @@ package folder_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +16,11 @@ import (
 // revoke returns once the host has the cut.
 func (n *newsroom) revoke(req client.RevokeRequest) {
 	req.NoWait = true
-	cut := must(n.ann.Revoke(n.t.Context(), req))
+	cut, err := n.ann.Revoke(n.t.Context(), req)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && req.Grant != "" && refusal.Code == client.CodeStillHasAccess {
+		cut, err = *refusal.Revocation, nil // by the person's other grant
+	}
+	check(n.t, err)
 	n.host.AwaitStatus("to have the cut", func(s client.Status) bool { return slices.Contains(s.Spaces[0].Heads, cut.Record) })
 }
 

@@ -83,3 +83,18 @@ func TestOfflineEditsStayOnTheDiskOfSomeoneLoweredToReading(t *testing.T) {
 	bob.Start()
 	converge(having(slices.AppendSeq(slices.Collect(maps.Values(version("Bob's"))), maps.Values(version("Ann's next")))...), bob)
 }
+
+func TestAFileThatAReaderRenamedStillFollowsItsDocument(t *testing.T) {
+	n := newNewsroom(t)
+	ann, bob := n.ann, n.member("Bob", client.Read, false).add("news")
+	start := files{"tips/erased": "the clerk", "tips/edited": "the judge", "tips/kept": "the porter"}
+	ann.save(start)
+	settle(start, ann, bob)
+	bob.rename("tips", "port")
+	bob.awaitProblem(client.ProblemUnsent, "port/erased")
+	ann.erase("tips/erased", "")
+	ann.save(files{"tips/edited": "a source"})
+	bob.awaitFiles(files{"tips/edited": "a source", "port/kept": "the porter"})
+	n.revoke(client.RevokeRequest{Who: bob.Self.Person, Scope: "news"})
+	bob.awaitFiles(files{})
+}

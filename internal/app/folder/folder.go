@@ -220,6 +220,7 @@ func (f *folder) sync(m mail) error {
 	}
 	f.survey(m.hints)
 	f.wakeAt(f.scanned.Add(every))
+	f.findRenamings()
 
 	if f.restore != nil {
 		if over, err := f.endRestore(); !over || err != nil {

@@ -117,3 +117,11 @@ func TestAnIndexOfTheFirstReleaseOpens(t *testing.T) {
 		t.Errorf("the hold is %+v", r)
 	}
 }
+
+// A field that is written even when it is zero would make every earlier record unreadable.
+func TestARecordFromBeforeItsLaterFieldsOpens(t *testing.T) {
+	const stored = "\xa4\x02\x61a\x07\x85\x00\x00\x00\x00\xf4\x08\x82\x00\x00\x09\x82\x00\x00"
+	if r, err := decodeRecord([]byte(stored)); err != nil || *r != (record{Name: "a"}) {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}

@@ -12,8 +12,9 @@ import (
 //
 //  1. A file that is about to be placed is doubted. If a crash leaves it with the bytes of
 //     no version, it was edited, before or after the placing, and becomes a conflict copy.
-//  2. An edit that is about to be sent has its sum noted. If this device's version with that sum
+//  2. An edit or a rename that is about to be sent has its sum noted. If this device's version with that sum
 //     turns up, it was the file, and any later edit is its child.
+//  3. A file that is about to be removed or renamed is doubted, and has its new name noted. If it turns up there, it is its document's.
 
 // intendToPlace applies rule 1. The next flush makes it durable.
 func (f *folder) intendToPlace(d *download) {
@@ -34,15 +35,17 @@ func (f *folder) withdrawIntent(d *download) {
 	}
 }
 
-// intendToSend applies rule 2, durably. It leaves out the files that are too large to be merged.
+// intendToSend applies rule 2, durably.
 func (f *folder) intendToSend(batch []*upload) error {
 	noted := false
 	for _, u := range batch {
-		if u.err == nil && u.was != nil && u.data != nil && u.needsContent() {
+		if u.err == nil && u.was != nil && !u.isVersion() {
 			r := *u.was
 			r.Sending, r.Fresh = u.sum, true
 			f.index.put(r)
-			f.unsynced[u.name], noted = u.name, true // or a power failure could put back a text that would undo the version
+			if noted = true; u.needsContent() && !isLarge(u.stamp.Size) { // A large one is synced in the background.
+				f.unsynced[u.name] = u.name // or a power failure could put back a text that would undo the version
+			}
 			f.unsynced.entry(u.name)
 		}
 	}
@@ -50,6 +53,29 @@ func (f *folder) intendToSend(batch []*upload) error {
 		return nil
 	}
 	return f.flush(nil)
+}
+
+// intendToRemove applies rule 3. The next flush makes it durable.
+func (f *folder) intendToRemove(j *removal) {
+	r := *j.was
+	r.Doubted, r.Renaming = true, j.to
+	f.index.put(r)
+}
+
+// findRenamings gives records the names that a crash kept from being written.
+func (f *folder) findRenamings() {
+	for from := range f.missing {
+		r := f.index.at(from)
+		if r == nil || r.Renaming == "" {
+			continue
+		}
+		if k := f.Naming.key(r.Renaming); f.changes[k] != nil && f.index.at(k) == nil {
+			moved := *r
+			moved.Name, moved.Renaming, moved.Dir, moved.Generation = r.Renaming, "", fileID{}, 0
+			f.index.put(moved)
+			delete(f.missing, from)
+		}
+	}
 }
 
 // findSent gives an upload the record that a crash kept from being written, if its last edit was sent.

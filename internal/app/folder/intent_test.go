@@ -94,3 +94,63 @@ func TestAnEditOfASaveThatACrashLeftUnrecordedBuildsOnIt(t *testing.T) {
 		})
 	}
 }
+
+func TestACrashInAColleaguesRenameInventsNothing(t *testing.T) {
+	_, ann, bob := pair(t, files{"scans/1": "one", "scans/2": "two"})
+	bob.crashOnceThat(func() bool { _, err := os.Stat(bob.path("evidence/1")); return err == nil }, func() { ann.rename("scans", "evidence") })
+	bob.save(files{"evidence/1": "one, edited"})
+	bob.Start()
+	settle(files{"evidence/1": "one, edited", "evidence/2": "two"}, bob, ann)
+	ann.wantDocuments("evidence/1", "evidence/2")
+}
+
+// hasLeft returns a test of whether a document has gone on from a version.
+func (d *desk) hasLeft(first client.Document) func() bool {
+	return func() bool {
+		doc, err := d.Stat(d.t.Context(), client.Doc{Scope: "news", Resource: first.Resource})
+		return err == nil && doc.Version != first.Version
+	}
+}
+
+func TestARenameAfterACrashBuildsOnTheOneThatWasSent(t *testing.T) {
+	_, ann, bob := pair(t, files{"scans/1": "one", "scans/2": "two"})
+	bob.Stop()
+	bob.rename("scans", "draft")
+	bob.save(files{"draft/2": "two, edited"}) // which gives the batch something to sync
+	first := ann.stat("scans/1")
+	started := make(chan struct{})
+	sent := bob.hasLeft(first)
+	bob.crashOnceThat(func() bool { <-started; return sent() }, func() { bob.Start(); close(started) })
+	bob.rename("draft", "evidence")
+	bob.Start()
+	settle(files{"evidence/1": "one", "evidence/2": "two, edited"}, bob, ann)
+	bob.wantVersions("evidence/1", 3)
+}
+
+func TestAnEditOfALongTextAfterACrashBuildsOnTheOneThatWasSent(t *testing.T) {
+	long := strings.Repeat("The port paid three times its own estimate.\n", 30_000)
+	_, ann, bob := pair(t, files{"story.md": long})
+	bob.crashOnceThat(bob.hasLeft(bob.stat("story.md")), func() { bob.replace("story.md", long+"One more") })
+	bob.save(files{"story.md": long + "One more word."})
+	bob.Start()
+	settle(files{"story.md": long + "One more word."}, bob, ann)
+	bob.wantVersions("story.md", 3)
+}
+
+func TestALargeFileThatIsRenamedWhileItIsSentIsOneDocument(t *testing.T) {
+	ann := newNewsroom(t).ann
+	recording := strings.Repeat("0123456789abcdef", 600_000)
+	var reads atomic.Int32
+	ann.onIO(func(op folder.Op, name string) error {
+		// It is read for its sum, and then to be sent. The folder hears of the rename in the meantime.
+		if op == folder.OpRead && name == "new/interview.wav" && reads.Add(1) == 2 {
+			check(t, os.Rename(ann.path("new"), ann.path("Interview")))
+			ann.save(files{"later": "1"})
+			ann.AwaitText("news:later", "1")
+		}
+		return nil
+	})
+	ann.replace("new/interview.wav", recording)
+	settle(files{"Interview/interview.wav": recording, "later": "1"}, ann)
+	ann.wantDocuments("Interview/interview.wav", "later")
+}

@@ -86,8 +86,12 @@ func (f *folder) sendLarge(u upload) {
 		return f.send(u, in, base, true)
 	}, func() {
 		u.change.sending = false
-		if f.changes[u.key] == u.change && (u.was == nil || sameFooting(u.was, f.index.byResource[u.was.Resource])) {
-			f.pushed(&u)
+		// What has been written is recorded even if the file has left its name, so that its document follows it.
+		current := f.changes[u.key]
+		if (current == u.change || u.err == nil) && sameFooting(u.was, f.index.at(u.key)) {
+			if f.pushed(&u); current == nil {
+				f.lost(u.key)
+			}
 		}
 		f.hint(u.name)
 	})

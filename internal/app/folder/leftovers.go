@@ -2,6 +2,7 @@ package folder
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -66,10 +67,22 @@ func whyNoFile(base string) error {
 	switch database, beside := databaseOf(folded); {
 	case beside && path.Ext(database) != "":
 		return errSideFile
-	case hasPrefix(folded, scratchPrefixes) || hasSuffix(folded, scratchSuffixes) || len(base) > 2 && base[0] == '#' && base[len(base)-1] == '#':
+	case hasPrefix(folded, scratchPrefixes) || hasSuffix(folded, scratchSuffixes) || len(base) > 2 && base[0] == '#' && base[len(base)-1] == '#', isRsyncs(base):
 		return errScratch
 	}
 	return nil
+}
+
+// rsyncName is a dot, a file's name, a dot and six random characters.
+var rsyncName = regexp.MustCompile(`^\..+\.([A-Za-z0-9]{6})$`)
+
+// isRsyncs reports whether a name is that of a file which rsync is receiving. A word at the end, as in ".env.backup", shows that it is not.
+func isRsyncs(base string) bool {
+	if base == "" || base[0] != '.' {
+		return false
+	}
+	match := rsyncName.FindStringSubmatch(base)
+	return match != nil && strings.ContainsFunc(match[1], func(r rune) bool { return !unicode.IsLower(r) })
 }
 
 // whyLeftOut is [whyNoFile] for a file whose neighbours can be seen.

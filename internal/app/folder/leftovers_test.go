@@ -10,12 +10,12 @@ import (
 func TestWorkWithTheNameOfALeftoverIsSentOrListed(t *testing.T) {
 	_, ann, bob := pair(t, files{"story/one.md": "1"})
 	resource := ann.stat("story/one.md").Resource
-	sent := files{"cases/4913/filing.pdf": "a", "4913": "b", "#metoo#/notes.md": "c", "drafts~/one.md": "d", "Report.part/one.md": "e", "~$/x": "f"}
-	listed := files{"Report 2.part": "g", "~$100 budget.txt": "h", "._notes.md": "i", "code/.git/config": "j", ".harborline-notes": "k"}
+	sent := files{"cases/4913/filing.pdf": "a", "4913": "b", "#metoo#/notes.md": "c", "drafts~/one.md": "d", "Report.part/one.md": "e", "~$/x": "f", ".env.backup": "l"}
+	listed := files{"Report 2.part": "g", "~$100 budget.txt": "h", "._notes.md": "i", "code/.git/config": "j", ".harborline-notes": "k", ".list.csv.Ab12Cd": "m"}
 	bob.save(sent)
 	bob.save(listed)
 	bob.rename("story", "story~")
-	for _, name := range []string{"Report 2.part", "~$100 budget.txt", "._notes.md", "code/.git", ".harborline-notes"} {
+	for _, name := range []string{"Report 2.part", "~$100 budget.txt", "._notes.md", "code/.git", ".harborline-notes", ".list.csv.Ab12Cd"} {
 		bob.awaitProblem(client.ProblemSkipped, name)
 	}
 	sent["story~/one.md"] = "1"

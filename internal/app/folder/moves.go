@@ -8,7 +8,6 @@ import (
 	"time"
 	"unicode"
 
-	"harborline/internal/authority"
 	"harborline/internal/base/await"
 )
 
@@ -41,7 +40,7 @@ func (f *folder) followMoves() error {
 		return nil
 	}
 	f.shuffled, f.moving = false, set[key]{}
-	if f.level < authority.Write || len(f.changes) == 0 {
+	if len(f.changes) == 0 {
 		return nil
 	}
 	s := f.findMoves()

@@ -2,8 +2,9 @@ package folder
 
 import (
 	"errors"
-	"slices"
+	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -112,6 +113,9 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 			return nil, nil, err
 		}
 	}
+	if r != nil && doc == nil && !f.hasEnded(r) {
+		return nil, nil, errAwaited
+	}
 	if f.unsettled(doc) && (r != nil || !doc.forked) {
 		return nil, nil, nil
 	}
@@ -129,7 +133,13 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 	if _, gone := f.missing[k]; gone || stays && doc.version == r.Version {
 		return nil, nil, nil
 	}
-	if c := f.changes[k]; c != nil {
+	if c := f.changes[k]; c != nil && errors.Is(c.err, errReadOnly) && c.renamedOnly {
+		// A reader's name for a file lasts until its document changes.
+		if doc != nil && doc.version == r.Version {
+			return nil, nil, nil
+		}
+		delete(f.changes, k)
+	} else if c != nil {
 		if errors.Is(c.err, errReadOnly) {
 			// The edit can go nowhere. It stays as a file of the user's own.
 			f.index.forget(r)
@@ -144,6 +154,19 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 		return nil, nil, nil // it is queued again when that one has gone
 	}
 	return &removal{task: task{name: r.Name}, was: r, to: name}, nil, nil
+}
+
+// hasEnded reports whether a document that the catalog lacks is known to be gone. While a store is fetched back, it may only be yet to come.
+func (f *folder) hasEnded(r *record) bool {
+	if fate, _ := f.fate(r); fate == replicate.Erased {
+		return true
+	}
+	now, err := f.vault().Stat(f.scope, r.Resource, item.ID{})
+	if err == nil && !now.Deleted {
+		f.written = append(f.written, r.Resource)
+		f.wakeAt(time.Now())
+	}
+	return err == nil && now.Deleted || errors.Is(err, vault.ErrNotFound) && f.isInformed()
 }
 
 func (f *folder) isSaved(version item.ID) bool {
@@ -165,8 +188,8 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 	case err != nil:
 	case entry.Author != f.device():
 		return true, nil
-	case f.isSetAside(r.Resource, r.Version):
-	case r.unsaved() && f.level < authority.Write:
+	case f.hasLateWork(r.Resource, r.Version):
+	case r.unsaved() && f.level < authority.Write && !f.isDormant(r.Resource, r.Version):
 		return false, errAwaited // it is yet to be either saved or set aside
 	default:
 		return true, nil
@@ -203,11 +226,23 @@ func (f *folder) sureAncestor(r *record) (ancestor item.ID) {
 	return ancestor
 }
 
-func (f *folder) isSetAside(resource item.ResourceID, version item.ID) bool {
-	doc, _ := f.node().Reader.Document(f.scope.Space, resource)
-	return doc.SetAside > 0 && slices.ContainsFunc(f.node().Reader.History(f.scope.Space, resource), func(r replicate.Revision) bool {
-		return r.ID == version && r.SetAside
+// hasLateWork reports whether a version is set aside, and has work of this device's that is. A merge may have only another's.
+func (f *folder) hasLateWork(resource item.ResourceID, version item.ID) (has bool) {
+	if doc, _ := f.node().Reader.Document(f.scope.Space, resource); doc.SetAside == 0 {
+		return false
+	}
+	ancestry.Of(&f.node().Reader, f.scope.Space, resource).Walk([]item.ID{version}, nil, func(r replicate.Revision) ancestry.Next {
+		if has = has || r.SetAside && !r.Dormant && r.Author == f.device(); !r.SetAside {
+			return ancestry.Prune
+		}
+		return ancestry.Follow
 	})
+	return has
+}
+
+func (f *folder) isDormant(resource item.ResourceID, version item.ID) bool {
+	found := f.node().Reader.Revisions(f.scope.Space, resource, version)
+	return len(found) > 0 && found[0].Dormant
 }
 
 // makeWay reports whether a name is free for a download. An unsent file that

@@ -83,12 +83,15 @@ func (f *folder) push() error {
 	refusal := f.CheckNew(f.scope)
 	for _, u := range batch {
 		if u.err == nil && !u.isVersion() && f.level < authority.Write {
-			u.err = errReadOnly
+			u.err, u.change.renamedOnly = errReadOnly, u.renamed && !u.needsContent()
 		} else if u.err == nil && !u.isVersion() && u.was == nil && refusal != nil {
 			u.err = fmt.Errorf("%w: %s", errNotTaken, refusal.Error())
 		}
 	}
 	f.holdBack(batch)
+	if err := f.intendToSend(batch); err != nil {
+		return err
+	}
 	batch = slices.DeleteFunc(batch, func(u *upload) bool {
 		large := u.err == nil && isLarge(u.stamp.Size) && u.needsContent()
 		if large && f.transfer == nil {
@@ -96,9 +99,6 @@ func (f *folder) push() error {
 		}
 		return large
 	})
-	if err := f.intendToSend(batch); err != nil {
-		return err
-	}
 	bulk := len(batch) >= bulkFrom
 	each(f.disk, batch, false, func(u *upload, in dir, base string) error { return f.send(u, in, base, bulk) })
 	for _, u := range batch {

@@ -46,7 +46,9 @@ type record struct {
 	// Earlier is set in a record of that kind. The latest comes first.
 	Earlier *[]earlierContent `cbor:"22,keyasint,omitzero"`
 	// Undid is set if the file went back to an earlier version, and has not been written since.
-	Undid undone `cbor:"23,keyasint,omitzero"`
+	Undid *undone `cbor:"23,keyasint,omitzero"`
+	// Renaming is the name that the file was about to be given.
+	Renaming string `cbor:"24,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

@@ -53,11 +53,10 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 	for _, j := range batch {
 		if j.err != nil && !absent(j.err) {
 			continue
-		} else if f.index.doubt(j.was); j.to != "" {
-			if k := f.Naming.key(j.to); f.index.at(k) != nil || f.changes[k] != nil {
-				j.to = ""
-			}
+		} else if k := f.Naming.key(j.to); j.to != "" && (f.index.at(k) != nil || f.changes[k] != nil) {
+			j.to = ""
 		}
+		f.intendToRemove(j)
 	}
 	if err := f.flush(nil); err != nil {
 		return err
@@ -89,6 +88,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		case j.moved != nil:
 			moved := *j.was
 			moved.Name, moved.Stamp, moved.Dir, moved.Fresh, moved.Generation = j.to, *j.moved, fileID{}, true, 0
+			moved.Moved, moved.Renaming = false, ""
 			f.index.put(moved)
 			f.unsynced.entry(j.to)
 		case force:

@@ -31,6 +31,8 @@ type change struct {
 	differs bool
 	// stray is set if it is from before a loss of track, or came with other files that were put back.
 	stray bool
+	// renamedOnly is set if it was last read with its record's bytes, under a new name.
+	renamedOnly bool
 	// undoes is set if it was last read with the bytes of an earlier version.
 	undoes bool
 	// read is a large file as it was read in the background, and sending is

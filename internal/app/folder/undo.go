@@ -142,14 +142,14 @@ func (f *folder) isTakenAway(u *upload) bool {
 }
 
 // undid returns what an upload's record is to say for rule 2. It says so until the file is written again.
-func (u *upload) undid(allowed bool) undone {
+func (u *upload) undid(allowed bool) *undone {
 	switch {
 	case u.undoes != nil && u.wrote != nil && !allowed:
-		return undone{Version: u.was.Version, Generation: u.was.Generation, Old: u.isBackdated()}
+		return &undone{Version: u.was.Version, Generation: u.was.Generation, Old: u.isBackdated()}
 	case u.was != nil && u.was.Stamp == u.stamp && u.was.Sum == u.sum:
 		return u.was.Undid
 	}
-	return undone{}
+	return nil
 }
 
 // putBackUndone applies rule 2 at the end of a restore. A copy writes each file once, so a file
@@ -158,7 +158,7 @@ func (f *folder) putBackUndone() error {
 	for k, r := range f.index.records[tracked] {
 		_, gone := f.missing[k]
 		c, recent := f.changes[k], f.restore.began.Sub(time.Unix(0, r.Stamp.Changed)) < maxRestore
-		if r.Undid.Generation <= f.restore.generation || gone || c != nil && c.stamp != r.Stamp || !recent && !r.Undid.Old || f.level < authority.Write {
+		if r.Undid == nil || r.Undid.Generation <= f.restore.generation || gone || c != nil && c.stamp != r.Stamp || !recent && !r.Undid.Old || f.level < authority.Write {
 			continue
 		}
 		content, err := f.vault().Open(f.scope, r.Resource, r.Undid.Version)
@@ -172,7 +172,7 @@ func (f *folder) putBackUndone() error {
 			return err
 		}
 		mended := *r
-		mended.Undid = undone{}
+		mended.Undid = nil
 		f.index.put(mended)
 		f.written, f.gaveWay[r.Name] = append(f.written, r.Resource), time.Now()
 	}
