@@ -148,10 +148,11 @@ type Opening struct {
 	Scope ScopeID
 	// History is set if the grant gives earlier versions there, and Limited if it keeps them from anyone.
 	History, Limited bool
+	// Same is set if it is to one person, who reads there already, and neither gains nor loses earlier versions.
+	Same bool
 }
 
-// Opened returns the scopes where a grant on these terms would change what someone may read: they do not
-// read there now, or they gain or lose earlier versions. For a grant to a scope, that is all that it leads to.
+// Opened returns the scopes that a grant on these terms would lead to.
 func (g *Graph) Opened(t Terms) (opened []Opening) {
 	on := g.scope(t.Scope)
 	if on == nil || t.Level < Read {
@@ -165,9 +166,8 @@ func (g *Graph) Opened(t Terms) (opened []Opening) {
 			continue
 		}
 		history := withHistory && planned.leadsTo(g.approachesThrough(s, g.opening(nil, true)))
-		if t.toScope() || g.Level(t.To.Person, s.id) < Read || g.openers(s, nil, true)(g.people[t.To.Person]) != history {
-			opened = append(opened, Opening{s.id, history, !history || someLimited})
-		}
+		same := !t.toScope() && g.Level(t.To.Person, s.id) >= Read && g.openers(s, nil, true)(g.people[t.To.Person]) == history
+		opened = append(opened, Opening{s.id, history, !history || someLimited, same})
 	}
 	return opened
 }

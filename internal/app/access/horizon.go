@@ -31,6 +31,9 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 	asked := time.Now()
 	for _, opening := range opened {
 		in := vault.Scope{Space: space, ID: opening.Scope}
+		if opening.Same && !s.Vault.LacksInventory(in) { // The new grant may come to be their only one, and must not rest on that.
+			continue
+		}
 		// What is still on its way may be a deletion.
 		whole := func(r freshness.Report) bool { return arrival.Settled(r) && !r.HistoryToCome }
 		if r := s.Arrival.AwaitReport(in, asked.Add(arrival.JoinWait), whole); r.HistoryToCome || r.State == freshness.Fetching || r.State == freshness.FetchingRecords {

@@ -39,6 +39,8 @@ const (
 	Deletion
 	// Departure moved its document away, which no edit undoes.
 	Departure
+	// Coming withholds nothing. It stands beside the key of a current version that may reach others after the page does.
+	Coming
 )
 
 // Subject is the start of a resource's ID.

@@ -34,8 +34,12 @@ func (s *scope) registerBequest(it *item.Item) {
 }
 
 // openBequests opens the epochs that bequests have for this device, or for the recovery key in use.
+// One that was made for a change of owners does nothing unless that takes effect.
 func (s *scope) openBequests() {
 	k, domain := &s.keys, s.domain(seal.ForEpoch)
+	if len(k.bequests) == 0 || !s.isOwner() {
+		return
+	}
 	for _, b := range k.bequests {
 		for i, id := range b.Epochs {
 			e := k.epochs[id]
@@ -52,6 +56,11 @@ func (s *scope) openBequests() {
 			}
 		}
 	}
+}
+
+func (s *scope) isOwner() (owner bool) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { owner = g.IsOwner(s.v.me) })
+	return owner
 }
 
 // bequeathToOwners makes sure, on an owner's device, that each owner's recovery key opens all that the device can.

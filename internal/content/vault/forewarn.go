@@ -11,7 +11,8 @@ import (
 
 // A document's versions arrive before its deletion, and a link can drop in between. So a device that deletes a document
 // while its writes are not getting out says so on a page, which is sent ahead of them. Whoever has such a page,
-// or a granter's, gives no key to that document until the deletion has come.
+// or a granter's, gives no key to that document until the deletion has come. A granter's pages can also overtake
+// her latest edit, so they mark that too. Nobody then takes the version before it for the current one.
 
 // forewarn follows this device's own write.
 func (s *scope) forewarn(ver *version) {
@@ -27,6 +28,15 @@ func (s *scope) forewarn(ver *version) {
 	s.v.report("say that a document is deleted", err)
 }
 
+// isUnderWay reports whether a version is this device's own, and not on every host yet.
+func (s *scope) isUnderWay(id item.ID) bool {
+	if s.v.node.Writes.State(s.Space, id) == replicate.Replicated {
+		return false
+	}
+	it, err := s.anyItem(id)
+	return err != nil || it.Author == s.v.me
+}
+
 // findAhead fills in ahead, from the pages of those who still have some level.
 func (t *stocktake) findAhead(level authority.Level) {
 	var withheld []listing
@@ -39,16 +49,23 @@ func (t *stocktake) findAhead(level authority.Level) {
 	}
 }
 
-// lags reports whether someone else knows of a version that may end a document, which is not here and was not erased.
-func (t *stocktake) lags(doc replicate.Document) bool {
-	return slices.ContainsFunc(t.ahead[seal.SubjectOf(doc.Resource)], func(l listing) bool {
+// awaited returns the share of a document of which someone else knows a later version, that is not here and was not erased.
+func (t *stocktake) awaited(doc replicate.Document) (sh share, lags bool) {
+	for _, l := range t.ahead[seal.SubjectOf(doc.Resource)] {
 		why, _, _ := l.Withholds()
 		fate, _ := t.v.node.Eraser.Fate(t.Space, t.ID, doc.Resource, l.Item)
-		return fate == replicate.Untouched && (why == seal.Departure || why == seal.Deletion && !t.editedSince(doc, l.page))
-	})
+		switch {
+		case fate != replicate.Untouched || why != seal.Departure && t.editedSince(doc, l.page):
+		case why == seal.Departure || why == seal.Deletion:
+			return holdBack(doc), true
+		case why == seal.Coming:
+			lags = true
+		}
+	}
+	return share{}, lags
 }
 
-// editedSince reports whether a document has a head that cites a record which a page's author lacked. No deletion on that page follows it.
+// editedSince reports whether a document has a head that cites a record which a page's author lacked. No version on that page follows it.
 func (t *stocktake) editedSince(doc replicate.Document, p *page) (edited bool) {
 	for _, head := range doc.Heads {
 		if it, err := t.anyItem(head); err == nil {
@@ -60,7 +77,7 @@ func (t *stocktake) editedSince(doc replicate.Document, p *page) (edited bool) {
 	return edited
 }
 
-// holdBack is the share of such a document. With no reason given, a newcomer does not wait for it, and goes on asking.
+// holdBack is the share of a document whose end is on its way. With no reason given, a newcomer does not wait for it, and goes on asking.
 func holdBack(doc replicate.Document) (sh share) {
 	for _, head := range doc.Heads {
 		sh.withheld = append(sh.withheld, seal.Withhold(head, doc.Resource, seal.Unexplained))

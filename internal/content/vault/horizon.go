@@ -21,7 +21,7 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 		return false
 	}
 	latest := s.latestHorizons()
-	if len(latest) > 1 || len(latest) == 1 && !s.hasWholeInventory(latest[0]) || v.Locked(in) > 0 {
+	if len(latest) > 1 || v.LacksInventory(in) || v.Locked(in) > 0 {
 		return true
 	} else if !history {
 		return len(v.node.Reader.Documents(in.Space, in.ID)) > 0
@@ -41,6 +41,12 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 		doc, _ := v.node.Reader.Document(in.Space, resource)
 		return !t.hides(doc) && (len(doc.Heads) == 0 || !s.shareOf(doc).history)
 	})
+}
+
+// LacksInventory reports whether the latest horizon of a scope is without all its pages, as after a grant that was broken off.
+func (v *Vault) LacksInventory(in Scope) bool {
+	s, err := v.scope(in)
+	return err == nil && !s.public && slices.ContainsFunc(s.latestHorizons(), func(h *authority.Record) bool { return !s.hasWholeInventory(h) })
 }
 
 // hides reports whether all of a document is behind the horizon, and the inventory has the key to none of its versions.
@@ -223,8 +229,8 @@ func (t *stocktake) disclose(list *[]seal.Listing, on map[*page]bool, id item.ID
 
 // document lists what is missing of a document's share.
 func (t *stocktake) document(doc replicate.Document, withHistory bool) {
-	sh := holdBack(doc)
-	if !t.lags(doc) {
+	sh, lags := t.awaited(doc)
+	if !lags {
 		sh = t.shareOf(doc)
 	}
 	for _, l := range sh.withheld {
@@ -233,7 +239,10 @@ func (t *stocktake) document(doc replicate.Document, withHistory bool) {
 		}
 	}
 	for _, id := range sh.current {
-		t.disclose(&t.current, t.forAll, id)
+		before := len(t.current)
+		if t.disclose(&t.current, t.forAll, id); len(t.current) > before && t.isUnderWay(id) {
+			t.current = append(t.current, seal.Withhold(id, doc.Resource, seal.Coming))
+		}
 	}
 	if !withHistory || !sh.history {
 		return
@@ -256,11 +265,12 @@ func (t *stocktake) document(doc replicate.Document, withHistory bool) {
 }
 
 // awaitsInventory reports whether someone else has let a person in, and may yet say what they deleted before.
+// A later horizon ends the wait, if it is this device's own or has its inventory.
 func (s *scope) awaitsInventory() bool {
 	latest := s.latestHorizons()
+	settled := func(h *authority.Record) bool { return h.Signer() == s.v.me || s.hasWholeInventory(h) }
 	return slices.ContainsFunc(s.horizonsInUse(), func(h *authority.Record) bool {
-		return h.Signer() != s.v.me && s.v.level(s.Scope, h.Signer()) >= authority.Read && !s.hasWholeInventory(h) &&
-			(slices.Contains(latest, h) || !slices.ContainsFunc(latest, func(later *authority.Record) bool { return later.Signer() == s.v.me }))
+		return !settled(h) && s.v.level(s.Scope, h.Signer()) >= authority.Read && (slices.Contains(latest, h) || !slices.ContainsFunc(latest, settled))
 	})
 }
 

@@ -195,7 +195,7 @@ func (s *scope) whyWithheld(id item.ID) (why seal.Reason, withheld bool) {
 	}
 	for _, l := range s.listingsOf(id) {
 		reason, _, withholds := l.Withholds()
-		if withholds {
+		if withholds && reason != seal.Coming {
 			why, withheld = max(why, reason), true
 		}
 	}

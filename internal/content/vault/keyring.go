@@ -189,6 +189,9 @@ func (s *scope) mayNotOpen(e *epoch) (closed bool) {
 func (s *scope) accessChanged() {
 	changed := false
 	s.withKeys(func(k *keyring) {
+		if s.openBequests(); k.opened {
+			s.later(func(o *owed) { o.announce = true })
+		}
 		for _, e := range slices.Concat(k.locked, k.closed) {
 			if s.mayNotOpen(e) != e.closed {
 				same := func(other *epoch) bool { return other == e }

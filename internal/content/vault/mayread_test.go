@@ -129,7 +129,7 @@ func (m *manual) someone(fit func(*reader) bool) (*reader, bool) {
 func (m *manual) step() {
 	steps := []func(){
 		m.write, m.write, m.write, m.write, m.write, m.remove, m.remove, m.restore, m.move, m.erase,
-		m.grant, m.grant, m.grant, m.openDesk, m.breakOff, m.revoke, m.travel, m.travel, m.handOver, m.recover, m.restart,
+		m.grant, m.grant, m.grant, m.narrow, m.openDesk, m.breakOff, m.revoke, m.travel, m.travel, m.handOver, m.recover, m.restart,
 	}
 	for before := len(m.steps); len(m.steps) == before; {
 		steps[m.random.IntN(len(steps))]()
@@ -238,6 +238,30 @@ func (m *manual) grant() {
 	to.join()
 }
 
+// narrow takes the history from a reader or a writer, who may keep what they have opened.
+func (m *manual) narrow() {
+	root := m.room.root
+	p, found := m.someone(func(p *reader) bool { return p.level != authority.Admin && p.direct[root] == withHistory })
+	if !found {
+		return
+	}
+	m.note("%s loses the history", p.name)
+	m.owner.replace(authority.Terms{To: authority.Audience{Person: p.device.Person()}, Scope: root.ID, Level: p.level, NoHistory: true})
+	p.direct[root] = currentOnly
+	p.forget()
+}
+
+// replace gives someone narrower terms.
+func (m *member) replace(terms authority.Terms) {
+	m.closePast(terms)
+	m.record(func(g *authority.Graph) ([]*authority.Record, error) {
+		grant := ok(g.Grant(m.device, terms))
+		cuts, err := g.Replace(m.device, grant, grant)
+		return append([]*authority.Record{grant}, cuts...), err
+	})
+	m.room.check(m.Rekey(m.room.root.Space))
+}
+
 // closePast does what the peer does before a grant.
 func (m *member) closePast(terms authority.Terms) {
 	var opened []authority.Opening
@@ -247,6 +271,9 @@ func (m *member) closePast(terms authority.Terms) {
 	}))
 	for _, opening := range opened {
 		in, horizon := Scope{m.room.root.Space, opening.Scope}, authority.RecordID{}
+		if opening.Same && !m.LacksInventory(in) {
+			continue
+		}
 		if m.NeedsHorizon(in, !opening.Limited) {
 			horizon = m.drawHorizon(in)
 		}

@@ -90,12 +90,14 @@ func TestALeavingOwnerGivesHerSuccessorsRecoveryKeyEverything(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		o, heir, other := r.owner, r.person(), r.person()
 		first, notes := o.put(r.root, "story", "one"), o.scrap("notes")
+		o.put(r.root, "story", "two")
 		o.letIn(heir, r.withoutHistory(authority.Admin))
 		o.letIn(other, r.toWrite())
 		r.settle()
 		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}))
 		r.settle()
 		other.cannotOpen(notes)
+		heir.cannotOpen(first, notes) // The change may never take effect.
 		other.setOffline(true)
 		o.setOffline(true)
 		heir.stop()
@@ -467,5 +469,52 @@ func TestADeletionHoldsThoughTheLinkDropsBeforeItIsSent(t *testing.T) {
 		o.letIn(next, r.toWrite())
 		r.settle()
 		next.expect(r.root, "tip", "a source")
+	})
+}
+
+func TestNewTermsDoNotRestOnAGrantThatWasBrokenOff(t *testing.T) {
+	story(t, func(_ *testing.T, r *newsroom) {
+		o, admin, writer, member, newcomer := r.owner, r.hire(authority.Admin), r.hire(authority.Write), r.hire(authority.Write), r.person()
+		o.scrap("notes")
+		r.settle()
+		writer.setOffline(true)
+		writer.put(r.root, "story", "one")
+		o.letIn(newcomer, r.toWrite())
+		r.settle()
+		admin.drawHorizon(r.root)
+		r.settle()
+		admin.setOffline(true)
+		lower := authority.Terms{To: authority.Audience{Person: member.device.Person()}, Scope: r.root.ID, Level: authority.Read}
+		o.replace(lower)
+		writer.setOffline(false)
+		r.settle()
+		newcomer.lists("story")
+	})
+}
+
+func TestAnInventoryThatOvertakesARedactionOpensNothingOlder(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, newcomer := r.owner, r.person()
+		r.hire(authority.Write)
+		named := o.put(r.root, "story", "the clerk")
+		r.settle()
+		o.setOffline(true)
+		long := string(noise(1, 8<<20))
+		redacted := o.put(r.root, "story", long)
+		o.letIn(newcomer, r.withoutHistory(authority.Read))
+		o.dropsAt.Store(new(ok(o.node.Reader.Item(r.root.Space, redacted.Version)).Sealed))
+		o.setOffline(false)
+		r.settle()
+		if newcomer.count(r.root, item.Note) == 0 || newcomer.count(r.root, item.Version) != 1 {
+			t.Fatal("the inventory did not arrive alone")
+		}
+		if newcomer.cannotOpen(named); newcomer.Locked(r.root) != 1 {
+			t.Error("the newcomer does not wait for the story")
+		}
+		o.dropsAt.Store(nil)
+		o.setOffline(false)
+		r.settle()
+		newcomer.expect(r.root, "story", long)
+		newcomer.cannotOpen(named)
 	})
 }
