@@ -71,6 +71,20 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	return d.Sign(signer)
 }
 
+// Overstays reports whether a device's person has a live grant whose last day has come
+// by a date, and no other that outlasts the date and opens the same scope.
+func (g *Graph) Overstays(device identity.DeviceID, date EndDate) bool {
+	due := func(x *grant) bool { last := g.lastDay(x); return last != 0 && last <= date }
+	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
+		grants := e.person.grants
+		return !e.person.owner() && slices.ContainsFunc(grants, func(x *grant) bool {
+			return x.live() && due(x) && !slices.ContainsFunc(grants, func(y *grant) bool {
+				return y.live() && !due(y) && (y.administers(x.scope) || y.scope == x.scope && y.level >= Read && x.level < Admin)
+			})
+		})
+	})
+}
+
 // Bounds returns what limits every one of an audience's live grants on a scope: that
 // it comes without history, or that it ends, and by when. With no such grant, nothing does.
 func (g *Graph) Bounds(to Audience, scope ScopeID) (noHistory bool, until EndDate) {

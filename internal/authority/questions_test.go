@@ -39,7 +39,7 @@ func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
 	for _, name := range h.devices {
 		devices = append(devices, dev(name).ID())
 	}
-	all = append(all, g.Space().Root(), true, false, devices, []*Record(nil))
+	all = append(all, g.Space().Root(), maxEndDate, true, false, devices, []*Record(nil))
 	draft, signer := (&author{t: t, history: h, g: g}).draft()
 	if r, err := draft.Sign(signer); err == nil && h.n.wellFormed(r) {
 		all = append(all, r, []*Record{r})

@@ -219,7 +219,7 @@ func (c *channel) view() gate.View {
 		Invited:   c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer)),
 		Agreed:    c.answered() && c.records.allSent(),
 		Paused:    s.fresh.Paused(),
-		Lease:     lease{s},
+		Lease:     leaseFor{c},
 		Successor: c.withSuccessor(),
 		Doubted:   c.host && s.pending.doubts(c.link.peer),
 	}

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 )
 
 // expiries revokes the grants whose end dates have come. The hosts do that, so the granter
-// need not be online. In a space without hosts, any device does that has the right.
+// need not be online. In a space without hosts, any device does that has the right,
+// and one that lacks it sends nothing more to those whose time is up.
 //
 // A revocation is for good, and any one clock may be wrong. So once a date has come by its own clock, a node:
 //
@@ -30,6 +32,8 @@ type expiries struct {
 	dates []authority.EndDate
 	// attested is the latest that has come by the word of an owner's device and another.
 	attested authority.EndDate
+	// unsigned is the latest that is agreed to have come, and that this node had no right to act on.
+	unsigned authority.EndDate
 }
 
 func (x *expiries) note(r *authority.Record) {
@@ -70,6 +74,11 @@ func (x *expiries) next() time.Time { return timeOf(x.dated[x.denied].Until()) }
 // overdue reports whether a date has passed that is not settled: under rule 3, or since the last tick, as while the node was off.
 func (x *expiries) overdue() bool {
 	return x.pending() && (x.space.n.reached(x.next()) || x.dated[x.denied].Until() <= x.attested)
+}
+
+// bars reports whether a peer's time is up, though nobody has revoked its grant yet.
+func (x *expiries) bars(peer identity.DeviceID) bool {
+	return x.unsigned != 0 && x.space.graph.Overstays(peer, x.unsigned)
 }
 
 // ended returns the latest date that has come, and books a tick for the next.
@@ -153,7 +162,7 @@ func (x *expiries) settle(grant *authority.Record, agreed bool) bool {
 		return false
 	}
 	cut, err := s.graph.Expire(s.n.cfg.Device, grant.ID())
-	if cut != nil && !agreed {
+	if (cut != nil || err != nil) && !agreed {
 		return false
 	}
 	for cut != nil {
@@ -163,6 +172,7 @@ func (x *expiries) settle(grant *authority.Record, agreed bool) bool {
 		cut, err = s.graph.Expire(s.n.cfg.Device, grant.ID())
 	}
 	if err != nil {
+		x.unsigned = max(x.unsigned, grant.Until())
 		s.n.cfg.Log.Debug("a grant's end is left to other peers", "error", err)
 	}
 	return true

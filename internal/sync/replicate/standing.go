@@ -38,6 +38,13 @@ type lease struct{ s *space }
 
 func (l lease) Held() bool { return l.s.fresh.Serves(l.s.n.now) && !l.s.expiries.overdue() }
 
+// leaseFor is the lease as it holds for the other end of a channel.
+type leaseFor struct{ c *channel }
+
+func (l leaseFor) Held() bool {
+	return lease{l.c.space}.Held() && !l.c.space.expiries.bars(l.c.link.peer)
+}
+
 // restep follows anything that may have changed the space's freshness.
 func (s *space) restep() { s.standing.stepAt = s.wakeIn(0) }
 

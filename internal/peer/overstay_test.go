@@ -1,0 +1,40 @@
+package peer_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+func TestWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay(t *testing.T) {
+	t.Parallel()
+	ctx, homes := t.Context(), testnet.Community(t, 1)
+	ana, ben, sam, yan := testnet.Device(t, "Ana", homes...), testnet.Device(t, "Ben", homes...), testnet.Device(t, "Sam", homes...), testnet.Device(t, "Yan", homes...)
+	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t)
+	ana.Share(ben, "desk", client.Write)
+	ana.Share(sam, "desk", client.Admin)
+	sam.Share(yan, "desk", client.Write)
+	awaitAnswer(t, ana, yan.Self.Card, "desk", true)
+	sam.Stop()
+	// Neither is running when the day comes, so nobody who may revoke the grant is in reach.
+	yan.Stop()
+	ben.Stop()
+	end := time.Now().Add(3 * time.Second)
+	must(ana.Grant(ctx, client.GrantRequest{Who: sam.Self.Card, Scope: "desk", Level: client.Admin, Until: end, Quiet: true, Waiting: client.Waiting{NoWait: true}}))(t)
+	var terms bytes.Buffer
+	wantCode(t, ana.ExportRecords(ctx, "desk", &terms), "")
+	ana.Stop()
+	time.Sleep(time.Until(end.Add(time.Second)))
+	must(ben.Start().ImportRecords(ctx, &terms))(t)
+	ben.Write("desk:after", "too late", client.Local)
+
+	// Ben still takes what Yan sends, which shows that the two have met.
+	yan.Start().Write("desk:draft", "from Yan", client.Local)
+	ben.AwaitText("desk:draft", "from Yan")
+	if _, err := yan.ReadAll(ctx, testnet.Doc("desk:after"), ""); err == nil {
+		t.Error("the invitee reads what was written after the last day")
+	}
+}
