@@ -16,7 +16,7 @@ func (c *Client) Grant(ctx context.Context, req GrantRequest) (Granted, error) {
 }
 
 // Revoke cuts access, makes new keys, and waits until the cut is confirmed. If
-// a person was named and a route remains, it returns what was done together
+// the person keeps access by another route, it returns what was done together
 // with an error of [CodeStillHasAccess]; otherwise, if the cut is not confirmed
 // in time, with one of [CodeTimeout]. The cut stands in both cases, and a dry run is neither.
 func (c *Client) Revoke(ctx context.Context, req RevokeRequest) (Revocation, error) {

@@ -204,6 +204,9 @@ func (m *member) prepareRevoke(ctx context.Context, scope string, grant plan.Gra
 		if revocation.Record == "" {
 			return cmp.Or(err, errors.New("nothing was cut"))
 		}
+		if request.Grant != "" && client.CodeOf(err) == client.CodeStillHasAccess && revocation.Confirmation.Confirmed {
+			err = nil // Only this grant was to end.
+		}
 		// A cut that is not confirmed in time stands, and is late all the same.
 		record, garbled := authority.ParseRecordID(revocation.Record)
 		if garbled == nil {
