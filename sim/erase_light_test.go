@@ -29,3 +29,21 @@ func TestASavedRenameByALightDeviceOutlivesTheErasureOfItsParent(t *testing.T) {
 	d.w.run(60 * time.Second)
 	d.w.must(renamed.readBy(d.ann))
 }
+
+func TestALightDeviceDropsWhatAnErasureSalvaged(t *testing.T) {
+	d := newDesk(t, 3)
+	d.bert.setBudget(100_000)
+	first := d.story(d.ann, 200_000)
+	d.w.run(20 * time.Second)
+	second := d.edited(d.ann, first)
+	d.w.run(20 * time.Second)
+	d.w.within(10*time.Second, "the erasure is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	d.w.run(time.Minute)
+	if st, _ := d.bert.node.SpaceStatus(d.id); st.Bytes > 100_000 {
+		t.Errorf("it holds %d bytes", st.Bytes)
+	}
+	d.bert.setBudget(0)
+	d.converge(time.Minute)
+	d.restartAll()
+	d.mustKeep(second)
+}

@@ -126,3 +126,36 @@ func TestAStalledPutHoldsNoOtherRequestPastItsTimeout(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAMoveThatCrossedAnErasureListsNothing(t *testing.T) {
+	c := newColleagues(t)
+	newSpace(t, c.ben, "mine", c.host)
+	c.ben.Write("mine:welcome", "welcome", client.Saved)
+	c.apart(func() { must(c.ana.Erase(t.Context(), eraseOf("news:story.md", "")))(t) }, func() {
+		must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("mine:story.md"), local))(t)
+	})
+	c.awaitPaths(c.ben, "mine", "welcome")
+}
+
+func TestAMoveIsFollowedAfterItsFirstVersionIsErased(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	must(c.ana.CreateGroup(ctx, "news/desk"))(t)
+	c.ana.Share(c.ben, "news/desk", client.Write)
+	moved := must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), client.WriteOptions{}))(t)
+	c.ben.AwaitText("news/desk:story.md", draft)
+	c.ben.Write("news/desk:story.md", bensEdit, client.Saved)
+	c.ana.AwaitText("news/desk:story.md", bensEdit)
+	c.ana.Write("news/desk:story.md", bothEdit, client.Saved)
+	must(c.ana.Erase(ctx, eraseOf("news/desk:story.md", moved.Version)))(t)
+	must(c.ana.Erase(ctx, eraseOf("news/desk:story.md", "")))(t)
+	_, err := c.ana.ReadAll(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}, c.story.Version)
+	wantCode(t, err, client.CodeNotFound)
+}
+
+func TestAnEditFollowsARenameThatItCrossed(t *testing.T) {
+	c := newColleagues(t)
+	c.apart(func() {
+		must(c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:final.md"), client.WriteOptions{}))(t)
+	}, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })
+	c.cat.AwaitText("news:final.md", bensEdit)
+}

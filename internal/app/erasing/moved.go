@@ -80,16 +80,17 @@ func (j *job) noteEarlier(at locate.Document, versions []item.ID) {
 func (j *job) first(at locate.Document) (first vault.Entry) {
 	if history := j.Node.Reader.History(at.Scope.Space, at.Resource); len(history) > 0 {
 		first, _ = j.Vault.Stat(at.Scope, at.Resource, history[0].ID)
-		first.Author = history[0].Author
 	}
 	return first
 }
 
 // isMove reports whether the device that began one document also ended the other for it.
 func (j *job) isMove(from, to locate.Document) bool {
-	mover := j.first(to).Author
+	there := j.Node.Reader.History(to.Scope.Space, to.Resource)
 	log, _ := j.Vault.Log(from.Scope, from.Resource) // with none, it is not
-	return slices.ContainsFunc(log, func(v vault.Revision) bool { return v.Author == mover && v.Action == document.MovedAway && !v.SetAside })
+	return slices.ContainsFunc(log, func(v vault.Revision) bool {
+		return v.Action == document.MovedAway && !v.SetAside && vault.MayHaveBegun(v.Author, there)
+	})
 }
 
 func (j *job) mayEraseWhole(at locate.Document) bool {

@@ -19,6 +19,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -131,6 +132,7 @@ func (s Service) Await(ctx context.Context, original vault.Doc, b *progress.Batc
 		if beyondHere && !s.mayEnd(m) {
 			bounded, cancel := s.Life.Bound(ctx, wanted.Timeout)
 			_, _ = node.Writes.Await(bounded, m.To.Scope.Space, m.Copy, replicate.Saved) // advance looks again
+			node.AwaitFreshness(bounded, m.From.Scope.Space, m.From.Scope.ID, func(r freshness.Report) bool { return !r.State.InProgress() })
 			cancel()
 		}
 		b.Note(s.advance(context.WithoutCancel(ctx), original.Resource))
@@ -154,10 +156,11 @@ func (s Service) Await(ctx context.Context, original vault.Doc, b *progress.Batc
 	return b.Await(ctx, s.Progress, original.Scope.Space, end.Version)
 }
 
-// mayEnd reports whether the copy is as safe as it can be.
+// mayEnd reports whether the copy is as safe as it can be, and no news of the original, such as its erasure, is on its way.
 func (s Service) mayEnd(m Move) bool {
 	node := s.Settler.Node
-	return node.Writes.State(m.To.Scope.Space, m.Copy) >= replicate.Saved || IsAlone(node, s.Settler.Device, m.To.Scope)
+	return (node.Writes.State(m.To.Scope.Space, m.Copy) >= replicate.Saved || IsAlone(node, s.Settler.Device, m.To.Scope)) &&
+		!node.Freshness(m.From.Scope.Space, m.From.Scope.ID).State.InProgress()
 }
 
 // IsAlone reports whether no other peer may hold a scope, so that nothing written there is ever saved.
@@ -192,9 +195,22 @@ func (s Service) advance(ctx context.Context, original item.ResourceID) error {
 	return nil
 }
 
-// end can be repeated after a crash.
+// erasedByAnother reports whether someone else has erased a document.
+func (s Service) erasedByAnother(doc vault.Doc) bool {
+	eraser := s.Settler.Node.Eraser
+	return eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) && !slices.ContainsFunc(eraser.Erasures(doc.Scope.Space), func(p replicate.Progress) bool {
+		return p.Scope == doc.Scope.ID && (p.Resource == doc.Resource || p.Resource == item.ResourceID{})
+	})
+}
+
+// end can be repeated after a crash. If the original was erased meanwhile, it deletes the copy. It does
+// not erase that, since the eraser may have seen the document in both places, and meant to keep one.
 func (s Service) end(ctx context.Context, m Move) error {
 	v, from := s.Settler.Vault, m.From
+	if s.erasedByAnother(from) {
+		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy})
+		return err
+	}
 	if now, err := v.Stat(from.Scope, from.Resource, item.ID{}); err != nil {
 		return err
 	} else if now.Action == document.MovedAway && now.Successor == m.To.Resource {

@@ -15,7 +15,7 @@ import (
 )
 
 // Watcher settles in the background what no person is there to: typed versions
-// that no open editor has joined, this device's edits that a move left behind,
+// that no open editor has joined, an edit that crossed a rename, this device's edits that a move left behind,
 // and its puts of a file that turned out to be there already. Other concurrent versions
 // may be an application's own to merge, so it leaves them.
 type Watcher struct {
@@ -152,10 +152,11 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	if len(shown.LeftBehind) > 0 {
 		w.leftBehind.Store(in.Space, true)
 	}
+	typed := len(heads) > 1 && w.fromEditor(about, heads)
 	switch {
 	case err != nil:
 		return 0, err
-	case len(heads) > 1 && shown.Action != document.MovedAway && !w.fromEditor(about, heads):
+	case len(heads) > 1 && shown.Action != document.MovedAway && !typed && !w.renamed(about, heads):
 		return 0, nil
 	case !w.current(in):
 		return turn, nil
@@ -169,8 +170,21 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	}
 	if wait := w.Delay(in, resource, heads) - time.Since(state.changed); wait > 0 {
 		return wait, nil
+	} else if !typed {
+		return 0, w.Merge(ctx, in, resource)
 	}
 	return 0, w.Join(ctx, in, resource, heads)
+}
+
+// renamed reports whether some heads have different paths.
+func (w *Watcher) renamed(about subject, heads []item.ID) bool {
+	paths := map[string]bool{}
+	for _, head := range heads {
+		if entry, err := w.Vault.Stat(about.scope, about.resource, head); err == nil && !entry.Deleted {
+			paths[entry.Path] = true
+		}
+	}
+	return len(paths) > 1
 }
 
 // fromEditor reports whether one of heads was typed, or is a join that another device made at the same time as this one.

@@ -5,6 +5,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -95,15 +96,23 @@ func (v *Vault) movedTo(moved Entry) (Doc, bool) {
 		doc, _ := v.node.Reader.Document(space, moved.Successor)
 		if there := v.node.Reader.History(space, moved.Successor); len(there) > 0 {
 			in := Scope{space, doc.Scope}
-			// Any writer can name any resource. In another scope it counts only if one of the document's own writers began it.
+			// Any writer can name any resource. In another scope it counts only if one of the document's own writers may have begun it.
 			return Doc{in, moved.Successor}, in == moved.Scope ||
-				slices.ContainsFunc(v.node.Reader.History(moved.Scope.Space, moved.Resource), func(r replicate.Revision) bool { return r.Author == there[0].Author })
+				slices.ContainsFunc(v.node.Reader.History(moved.Scope.Space, moved.Resource), func(r replicate.Revision) bool { return MayHaveBegun(r.Author, there) })
 		}
 		if scope, erased := v.erasedFrom(space, moved.Successor); erased {
 			return Doc{Scope{space, scope}, moved.Successor}, true
 		}
 	}
 	return Doc{}, false
+}
+
+// MayHaveBegun reports whether a device wrote the first version of a history or, if that has been erased, any.
+func MayHaveBegun(device identity.DeviceID, history []replicate.Revision) bool {
+	if len(history) > 0 && !history[0].AfterGap {
+		history = history[:1]
+	}
+	return slices.ContainsFunc(history, func(r replicate.Revision) bool { return r.Author == device })
 }
 
 // erasedFrom finds the scope that an erased document was in. The erasure of a whole scope names no document, so it does not count.

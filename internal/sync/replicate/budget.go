@@ -211,7 +211,7 @@ func (b *Budget) evict(docs []*document, excess int64) {
 			return len(b.leaving) < confirmsPerRound && len(s.graph.Hosts()) > 1 && s.routes.primary.serves()
 		}
 		goes := func(e *entry) bool {
-			return e.blobSize() > 0 && !e.bare() && !e.damaged && e.kind != item.Salvage && !slices.Contains(b.spared, e)
+			return e.blobSize() > 0 && !e.bare() && !e.damaged && !slices.Contains(b.spared, e)
 		}
 		held, needed := d.itemsWithBlobs(goes), slices.ContainsFunc(d.versions, (*entry).restsOnThisDevice)
 		if here, _ := d.archivedBlobs(); here > 0 && read < scanPage && (mayAsk() || d.blobs.lastBorrowed > d.blobs.pledgedAt) {

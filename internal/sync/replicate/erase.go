@@ -339,6 +339,8 @@ func (s *space) restoreStage(tag metaTag, ref store.Ref, scope authority.ScopeID
 type Progress struct {
 	Erasure item.ID
 	Scope   authority.ScopeID
+	// Resource is zero for a whole scope.
+	Resource item.ResourceID
 	// Confirmed is set once a majority of the hosts have carried it out, and this node. Where there
 	// are none, every other device in reach has, and one at least.
 	Confirmed bool
@@ -360,6 +362,9 @@ func (o *order) progress() Progress {
 	s := sc.s
 	p := Progress{Erasure: o.entry.id, Scope: sc.id, Refused: o.refused(), HostsOnly: !s.reportsErasures(), Hosts: len(s.graph.Hosts())}
 	p.KeptFor, p.Disputed = o.keptFor(), !p.Refused && o.dormant() && (o.entry.own() || o.opposed())
+	if o.doc != nil {
+		p.Resource = o.doc.id
+	}
 	done := map[identity.DeviceID]bool{}
 	for _, report := range o.reports() {
 		done[report.signer.device] = true

@@ -97,7 +97,7 @@ func (ps *previews) onPreview(c *channel, m *protocol.Preview) {
 		return
 	}
 	s, v := ps.space, &c.compare.sets[set.slot]
-	if m.First {
+	if m.First && (ps.of(set.scope) == nil || ps.of(set.scope).host == c.link.peer || c.theirs&protocol.Current != 0) { // A host that is behind would take texts back.
 		ps.begin(c, set.scope)
 	}
 	p := ps.sentBy(c, set.scope)
@@ -389,15 +389,24 @@ func (p *previewed) over() bool {
 	}
 	// It stays, or text that has been read would go back in time.
 	for _, resource := range codec.SortIDs(slices.Collect(maps.Keys(p.doubted))) {
-		p.fallBack(resource)
-		p.announce([]item.ResourceID{resource})
+		if !p.lostHead(resource) {
+			delete(p.doubted, resource)
+			p.fallBack(resource)
+			p.announce([]item.ResourceID{resource})
+		}
 	}
-	p.doubted = nil
 	s.previews.changed.fire()
 	return !slices.ContainsFunc(p.Resources(), func(resource item.ResourceID) bool {
 		d, _ := p.Document(resource)
 		return !p.indexed(d)
 	})
+}
+
+// lostHead reports whether a previewed head has been erased. The version before it may be far ahead of the index, so neither is shown.
+func (p *previewed) lostHead(resource item.ResourceID) bool {
+	d, _ := p.Document(resource)
+	held := p.scope.s.documents[resource]
+	return held != nil && len(held.whole) == 0 && !p.scope.condemned() && !d.Whole && slices.ContainsFunc(d.Heads, held.erasedID)
 }
 
 // fallBack shows a document as it was last shown, or else leaves it to the index.

@@ -1,0 +1,13 @@
+# A newcomer's text went back to an old draft
+
+**Found by** the journal, and the model tester "known".
+
+**How it showed.** Having read draft 6000 ahead of the history, a newcomer was given draft 108 or 3106.
+
+**Cause.** A host that was catching up could replace another's preview. With the previewed head erased and no host in reach, the index spoke for the document.
+
+**Fix.** Only a current host replaces another's preview. A document whose previewed head is erased cannot be read until more has come.
+
+**Test.** `TestAnErasedHeadOfAPreviewUncoversNoOldText`.
+
+**Cost.** After a restart in that state, offline, the index still speaks, with its warning that it may be out of date.

@@ -1,0 +1,20 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnErasedHeadOfAPreviewUncoversNoOldText(t *testing.T) {
+	w, a := newOldRoom(t, 1)
+	a.admit()
+	latest := a.latest["doc4"]
+	w.within(10*time.Second, "an old text comes", func() bool { return len(a.newcomer.node.Reader.History(a.id, latest.entry.Resource)) > 0 })
+	a.erase(a.owner, latest, false)
+	w.within(10*time.Second, "the newcomer hears of it", func() bool { return !a.shows(latest)() })
+	w.net.split(a.newcomer)
+	w.run(2 * time.Minute)
+	if entry, err := a.current("doc4"); err == nil && entry.Version != latest.entry.Parents[0] {
+		t.Errorf("it shows %.6s, which is older than the version before", entry.Version)
+	}
+}
