@@ -81,6 +81,13 @@ func (g *Graph) Behind(on ScopeID, heads []RecordID) bool {
 	return len(g.unknownTo(g.scope(on), heads)) > 0
 }
 
+// BehindThose reports whether heads lack a horizon of the scope that others have.
+func (g *Graph) BehindThose(on ScopeID, heads, others []RecordID) bool {
+	unknown := g.unknownTo(g.scope(on), heads)
+	past, _ := g.viewOf(others)
+	return slices.ContainsFunc(unknown, func(h horizon) bool { return past.has(h.at) })
+}
+
 func (g *Graph) unknownTo(s *scope, heads []RecordID) []horizon {
 	if len(g.horizons[s]) == 0 {
 		return nil

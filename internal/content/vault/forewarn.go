@@ -12,7 +12,8 @@ import (
 // A document's versions arrive before its deletion, and a link can drop in between. So a device that deletes a document
 // while its writes are not getting out says so on a page, which is sent ahead of them. Whoever has such a page,
 // or a granter's, gives no key to that document until the deletion has come. A granter's pages can also overtake
-// her latest edit, so they mark that too. Nobody then takes the version before it for the current one.
+// her latest edit, so they mark that too, and so does a writer who hears of a horizon.
+// Nobody then takes the version before it for the current one.
 
 // forewarn follows this device's own write.
 func (s *scope) forewarn(ver *version) {
@@ -26,6 +27,30 @@ func (s *scope) forewarn(ver *version) {
 	}
 	_, err := newStocktake(s, nil).publishPage(seal.Inventory{Listings: []seal.Listing{seal.Withhold(ver.item.ID, ver.item.Resource, why)}}, false)
 	s.v.report("say that a document is deleted", err)
+}
+
+// forewarnOfEdits follows someone else's horizon. It marks this device's latest edits that are still on their way.
+func (s *scope) forewarnOfEdits() error {
+	var marks []seal.Listing
+	t, replaced := newStocktake(s, s.latestHorizons()), map[item.ID]bool{}
+	for _, id := range slices.Backward(s.v.node.Writes.Unsaved(s.Space, s.ID)) {
+		it, behind := t.itemBehind(id)
+		if !behind {
+			continue
+		}
+		if len(it.Parents) > 0 && !replaced[id] {
+			marks = append(marks, seal.Withhold(id, it.Resource, seal.Coming))
+		}
+		for _, parent := range it.Parents {
+			replaced[parent] = true
+		}
+	}
+	for listings := range slices.Chunk(marks, seal.MaxListings) {
+		if _, err := t.publishPage(seal.Inventory{Listings: listings}, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isUnderWay reports whether a version is this device's own, and not on every host yet.
@@ -55,7 +80,7 @@ func (t *stocktake) awaited(doc replicate.Document) (sh share, lags bool) {
 		why, _, _ := l.Withholds()
 		fate, _ := t.v.node.Eraser.Fate(t.Space, t.ID, doc.Resource, l.Item)
 		switch {
-		case fate != replicate.Untouched || why != seal.Departure && t.editedSince(doc, l.page):
+		case fate != replicate.Untouched || why != seal.Departure && t.editedSince(doc, l.page, why):
 		case why == seal.Departure || why == seal.Deletion:
 			return holdBack(doc), true
 		case why == seal.Coming:
@@ -65,12 +90,14 @@ func (t *stocktake) awaited(doc replicate.Document) (sh share, lags bool) {
 	return share{}, lags
 }
 
-// editedSince reports whether a document has a head that cites a record which a page's author lacked. No version on that page follows it.
-func (t *stocktake) editedSince(doc replicate.Document, p *page) (edited bool) {
+// editedSince reports whether a document has a head that the marked version cannot follow. Such a head cites a record
+// which the page's author lacked, or for a version that is coming from behind the page's horizon, it knows of that.
+func (t *stocktake) editedSince(doc replicate.Document, p *page, why seal.Reason) (edited bool) {
 	for _, head := range doc.Heads {
 		if it, err := t.anyItem(head); err == nil {
 			_ = t.v.node.Graph(t.Space, func(g *authority.Graph) {
-				edited = edited || slices.ContainsFunc(it.Heads, func(id authority.RecordID) bool { return !g.Covers(p.heads, id) })
+				edited = edited || slices.ContainsFunc(it.Heads, func(id authority.RecordID) bool { return !g.Covers(p.heads, id) }) ||
+					why == seal.Coming && !g.BehindThose(t.ID, it.Heads, p.heads)
 			})
 		}
 	}

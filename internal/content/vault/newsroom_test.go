@@ -50,6 +50,9 @@ func (p *pipe) ReadFrame() ([]byte, error) {
 }
 
 func (p *pipe) WriteFrames(frames [][][]byte) error {
+	if p.from != nil && p.from.lag.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	for _, pieces := range frames {
 		frame := bytes.Join(pieces, nil)
 		if p.from != nil && p.from.dropsAt.Load() != nil && bytes.Contains(frame, *p.from.dropsAt.Load()) {
@@ -92,6 +95,8 @@ type member struct {
 	mute bool
 	// dropsAt, if set, takes it offline just before it would send those bytes.
 	dropsAt atomic.Pointer[[]byte]
+	// lag makes each of its writes to a connection take a moment.
+	lag atomic.Bool
 
 	// The room's lock guards these.
 	live    *replicate.Node

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -515,6 +516,33 @@ func TestAnInventoryThatOvertakesARedactionOpensNothingOlder(t *testing.T) {
 		o.setOffline(false)
 		r.settle()
 		newcomer.expect(r.root, "story", long)
+		newcomer.cannotOpen(named)
+	})
+}
+
+func TestAnOfflineRedactionHoldsThoughTheLinkDropsBeforeItIsSent(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, writer, newcomer := r.owner, r.hire(authority.Write), r.person()
+		o.put(r.root, "story", "one")
+		r.settle()
+		writer.setOffline(true)
+		named := writer.put(r.root, "tip", "the clerk")
+		for i := range 400 {
+			writer.put(r.root, fmt.Sprint("notes/", i), string(noise(byte(i), 3000)))
+		}
+		redacted := writer.put(r.root, "tip", "a source")
+		o.letIn(newcomer, r.withoutHistory(authority.Read))
+		r.settle()
+		writer.dropsAt.Store(new(ok(writer.node.Reader.Item(r.root.Space, redacted.Version)).Sealed))
+		writer.lag.Store(true)
+		writer.setOffline(false)
+		r.settle()
+		o.expect(r.root, "tip", "the clerk")
+		newcomer.cannotOpen(named)
+		writer.dropsAt.Store(nil)
+		writer.setOffline(false)
+		r.settle()
+		newcomer.expect(r.root, "tip", "a source")
 		newcomer.cannotOpen(named)
 	})
 }
