@@ -218,7 +218,7 @@ func TestErasingWhatWasMovedAcrossAnAliasSaysThatItsHistoryStays(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	admitSource(t, c.ana, "harbour")
 	for _, move := range [][2]string{{"harbour:tip.md", "news:tip.md"}, {"news:reply.md", "harbour:reply.md"}} {
-		c.ana.Write(move[0], "A name.", client.Saved)
+		c.ana.Write(move[0], "A name in "+move[0], client.Saved)
 		must(c.ana.Move(ctx, testnet.Doc(move[0]), testnet.Doc(move[1]), confirmed))(t)
 		if erased := must(c.ana.Erase(ctx, eraseOf(move[1], "")))(t); len(erased.Stays) != 1 || !strings.Contains(erased.Stays[0], "moved from") {
 			t.Errorf("erasing %s: %+v", move[1], erased)

@@ -222,6 +222,7 @@ func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
 	} else if current.Action == document.MovedAway {
 		j.stays("the document in the space or group that it was moved to")
 	}
+	j.notePlainCopies(at, versions, current.Path)
 	if n := len(j.Vault.Namesakes(at.Scope, current.Path)) - 1; n > 0 {
 		j.stays("%d more with the same path, which `harborline ls --deleted` lists", n)
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"harborline/client"
@@ -187,5 +188,15 @@ func TestTextsWhoseBaseWasErasedAreNotMerged(t *testing.T) {
 				t.Errorf("got %q", got)
 			}
 		})
+	}
+}
+
+func TestErasingNamesThePlainCopiesThatStay(t *testing.T) {
+	_, ann, bob := pair(t, files{"list.csv": "the clerk", "list 2.csv": "the clerk", "old.csv": "the clerk", "other.csv": "the judge"})
+	ann.remove("old.csv")
+	settle(files{"list.csv": "the clerk", "list 2.csv": "the clerk", "other.csv": "the judge"}, ann, bob)
+	erased := must(ann.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("news:list.csv")}))
+	if want := []string{`the copy "list 2.csv"`, `the deleted copy "old.csv"`}; !slices.Equal(erased.Stays, want) {
+		t.Errorf("it names %q, want %q", erased.Stays, want)
 	}
 }

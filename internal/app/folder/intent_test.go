@@ -124,7 +124,9 @@ func TestARenameAfterACrashBuildsOnTheOneThatWasSent(t *testing.T) {
 	bob.rename("draft", "evidence")
 	bob.Start()
 	settle(files{"evidence/1": "one", "evidence/2": "two, edited"}, bob, ann)
-	bob.wantVersions("evidence/1", 3)
+	if log := must(bob.Log(t.Context(), client.Doc{Scope: "news", Path: "evidence/1"})); len(log) != 3 || !slices.Equal(log[0].Parents, []string{log[1].Version}) {
+		t.Errorf("the history is %+v", log)
+	}
 }
 
 func TestAnEditOfALongTextAfterACrashBuildsOnTheOneThatWasSent(t *testing.T) {

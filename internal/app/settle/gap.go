@@ -2,6 +2,7 @@ package settle
 
 import (
 	"harborline/internal/app/ancestry"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -44,13 +45,27 @@ func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 	return len(removers) > 0, byB && !byA
 }
 
-// removerFirst lets the side that removed the base keep the name. The other may still have the words that had to go.
+// removerFirst lets the side that removed the base, or that declined an edit which the other has merged, keep the name.
+// The other may still have the words that had to go.
 func (j *joiner) removerFirst(live []*draft) {
 	for i := 1; i < len(live); i++ {
-		if _, removed := j.lostBase([]item.ID{live[0].Version}, []item.ID{live[i].Version}); removed {
+		first, other := []item.ID{live[0].Version}, []item.ID{live[i].Version}
+		if _, removed := j.lostBase(first, other); removed || j.declines(other, first) && !j.declines(first, other) {
 			live[0], live[i] = live[i], live[0]
 		}
 	}
+}
+
+// declines reports whether a side has declined a version that the other builds on.
+func (j *joiner) declines(side, other []item.ID) (found bool) {
+	j.history.Walk(side, other, func(r replicate.Revision) ancestry.Next {
+		if len(r.Parents) > 1 {
+			d, err := j.load(r.ID)
+			found = found || err == nil && d.Action == document.Declined && j.history.Includes(other, r.Parents[1:])
+		}
+		return ancestry.Follow
+	})
+	return found
 }
 
 // HasLostBase reports whether the version from which two others went apart has been erased or thinned.

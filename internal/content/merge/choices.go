@@ -35,3 +35,17 @@ func Choices(name string, base, winner, kept, lost []byte) (edits []Edit) {
 	}
 	return edits
 }
+
+// OnlyAdded reports whether both sides only added paragraphs to some prose, and kept has them all. Then a conflict copy would have nothing more.
+func OnlyAdded(name string, base, winner, kept, lost []byte) bool {
+	paragraphs := func(text []byte) (list []string) {
+		for _, line := range withoutGaps(lines(string(text))) {
+			list = append(list, strings.TrimSpace(line))
+		}
+		return list
+	}
+	extends := func(before, after []byte) bool {
+		return !slices.ContainsFunc(changes(paragraphs(before), paragraphs(after)), func(c change) bool { return !c.isInsertion() })
+	}
+	return isProse(name) && extends(base, winner) && extends(base, lost) && extends(winner, kept) && extends(lost, kept)
+}

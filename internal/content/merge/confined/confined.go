@@ -30,6 +30,8 @@ type texts struct {
 type merged struct {
 	Text  []byte
 	Clean bool
+	// Whole is set if the texts do not merge, but Text has all of both.
+	Whole bool
 }
 
 // Go's strings need not be UTF-8, and here they must come back exactly.
@@ -77,6 +79,7 @@ func init() {
 	mergeJob = newJob("merge", func(in texts) (out merged) {
 		if out.Text, out.Clean = merge.Files(in.Name, in.Base, in.A, in.B); !out.Clean && in.Partly {
 			out.Text = merge.Favouring(in.Name, in.Base, in.A, in.B)
+			out.Whole = merge.OnlyAdded(in.Name, in.Base, in.A, out.Text, in.B)
 		}
 		return out
 	})
@@ -84,7 +87,7 @@ func init() {
 	choiceJob = newJob("choices", func(in texts) []merge.Edit { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B) })
 }
 
-// Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a. The only error is that of ctx.
+// Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a, which is clean if [merge.OnlyAdded]. The only error is that of ctx.
 func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (text []byte, clean bool, _ error) {
 	key := keyOf(name, base, a, b)
 	if clash, _ := verdicts.Get(key); clash && !partly {
@@ -95,7 +98,7 @@ func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (te
 		return a, false, ctx.Err()
 	}
 	verdicts.Add(key, !out.Clean)
-	return out.Text, out.Clean, nil
+	return out.Text, out.Clean || out.Whole, nil
 }
 
 // verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.

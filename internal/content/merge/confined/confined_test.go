@@ -98,3 +98,13 @@ func BenchmarkMerge(b *testing.B) {
 		}
 	})
 }
+
+func TestParagraphsThatBothOnlyAddedNeedNoCopy(t *testing.T) {
+	for sides, whole := range map[[2]string]bool{{base, base}: true, {first, rivals}: false} {
+		other := sides[1] + "\nBob wrote.\n"
+		text, clean, err := Files(t.Context(), name, []byte(base), []byte(sides[0]+"\nAnn wrote.\n"), []byte(other), true)
+		if err != nil || clean != whole || !strings.HasSuffix(string(text), "\n\nAnn wrote.\n\nBob wrote.\n") {
+			t.Errorf("merging %q gives %q, %v, %v", other, text, clean, err)
+		}
+	}
+}

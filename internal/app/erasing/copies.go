@@ -1,0 +1,69 @@
+package erasing
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"harborline/internal/app/locate"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+type contentSum [sha256.Size]byte
+
+// notePlainCopies tells of the scope's other documents whose last content, even if they are deleted, is that of one of some versions.
+// Those with the same path, and conflict copies, are told of elsewhere.
+func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision, path string) {
+	bySize := map[int64][]item.ID{}
+	for _, r := range versions {
+		if version, err := j.Vault.Stat(at.Scope, at.Resource, r.ID); err == nil && !version.Deleted && version.Size > 0 {
+			bySize[version.Size] = append(bySize[version.Size], r.ID)
+		}
+	}
+	listing, errListed := j.Vault.List(at.Scope)
+	deleted, errDeleted := j.Vault.ListDeleted(at.Scope)
+	if errListed != nil || errDeleted != nil {
+		j.stays("any plain copies of it, which could not be looked for")
+	}
+	sums := map[item.ID]contentSum{}
+	isCopy := func(other vault.Entry) bool {
+		if len(bySize[other.Size]) == 0 || other.Path == path || other.Action == document.Conflicted {
+			return false
+		}
+		sum := j.sumOf(at.Scope, other.Resource, other.Version)
+		return sum != contentSum{} && slices.ContainsFunc(bySize[other.Size], func(version item.ID) bool {
+			if _, known := sums[version]; !known {
+				sums[version] = j.sumOf(at.Scope, at.Resource, version)
+			}
+			return sums[version] == sum
+		})
+	}
+	for _, other := range listing.Entries {
+		if other.Resource != at.Resource && isCopy(other) {
+			j.stays("the copy %q", other.Path)
+		}
+	}
+	for _, other := range deleted {
+		if other.Resource == at.Resource || other.Action == document.MovedAway || len(other.Parents) == 0 {
+			continue
+		}
+		if last, err := j.Vault.Stat(at.Scope, other.Resource, other.Parents[0]); err == nil && isCopy(last) {
+			j.stays("the deleted copy %q", other.Path)
+		}
+	}
+}
+
+// sumOf returns zero for a version that cannot be read here.
+func (j *job) sumOf(in vault.Scope, resource item.ResourceID, version item.ID) contentSum {
+	hash := sha256.New()
+	content, err := j.Vault.Open(in, resource, version)
+	if err == nil {
+		_, err = content.WriteTo(hash)
+	}
+	if err != nil {
+		return contentSum{}
+	}
+	return contentSum(hash.Sum(nil))
+}
