@@ -54,6 +54,8 @@ type request struct {
 	query        url.Values
 	contentType  string
 	body         io.Reader
+	// accepted, if set, is given the header of an answer whose status is 202.
+	accepted func(http.Header)
 }
 
 // open sends a request and returns a successful response, whose body the caller closes.
@@ -110,6 +112,9 @@ func exchange[Out any](ctx context.Context, c *Client, r request) (Out, error) {
 	defer resp.Body.Close()
 	if err := decodeAnswer(resp, &out); err != nil {
 		return out, fmt.Errorf("reading the peer's answer: %w", err)
+	}
+	if r.accepted != nil && resp.StatusCode == http.StatusAccepted {
+		r.accepted(resp.Header)
 	}
 	return out, nil
 }

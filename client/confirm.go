@@ -2,9 +2,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/url"
 
@@ -18,19 +18,12 @@ func postChange[Out any](ctx context.Context, c *Client, path string, in any) (o
 	if err != nil {
 		return out, err
 	}
-	resp, err := c.open(ctx, request{method: http.MethodPost, path: path, contentType: ContentJSON, body: bytes.NewReader(body)})
-	if err != nil {
-		return out, err
-	}
-	defer resp.Body.Close()
-	if err := decodeAnswer(resp, &out); err != nil {
-		return out, fmt.Errorf("reading the peer's answer: %w", err)
-	}
-	if resp.StatusCode != http.StatusAccepted {
-		return out, nil
-	}
-	reason, _ := url.ParseQuery(resp.Header.Get(HeaderPending)) // the status alone says enough
-	return out, &Error{Code: CodeTimeout, Message: reason.Get("message"), Hint: reason.Get("hint")}
+	var pending error
+	out, err = do[Out](ctx, c, request{method: http.MethodPost, path: path, contentType: ContentJSON, body: bytes.NewReader(body), accepted: func(h http.Header) {
+		reason, _ := url.ParseQuery(h.Get(HeaderPending)) // the status alone says enough
+		pending = &Error{Code: CodeTimeout, Message: reason.Get("message"), Hint: reason.Get("hint")}
+	}})
+	return out, cmp.Or(err, pending)
 }
 
 type (

@@ -3,7 +3,7 @@
 // becomes public, and whatever a source and a reporter send each other.
 //
 //  1. New readers, who may be a document's guests, need the user's consent.
-//  2. A file that reaches new readers, or goes into a source's space, is examined for metadata.
+//  2. A file that reaches new readers, or goes into a source's space, is examined for metadata. An editor's lock file or backup counts as such.
 //  3. What becomes public or goes into a source's space is replaced by a cleaned copy, unless the user says to keep it.
 //     Between colleagues a file stays as it is.
 //  4. Metadata that stays needs the user's consent.
@@ -35,6 +35,8 @@ type Guard struct {
 	Source bool
 	// ForSource reports whether a space is one in which the user meets a source. It may be nil.
 	ForSource func(authority.SpaceID) bool
+	// IsLeftover reports whether a name is one that programs give to their lock files, backups and the like. It may be nil.
+	IsLeftover func(name string) bool
 	// Handed knows what has been read out of the peer. It may be nil.
 	Handed *Handouts
 	// Synced returns a finder of the synced folders' files, or nil. Those of wanted scopes are found even if they have not been sent. It may be nil.
@@ -132,6 +134,9 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 	}
 	if err := out.examine(ctx, g.Examines(p.To) && !p.KeepMetadata); err != nil { // 2, 3
 		return Passed{}, err
+	}
+	if g.IsLeftover != nil && p.Over.Path != "" && slices.ContainsFunc(strings.Split(p.Over.Path, "/"), g.IsLeftover) { // 2
+		out.Warnings = append(out.Warnings, schema.Warning{Kind: schema.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"})
 	}
 	if !p.Confirmed && (gain.Any() && !p.Publishing || len(out.Warnings) > 0) { // 1, 4
 		return out, Held(p.Name, out.Disclosure)

@@ -12,6 +12,7 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/folder"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/publication"
@@ -53,7 +54,8 @@ type Checker struct {
 func (c *Checker) Guard() audience.Guard {
 	return audience.Guard{
 		Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, ForSource: c.forSource, Handed: c.Handed, Synced: c.Synced,
-		HasShared: func(scope vault.Scope) bool { return c.Holder(scope.Space).Catalog.HasShared(scope) },
+		IsLeftover: folder.IsLeftover,
+		HasShared:  func(scope vault.Scope) bool { return c.Holder(scope.Space).Catalog.HasShared(scope) },
 		Guests: func(scope vault.Scope, over audience.Target) []identity.PersonID {
 			return slices.Collect(maps.Keys(c.guestsOf(scope, over)))
 		},

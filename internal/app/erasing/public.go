@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
+	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -100,7 +101,7 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 // copiesOf returns a test of whether a public version has the bytes of one of some private ones, as they are or cleaned. In doubt it has.
 func (j *job) copiesOf(at locate.Document, versions []item.ID, c publication.Copy) func(vault.Revision) bool {
 	public := c.Public
-	sums, inDoubt := map[[sha256.Size]byte]bool{}, false
+	sums, inDoubt, cleaned := map[[sha256.Size]byte]bool{}, false, false
 	for _, version := range versions {
 		for _, keep := range []bool{true, false} {
 			private, err := j.Vault.Open(at.Scope, at.Resource, version)
@@ -115,13 +116,16 @@ func (j *job) copiesOf(at locate.Document, versions []item.ID, c publication.Cop
 			if err == nil {
 				sum, err = sumOf(passed.Content)
 			}
-			// An earlier release did not note which version it published, and may have cleaned it otherwise.
-			sums[sum], inDoubt = true, inDoubt || err != nil || passed.Cleaned && c.Link.Serial == 0
+			sums[sum], inDoubt, cleaned = true, inDoubt || err != nil, cleaned || passed.Cleaned
 		}
 	}
 	return func(published vault.Revision) bool {
 		copied, err := j.Vault.Open(public.Scope, public.Resource, published.Version)
 		if err != nil || published.Version == c.Link.Version && slices.Contains(versions, c.Link.Source) {
+			return true
+		}
+		// An earlier release did not note which version it published, and another cleaner makes other bytes.
+		if by := j.Publishing.Publications().CleanerOf(public.Scope.Space, published.Version); cleaned && (c.Link.Serial == 0 || by != 0 && by != metadata.Edition) {
 			return true
 		}
 		sum, err := sumOf(copied)

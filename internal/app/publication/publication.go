@@ -65,20 +65,28 @@ func (r Register) Record(of Doc, source item.ID, public vault.Entry) error {
 	return r.write(of, Terms{Public: public.Resource, Version: public.Version, Serial: public.Serial, Source: source, Recalls: recalls})
 }
 
-// MarkCopy notes that a public version has an original, so that erasing it loses nothing.
-func (r Register) MarkCopy(space authority.SpaceID, version item.ID) error {
-	_, err := r.Vault.SetNote(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String(), []byte{1})
+// MarkCopy notes that a public version has an original, so that erasing it loses nothing, and which edition of the cleaner it went through.
+func (r Register) MarkCopy(space authority.SpaceID, version item.ID, cleaner byte) error {
+	_, err := r.Vault.SetNote(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String(), []byte{cleaner})
 	return err
 }
 
 // IsCopy reports whether an admin, or the version's own author, has called [Register.MarkCopy].
 func (r Register) IsCopy(space authority.SpaceID, version item.ID) bool {
+	return r.CleanerOf(space, version) != 0
+}
+
+// CleanerOf returns the edition that a copy was marked with, or zero if it is no copy.
+func (r Register) CleanerOf(space authority.SpaceID, version item.ID) byte {
 	root := vault.Scope{Space: space, ID: space.Root()}
 	notes, _ := r.Vault.Notes(root, copiedTopic+version.String()) // with none, it is not
-	return slices.ContainsFunc(notes, func(note vault.Note) bool {
+	for _, note := range notes {
 		it, err := r.Node.Latest.Item(space, version)
-		return err == nil && it.Author == note.Author || r.level(note.Author, root) == authority.Admin
-	})
+		if len(note.Value) > 0 && (err == nil && it.Author == note.Author || r.level(note.Author, root) == authority.Admin) {
+			return note.Value[0]
+		}
+	}
+	return 0
 }
 
 // Carry passes a copy to the document that a move made of its original.

@@ -24,6 +24,7 @@ import (
 	"harborline/internal/app/reach"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -163,7 +164,7 @@ func (s *Service) writeCopies(ctx context.Context, original vault.Entry, public 
 		}
 		made = append(made, e)
 		if original.Scope != public {
-			err = cmp.Or(register.MarkCopy(public.Space, e.Version), register.Record(vault.Doc{Scope: original.Scope, Resource: original.Resource}, original.Version, e.Entry))
+			err = cmp.Or(register.MarkCopy(public.Space, e.Version, metadata.Edition), register.Record(vault.Doc{Scope: original.Scope, Resource: original.Resource}, original.Version, e.Entry))
 		}
 		if err != nil {
 			return made, err
@@ -187,8 +188,8 @@ func (s *Service) unpublish(ctx context.Context, written edition) error {
 		_, err = s.Vault.Remove(ctx, written.Scope, written.Resource)
 	default:
 		current, err = s.Vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
-		if err == nil && register.IsCopy(written.Scope.Space, written.Parents[0]) {
-			err = register.MarkCopy(written.Scope.Space, current.Version)
+		if cleaner := register.CleanerOf(written.Scope.Space, written.Parents[0]); err == nil && cleaner != 0 {
+			err = register.MarkCopy(written.Scope.Space, current.Version, cleaner)
 		}
 		if err == nil && written.before != nil {
 			err = register.Record(written.before.Original, written.before.Source, current)

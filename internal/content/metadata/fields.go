@@ -60,3 +60,16 @@ func (p part) withoutFolders(field, value string) string {
 	p.add(Detail, field, value)
 	return folders.ReplaceAllString(value, "$1")
 }
+
+// homeFolder matches an account's folder in a path that has lost its first slash, as archivers write them.
+var homeFolder = regexp.MustCompile(`(?:^|/)((?:home|Users|run/media|Documents and Settings)/[^/]+)/`)
+
+// memberName returns the name of an archive's member for the copy. What only looks like an account's folder
+// is reported and stays, since it may be a folder that the other members refer to.
+func (p part) memberName(name string) string {
+	name = p.withoutFolders("a member's name", name)
+	if m := homeFolder.FindStringSubmatch(name); m != nil {
+		p.add(Author, "a member's name", m[1])
+	}
+	return name
+}

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
 
 	"golang.org/x/net/html"
@@ -22,6 +23,8 @@ func readHTML(p part, file []byte) ([]byte, error) {
 			p.describe("HTML comment", node.Data)
 		case node.Type == html.ElementNode:
 			htmlElement(p, node)
+		case node.Parent.Data == "style" && isNotDisplayed(node.Data):
+			p.add(Hidden, "style", "a part of the page that is not displayed")
 		case node.Parent.Data == "script" && strings.ContainsAny(node.Data, "\"'`/"): // its strings and comments
 			p.add(Unchecked, "", "scripts are not read")
 		}
@@ -45,6 +48,5 @@ func htmlElement(p part, node *html.Node) {
 	}
 }
 
-func isNotDisplayed(style string) bool {
-	return strings.Contains(strings.ReplaceAll(style, " ", ""), "display:none")
-}
+// isNotDisplayed reports whether a style, or any rule of a style sheet, hides what it applies to.
+var isNotDisplayed = regexp.MustCompile(`(?i)(^|[\s;{])(display\s*:\s*none|visibility\s*:\s*(hidden|collapse)|opacity\s*:\s*0[.0]*%?\s*($|[;}!]))`).MatchString

@@ -15,6 +15,9 @@ import (
 	"harborline/internal/base/sandbox"
 )
 
+// Edition counts the changes to what [Clean] makes of a file. Copies of different editions cannot be compared by their bytes.
+const Edition = 2
+
 // Kind says what a [Finding] gives away.
 type Kind string
 

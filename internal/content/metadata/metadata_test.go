@@ -119,7 +119,8 @@ func pictureExamples() []example {
 }
 
 func pdfExamples() []example {
-	const picture, none = "/Resources<</XObject<</Thumb 4 0 R>>>>", "<<>>"
+	const picture, none = "/Resources<</XObject<</Thumb 4 0 R>>>>/Contents 5 0 R", "<<>>"
+	draw := stream("", "/Thumb Do")
 	return []example{
 		{"a clean PDF", pdfFile("/Contents 4 0 R", "<</Author()>>", stream("", "0 0 m")), "", ""},
 		{"its properties", pdfFile("", "<</Producer(Scanner)/Title(Ada)/ModDate(D:2020)>>"), "device, time, detail", ""},
@@ -131,9 +132,9 @@ func pdfExamples() []example {
 		{"a form's field", pdfFile("/Annots[<</Subtype/Widget/Rect[0 0 1 1]/T(field)>>]", none), "", ""},
 		{"a signature", pdfFile("/Annots[<</V<</ByteRange[0 1]/Name(Ada)>>>>]", none), "author Ada, author a digital signature", ""},
 		{"a link to a file", pdfFile("/Annots[<</A<</URI(file:///home/Ada/a.pdf)>>>>]", none), "detail", ""},
-		{"a photograph", pdfFile(picture, none, stream("/Subtype/Image/Filter/DCTDecode", photo(51))), inPhoto, ""},
+		{"a photograph", pdfFile(picture, none, stream("/Subtype/Image/Filter/DCTDecode", photo(51)), draw), inPhoto, ""},
 		{"a photograph behind chained filters", pdfFile(picture, none,
-			stream("/Subtype/Image/Filter[/ASCIIHexDecode/FlateDecode/DCTDecode]", hex.EncodeToString([]byte(deflated(photo(51))))+">")), inPhoto, ""},
+			stream("/Subtype/Image/Filter[/ASCIIHexDecode/FlateDecode/DCTDecode]", hex.EncodeToString([]byte(deflated(photo(51))))+">"), draw), inPhoto, ""},
 		{"a photograph among the commands", pdfFile("/Contents 4 0 R", none, stream("", "BI /F /DCT ID x EI")), "unchecked", "unchecked"},
 		{"an attachment", pdfFile("/AF[<</F(a.jpg)/EF<</F 4 0 R>>>>]", none, stream("", photo(51))), inPhoto, ""},
 		{"a program's own string", pdfFile("/PTEX.FileName(Ada)", none), "detail", ""},
@@ -207,7 +208,7 @@ func containerExamples() []example {
 }
 
 func examples() []example {
-	return slices.Concat(textExamples(), unreadExamples(), pictureExamples(), pdfExamples(), officeExamples(), containerExamples())
+	return slices.Concat(textExamples(), unreadExamples(), pictureExamples(), pdfExamples(), officeExamples(), containerExamples(), remnantExamples())
 }
 
 func clean(t *testing.T, file string) Cleaned {

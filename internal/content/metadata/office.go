@@ -126,9 +126,12 @@ func emptyProperties(_ part, e *element) {
 
 // What is left in a cleaned copy, because removing it could change what the document shows.
 const (
-	croppedPicture = "a cropped picture, whose edges are still in the file"
-	hiddenSheet    = "a hidden sheet"
-	hiddenCells    = "hidden rows or columns"
-	hiddenSlide    = "a hidden slide"
-	hiddenText     = "text that is formatted as hidden"
+	croppedPicture  = "a cropped picture, whose edges are still in the file"
+	hiddenSheet     = "a hidden sheet"
+	hiddenCells     = "hidden rows or columns"
+	hiddenShape     = "a hidden shape or layer"
+	embeddedFile    = "another file, of which the page may show only a part"
+	trackedDeletion = "a deletion that was tracked"
+	hiddenSlide     = "a hidden slide"
+	hiddenText      = "text that is formatted as hidden"
 )

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -29,7 +30,12 @@ func readOpenDocument(p part, members []member) []member {
 		case "settings.xml":
 			read = xmlReader(openDocumentSetting)
 		case "content.xml", "styles.xml":
-			read = bodyReader(openDocumentElement, holdsOpenDocumentText)
+			read = bodyReader(func(p part, e *element) {
+				if path.Dir(m.Name) != "." && e.parent.is("body") && !e.is("chart") {
+					p.add(Hidden, "", embeddedFile)
+				}
+				openDocumentElement(p, e)
+			}, holdsOpenDocumentText)
 		case "manifest.xml":
 			read = xmlReader(func(_ part, e *element) {
 				if _, gone := findSidePart(openDocumentSideParts, e.attr("full-path")); gone {
@@ -45,7 +51,7 @@ func readOpenDocument(p part, members []member) []member {
 		}
 		members[i].content = p.in(m.Name).readAs(read, m.content)
 	}
-	return members
+	return p.withoutUnusedAssets(members)
 }
 
 // openDocumentSetting keeps the numbers and switches, which affect the layout, and drops the words.
@@ -88,7 +94,7 @@ var clipped = regexp.MustCompile(`[ (,]0*\.?0*[1-9]`)
 func openDocumentElement(p part, e *element) {
 	switch {
 	// Tracked changes are accepted, and comments and speaker's notes deleted.
-	case e.is("annotation") && e.Name.Space == "office", e.is("tracked-changes"), e.is("notes") && !e.parent.is("master-page"):
+	case e.is("annotation") && !e.parent.is("semantics"), e.is("tracked-changes"), e.is("notes") && !e.parent.is("master-page"):
 		e.remove(Hidden)
 		return
 	case e.is("annotation-end", "change", "change-start", "change-end"):
@@ -105,8 +111,16 @@ func openDocumentElement(p part, e *element) {
 		p.add(Hidden, "", hiddenCells)
 	case e.is("drawing-page-properties") && e.attr("visibility") == "hidden":
 		p.add(Hidden, "", hiddenSlide)
-	case e.is("hidden-text", "hidden-paragraph"), e.is("text-properties", "section") && e.attr("display") == "none":
+	case e.is("hidden-text", "hidden-paragraph", "conditional-text"), isOn(e.attr("is-hidden")):
 		p.add(Hidden, "", hiddenText)
+	case slices.Contains([]string{"none", "condition", "printer"}, e.attr("display")):
+		if e.Name.Space == "draw" {
+			p.add(Hidden, e.attr("name"), hiddenShape)
+		} else {
+			p.add(Hidden, e.attr("name"), hiddenText)
+		}
+	case e.is("table-source", "cell-range-source", "dde-link"):
+		p.add(Hidden, "", "a copy of the data behind a link")
 	case clipped.MatchString(e.attr("clip")):
 		p.add(Hidden, "", croppedPicture)
 	}

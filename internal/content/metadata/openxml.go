@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"encoding/xml"
 	"net/url"
 	"path"
@@ -36,11 +37,11 @@ var (
 // readOpenXML reads a Word, Excel or PowerPoint file.
 func readOpenXML(p part, members []member) []member {
 	members = p.withoutSideParts(members, openXMLSideParts)
+	original := contents(members)
 	// cut has, for each part, the relationships that are gone. What refers to them must go too.
 	cut := map[string][]string{}
 	for i, m := range members {
-		if folder, name := path.Split(m.Name); path.Ext(name) == ".rels" {
-			owner := strings.TrimSuffix(folder, "_rels/") + strings.TrimSuffix(name, ".rels")
+		if owner, is := ownerOf(m.Name); is {
 			members[i].content = p.in(m.Name).readAs(xmlReader(func(p part, e *element) {
 				if relationship(p, e, path.Dir(owner)); e.removed {
 					cut[owner] = append(cut[owner], e.attr("Id"))
@@ -62,7 +63,9 @@ func readOpenXML(p part, members []member) []member {
 		case path.Dir(m.Name) == "docProps" && path.Ext(m.Name) == ".xml":
 			read = xmlReader(emptyProperties)
 		case openXMLBody.MatchString(m.Name):
+			tracked := newRevisions()
 			read = bodyReader(func(p part, e *element) {
+				tracked.accept(p, e)
 				openXMLElement(p, e)
 				openXMLAttributes(p, e, cut[m.Name])
 			}, func(e *element) bool { return openXMLText[e.Name.Local] || e.parent.is("ClientData") })
@@ -71,7 +74,9 @@ func readOpenXML(p part, members []member) []member {
 		}
 		members[i].content = p.in(m.Name).readAs(read, m.content)
 	}
-	return members
+	p.withoutUnusedNotes(members)
+	p.withoutUnusedRelationships(members, original)
+	return p.withoutUnrelatedParts(members)
 }
 
 // embeddedReader is for the members of an office file that are not its own XML: pictures and other files.
@@ -118,7 +123,10 @@ func unescaped(link string) string {
 	return link
 }
 
-func isOn(value string) bool { return value == "1" || value == "true" }
+func isOn(value string) bool { return value == "1" || value == "true" || value == "on" }
+
+// cropsAway matches an amount above zero.
+var cropsAway = regexp.MustCompile(`^[0.]*[1-9]`)
 
 func openXMLElement(p part, e *element) {
 	isWord := e.Name.Space == "w"
@@ -146,6 +154,14 @@ func openXMLElement(p part, e *element) {
 		case run.is("style"):
 			p.add(Hidden, "style", hiddenText)
 		}
+
+	// A chart has its own copy of what it shows.
+	case "externalData":
+		p.add(Hidden, "", "the workbook behind a chart")
+		e.remove("")
+	case "filteredBarSeries", "filteredLineSeries", "filteredPieSeries", "filteredAreaSeries", "filteredScatterSeries", "filteredRadarSeries",
+		"filteredBubbleSeries", "filteredSurfaceSeries":
+		e.remove(Hidden)
 
 	// What ties a file to its author's machine, or to their other files.
 	case "absPath":
@@ -181,13 +197,25 @@ func openXMLElement(p part, e *element) {
 		}
 	case "cNvPr", "docPr":
 		if isOn(e.attr("hidden")) {
-			p.add(Hidden, e.attr("name"), "a hidden shape")
+			p.add(Hidden, e.attr("name"), hiddenShape)
 		}
 	case "srcRect":
 		if slices.ContainsFunc(e.Attr, func(a xml.Attr) bool { return a.Value != "0" && !strings.HasPrefix(a.Value, "-") }) {
 			p.add(Hidden, "", croppedPicture)
 		}
-	case "pivotCacheRecords", "sheetDataSet":
+	case "imagedata":
+		if slices.ContainsFunc(e.Attr, func(a xml.Attr) bool {
+			return strings.HasPrefix(a.Name.Local, "crop") && cropsAway.MatchString(a.Value)
+		}) {
+			p.add(Hidden, "", croppedPicture)
+		}
+	case "shape", "group", "rect", "roundrect", "oval", "image":
+		if isNotDisplayed(e.attr("style")) {
+			e.atEnd = func(*bytes.Buffer) { p.add(Hidden, e.attr("id"), hiddenShape) } // unless it turns out to be a comment's box
+		}
+	case "OLEObject", "oleObject", "oleObj", "objectEmbed":
+		p.add(Hidden, "", embeddedFile)
+	case "pivotCacheDefinition", "pivotCacheRecords", "sheetDataSet":
 		p.add(Hidden, "", "a copy of the data behind a pivot table or a link")
 	}
 }

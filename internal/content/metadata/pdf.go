@@ -27,6 +27,10 @@ type pdf struct {
 	seen map[int]bool
 	// pages is the objects in the tree of pages.
 	pages map[int]bool
+	// annotations is those that the pages list, as they are written.
+	annotations map[string]bool
+	// drawn is the pictures and patterns that some commands name.
+	drawn map[int]bool
 }
 
 // pdfReference is an object, and the place where it was first referred to.
@@ -42,7 +46,8 @@ func openPDF(p part, file []byte) (*pdf, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &pdf{part: p, doc: doc, numbers: map[int]int{}, seen: map[int]bool{}, pages: map[int]bool{}}, nil
+	return &pdf{part: p, doc: doc, numbers: map[int]int{}, seen: map[int]bool{}, pages: map[int]bool{},
+		annotations: map[string]bool{}, drawn: map[int]bool{}}, nil
 }
 
 func readPDF(p part, file []byte) ([]byte, error) {
@@ -66,6 +71,7 @@ func (d *pdf) write() []byte {
 	out := fmt.Appendf(nil, "%%PDF-%s\n%%\xe2\xe3\xcf\xd3\n", d.doc.XRefTable.Version())
 	table := []byte("0000000000 65535 f \n")
 	d.findPages(d.resolve(*d.doc.Root).(types.Dict)["Pages"])
+	d.findDrawn(*d.doc.Root, "Root", nil, map[int]bool{})
 	d.copy(*d.doc.Root, pdfPlace{key: "Root"})
 	for i := 0; i < len(d.queue); i++ {
 		table = fmt.Appendf(table, "%010d 00000 n \n", len(out))
@@ -92,17 +98,28 @@ func (d *pdf) findPages(node types.Object) {
 		d.pages[int(reference.ObjectNumber)] = true
 	}
 	dict, _ := d.resolve(node).(types.Dict)
+	annotations, _ := d.peek(dict["Annots"]).(types.Array)
+	for _, annotation := range annotations {
+		if listed, is := d.peek(annotation).(types.Dict); is {
+			d.annotations[listed.PDFString()] = true
+		}
+	}
 	kids, _ := d.resolve(dict["Kids"]).(types.Array)
 	for _, kid := range kids {
 		d.findPages(kid)
 	}
 }
 
-// resolve follows a reference. An object that the library could not parse makes the whole file unreadable.
+// resolve follows a reference, and notes that something refers to its object.
 func (d *pdf) resolve(object types.Object) types.Object {
 	if reference, is := object.(types.IndirectRef); is {
 		d.seen[int(reference.ObjectNumber)] = true
 	}
+	return d.peek(object)
+}
+
+// peek follows a reference. An object that the library could not parse makes the whole file unreadable.
+func (d *pdf) peek(object types.Object) types.Object {
 	object, err := d.doc.Dereference(object)
 	if err != nil {
 		panic(err)

@@ -62,7 +62,7 @@ func (d *pdf) copy(object types.Object, at pdfPlace) types.Object {
 		}
 		kept := make(types.Array, 0, len(object))
 		for _, value := range object {
-			if value = d.copy(value, at); value != nil || at.key != "Annots" {
+			if value = d.copy(value, at); value != nil || at.key != "Annots" && at.key != "Fields" && at.key != "Kids" {
 				kept = append(kept, value)
 			}
 		}
@@ -149,7 +149,7 @@ func (d *pdf) isAnnotation(dict types.Dict) bool {
 	return dict["Rect"] != nil && dict["Subtype"] != nil && d.name(dict["Subtype"]) != "Widget"
 }
 
-// isRemoved reports on a comment or a signature, which go as a whole.
+// isRemoved reports on a comment, a signature or a remnant of a page, which go as a whole.
 func (d *pdf) isRemoved(dict types.Dict) bool {
 	const hiddenFlag = 2
 	switch {
@@ -157,6 +157,8 @@ func (d *pdf) isRemoved(dict types.Dict) bool {
 		d.add(Author, "PDF signature", d.text(dict["Name"]))
 		d.add(Author, "PDF", "a digital signature")
 		d.add(Location, "PDF signature", d.text(dict["Location"]))
+	case d.isOfCutPage(dict):
+		d.add(Hidden, "PDF", "fields or descriptions of a page that was cut out")
 	case d.isAnnotation(dict):
 		flags, _ := d.resolve(dict["F"]).(types.Integer)
 		kind := d.name(dict["Subtype"])
@@ -182,7 +184,7 @@ func (d *pdf) dict(dict types.Dict, at pdfPlace) types.Dict {
 	d.hiddenContent(dict, at)
 	for _, key := range slices.Sorted(maps.Keys(dict)) {
 		isTable := pdfTables[at.key] && dict["Type"] == nil && dict["BBox"] == nil
-		if !isTable && d.isSideEntry(dict, key) {
+		if !isTable && d.isSideEntry(dict, key) || d.isUndrawn(dict[key], at) {
 			d.discard(dict[key])
 		} else if value := d.copy(dict[key], pdfPlace{key, at.key}); value != nil {
 			kept[key] = value
@@ -224,6 +226,10 @@ func (d *pdf) hiddenContent(dict types.Dict, at pdfPlace) {
 	}
 	if d.isAnnotation(dict) && d.name(dict["Subtype"]) == "Redact" {
 		d.add(Hidden, "PDF", "a redaction that was marked but never applied")
+	}
+	const hiddenOrNoView = 2 | 32
+	if flags, _ := d.resolve(dict["F"]).(types.Integer); dict["Rect"] != nil && flags&hiddenOrNoView != 0 {
+		d.add(Hidden, "PDF", "a field or a note that is not displayed")
 	}
 	if needed, _ := d.resolve(dict["NeedsRendering"]).(types.Boolean); needed {
 		panic(unread("it is a form in XFA, which is not read"))

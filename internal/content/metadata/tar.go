@@ -62,7 +62,7 @@ func readTar(p part, file []byte) ([]byte, error) {
 		}
 		content = member.read(content)
 		if err := w.WriteHeader(&tar.Header{
-			Typeflag: h.Typeflag, Name: p.withoutFolders("a member's name", h.Name), Linkname: member.withoutFolders("link", h.Linkname),
+			Typeflag: h.Typeflag, Name: p.memberName(h.Name), Linkname: member.memberName(h.Linkname),
 			Mode: h.Mode, Size: int64(len(content)),
 		}); err != nil {
 			return nil, err

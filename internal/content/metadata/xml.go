@@ -32,8 +32,12 @@ type element struct {
 	strange bool
 	// foreign says, for each prefix that it declares, whether the namespace is an unknown one.
 	foreign map[string]bool
-	// start is where it begins in the copy.
-	start int
+	// start is where it begins in the copy, and inner where its content does.
+	start, inner int
+	// lostChild is set once an element directly inside it has been removed.
+	lostChild bool
+	// atEnd, if set, is called once all of it is in the copy, unless it is removed.
+	atEnd func(out *bytes.Buffer)
 }
 
 func (e *element) is(names ...string) bool { return e != nil && slices.Contains(names, e.Name.Local) }
@@ -105,14 +109,19 @@ func (p part) editXML(file []byte, rule func(e *element)) ([]byte, error) {
 			}
 			rule(open)
 			p.startElement(&out, open, source)
+			open.inner = out.Len()
 		case xml.EndElement:
 			switch {
 			case open.depth == 0:
 				return nil, errDamaged
 			case open.removed:
 				out.Truncate(open.start)
+				open.parent.lostChild = true
 			case !open.unwrapped:
 				out.Write(source)
+			}
+			if open.atEnd != nil && !open.removed {
+				open.atEnd(&out)
 			}
 			open = open.parent
 		case xml.CharData:

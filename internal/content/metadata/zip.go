@@ -53,7 +53,7 @@ func readZIP(p part, file []byte) ([]byte, error) {
 		for i, m := range members {
 			p.in(m.Name).memberTime(m.Modified)
 			members[i].content = p.in(m.Name).read(m.content)
-			m.Name = p.withoutFolders("a member's name", m.Name)
+			m.Name = p.memberName(m.Name)
 		}
 	}
 	if !p.wantCopy {

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"path/filepath"
 
 	"harborline/client"
 	"harborline/internal/content/document"
@@ -17,6 +18,8 @@ type importer struct {
 	names   []string
 	total   int64
 	leftOut []client.LeftOut
+	// admit is that of [putCmd].
+	admit func(name, path string) error
 }
 
 func (m *importer) leaveOut(name string, why error) {
@@ -65,6 +68,12 @@ func (m *importer) scan(e *env) error {
 func (m *importer) read(bar *progress) iter.Seq2[client.File, error] {
 	return func(yield func(client.File, error) bool) {
 		send := func(name string) bool {
+			if m.admit != nil {
+				if err := m.admit(filepath.Join(m.root.Name(), name), m.prefix+name); err != nil {
+					m.leaveOut(name, err)
+					return true
+				}
+			}
 			f, err := m.root.Open(name)
 			if err != nil {
 				m.leaveOut(name, err)

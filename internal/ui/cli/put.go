@@ -49,6 +49,9 @@ type putCmd struct {
 	New  bool     `xor:"base" help:"Fail if this device has a document at the path. It does not wait for a catch-up."`
 	consentFlags
 	waitFlags
+
+	// admit, if set, is asked about each file as it is about to be read for a path.
+	admit func(name, path string) error
 }
 
 func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -66,6 +69,11 @@ func (p putCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		}
 		if info.IsDir() {
 			return p.importFolder(ctx, e, c)
+		}
+		if p.admit != nil {
+			if err := p.admit(p.File, filepath.Base(p.File)); err != nil {
+				return err
+			}
 		}
 		total, opts.Executable = info.Size(), executable(info)
 	} else if p.Doc.isFolder() {
@@ -123,7 +131,7 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 	if err := document.CheckPath(p.Doc.prefix() + "x"); err != nil {
 		return client.Errorf(client.CodeInvalid, "%s cannot be a folder: %v", p.Doc, err)
 	}
-	files := importer{root: root, prefix: p.Doc.prefix()}
+	files := importer{root: root, prefix: p.Doc.prefix(), admit: p.admit}
 	if err := files.scan(e); err != nil {
 		return fileError("read", err)
 	}

@@ -14,7 +14,6 @@ import (
 	"harborline/client"
 	"harborline/internal/app/home"
 	"harborline/internal/app/passcode"
-	"harborline/internal/base/await"
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
 )
@@ -26,6 +25,9 @@ type visitFlags struct {
 	Send    []string      `placeholder:"FILE" sep:"none" help:"Send a file or folder, and exit once hosts have it. Repeatable."`
 	Timeout time.Duration `default:"24h" help:"With --send, how long to wait for the reporter's device, and then for each file."`
 	consentFlags
+
+	// agreed is set by prepare.
+	agreed consignment
 }
 
 type sourceJoinCmd struct {
@@ -118,11 +120,11 @@ func (s sourceReturnCmd) readCode(ctx context.Context, e *env) (passcode.Code, e
 }
 
 // prepare asks its questions now, and not after hours of waiting for the reporter.
-func (f visitFlags) prepare(ctx context.Context, e *env, link []string) (v peer.Visit, dir string, err error) {
+func (f *visitFlags) prepare(ctx context.Context, e *env, link []string) (v peer.Visit, dir string, err error) {
 	if f.Proxy == "" && !f.Direct {
 		return v, "", usage("pass --proxy 127.0.0.1:9050 for Tor, or --direct to let community peers see your address", "say how to connect")
 	}
-	if err := e.checkBeforeSending(ctx, f.Send, f.consentFlags); err != nil {
+	if f.agreed, err = e.checkBeforeSending(ctx, f.Send, f.consentFlags); err != nil {
 		return v, "", err
 	}
 	if v.Proxy, v.Patience = f.Proxy, f.Timeout; len(link) > 0 {
@@ -235,40 +237,4 @@ func (f visitFlags) join(ctx context.Context, e *env, p *peer.Peer, v peer.Visit
 			e.note("Waiting: %s. You can stop this, and %s.", cause, again)
 		}
 	}
-}
-
-// send saves the files, and then gives the other hosts a moment, since the copy here is about to go.
-func (f visitFlags) send(ctx context.Context, e *env, c *client.Client, space string) error {
-	before, err := c.List(ctx, space, client.ListOptions{})
-	for deadline := time.Now().Add(f.Timeout); client.CodeOf(err) == client.CodeUnavailable && time.Now().Before(deadline); {
-		_ = await.Sleep(ctx, time.Second) // what was sent earlier is still arriving; List fails once ctx ends
-		before, err = c.List(ctx, space, client.ListOptions{})
-	}
-	if err != nil {
-		return err
-	}
-	quiet := &env{Process: e.Process, home: e.home}
-	quiet.Stdout = e.Stderr
-	for _, file := range f.Send {
-		put := putCmd{File: file, Doc: placeArg{client.Doc{Scope: space}}, waitFlags: waitFlags{client.Saved, f.Timeout}}
-		put.consentFlags = consentFlags{Yes: true, KeepMetadata: f.KeepMetadata} // prepare has asked
-		if err := put.Run(ctx, quiet, c); client.CodeOf(err) == client.CodeTimeout {
-			return client.Errorf(client.CodeTimeout, "no host has confirmed %s", file).
-				WithHint("keep the original, and send it again: with `harborline source return` if you were shown a code")
-		} else if err != nil {
-			return err
-		}
-	}
-	after, err := c.List(ctx, space, client.ListOptions{})
-	deadline := time.Now().Add(min(f.Timeout, sourceJoinRound))
-	for _, doc := range after {
-		if slices.ContainsFunc(before, func(old client.Document) bool { return old.Version == doc.Version }) {
-			continue
-		}
-		if _, err := c.Await(ctx, space, doc.Version, waitFlags{client.Replicated, time.Until(deadline)}.options()); err != nil {
-			e.note("A host has what you sent, but not yet every host. Keep the originals until the reporter confirms.")
-			break
-		}
-	}
-	return err
 }

@@ -1,6 +1,7 @@
 // @ts-check
 // What a source and a reporter have sent each other, in order, and the way to add to it.
 import { call, upload } from './api.js';
+import { withConsent } from './consent.js';
 import { banner, fill, h, icon, named } from './dom.js';
 import { aboutScope, live } from './store.js';
 import { button, onSubmit, report } from './ui.js';
@@ -39,7 +40,8 @@ export function conversation(el, signal, { scope, other, sendFiles, download }) 
     const sent = text.value;
     if (!sent.trim()) throw new Error('the message is empty');
     // The time is in UTC, so the name does not give away where its author is.
-    await upload({ scope, path: `messages/${new Date().toISOString().replaceAll(':', '.')}.txt` }, sent);
+    const path = `messages/${new Date().toISOString().replaceAll(':', '.')}.txt`;
+    if (!(await withConsent((consent) => upload({ scope, path, ...consent }, sent)))) return;
     if (text.value.startsWith(sent)) text.value = text.value.slice(sent.length);
     reload();
   });
