@@ -32,6 +32,7 @@ const (
 	SkippedNoText      = schema.SkippedNoText
 	SkippedPassword    = schema.SkippedPassword
 	SkippedUnknownType = schema.SkippedUnknownType
+	SkippedEncoding    = schema.SkippedEncoding
 	SkippedDamaged     = schema.SkippedDamaged
 	SkippedTooLarge    = schema.SkippedTooLarge
 	SkippedTooHard     = schema.SkippedTooHard

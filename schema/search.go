@@ -64,6 +64,7 @@ const (
 	SkippedNoText      SkipReason = "no_text"      // a picture, a recording or a scanned page
 	SkippedPassword    SkipReason = "password"     // the file is encrypted
 	SkippedUnknownType SkipReason = "unknown_type" // no reader knows the format
+	SkippedEncoding    SkipReason = "encoding"     // text that is not UTF-8 and does not say what it is, so some letters may be misread
 	SkippedDamaged     SkipReason = "damaged"      // the file is not what its format requires
 	SkippedTooLarge    SkipReason = "too_large"
 	SkippedTooHard     SkipReason = "too_hard"    // reading it ran out of time or memory, or failed

@@ -23,7 +23,7 @@ func (e *extraction) readZIP(file []byte) error {
 	}
 	switch {
 	case has("xl/workbook.xml"):
-		return e.readWorkbook(file)
+		return errors.Join(e.readWorkbook(file), e.readOffice(archive))
 	case has("word/document.xml"), has("ppt/presentation.xml"), has("content.xml") && has("mimetype"):
 		return e.readOffice(archive)
 	}

@@ -1,4 +1,4 @@
-// Package filetext reads the words of PDFs, office files, mail, archives and text in any encoding, in a [sandbox.Job].
+// Package filetext reads the words of PDFs, office files, mail, archives and text, in a [sandbox.Job].
 package filetext
 
 import (
@@ -25,6 +25,7 @@ const (
 	NoText      Gap = "no_text"      // a picture, a recording or a scanned page
 	Password    Gap = "password"     // it is encrypted
 	UnknownType Gap = "unknown_type" // no reader knows the format
+	Encoding    Gap = "encoding"     // text that is not UTF-8, and does not say what it is
 	Damaged     Gap = "damaged"
 	TooLarge    Gap = "too_large"
 	TooHard     Gap = "too_hard" // reading it ran out of time or memory, or failed
@@ -68,7 +69,7 @@ func Plain(file []byte) (Text, bool) {
 		return Text{}, false
 	}
 	var e extraction
-	e.note("", e.write(string(bytes.TrimPrefix(file, []byte("\ufeff")))))
+	e.note("", e.writePlain(string(bytes.TrimPrefix(file, []byte("\ufeff")))))
 	return e.result(), true
 }
 
@@ -100,7 +101,7 @@ func Extract(ctx context.Context, files ...[]byte) ([]Text, error) {
 }
 
 func isMisshapen(t Text) bool {
-	return len(t.Words) > maxText || len(t.Part) > maxPartName || !slices.Contains([]Gap{"", NoText, Password, UnknownType, Damaged, TooLarge, TooHard}, t.Gap)
+	return len(t.Words) > maxText || len(t.Part) > maxPartName || !slices.Contains([]Gap{"", NoText, Password, UnknownType, Encoding, Damaged, TooLarge, TooHard}, t.Gap)
 }
 
 func extractBatch(input []byte, out io.Writer) error {

@@ -6,10 +6,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/xuri/excelize/v2"
 
 	"harborline/tools/slow"
 )
@@ -57,16 +60,23 @@ var examples = map[string]struct {
 	file string
 	want Text
 }{
-	"Word":         {word, Text{Words: "Dredging bids Check this A note"}},
-	"OpenDocument": {zipped("mimetype", "", "content.xml", "<o><h>Tide</h><p>tables<note><note-citation>1</note-citation><p>here</p></note></p></o>"), Text{Words: "Tide tables here"}},
-	"UTF-16":       {"\xff\xfeA\x01\xf3\x00d\x00z\x01", Text{Words: "Łódź"}},
-	"UTF-16, big":  {"\xfe\xff\x01A\x00\xf3\x00d\x01z", Text{Words: "Łódź"}},
-	"Windows text": {"Troms\xf8;12", Text{Words: "Tromsø;12"}},
-	"a web page":   {"<!DOCTYPE html><script>hidden</script><p>Tide<br>t<i>able</i>s &amp; more", Text{Words: "Tide tables & more"}},
-	"mail":         {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Check this A note"}},
-	"a mailbox":    {posted + posted, Text{Words: strings.TrimSpace(strings.Repeat("Message-Id: <1@example.org> Subject: Tides Low ", 2))}},
-	"a memo":       {"Received: Monday\nFrom the clerk, by hand", Text{Words: "Received: Monday From the clerk, by hand"}},
-	"archives":     {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},
+	"Word":                           {word, Text{Words: "Dredging bids Check this A note"}},
+	"OpenDocument":                   {zipped("mimetype", "", "content.xml", "<o><h>Tide</h><p>tables<note><note-citation>1</note-citation><p>here</p></note></p></o>"), Text{Words: "Tide tables here"}},
+	"UTF-16":                         {"\xff\xfeA\x01\xf3\x00d\x00z\x01", Text{Words: "Łódź"}},
+	"UTF-16, big":                    {"\xfe\xff\x01A\x00\xf3\x00d\x01z", Text{Words: "Łódź"}},
+	"Windows text":                   {"Troms\xf8;12", Text{Words: "Tromsø;12", Gap: Encoding}},
+	"one stray byte":                 {strings.Repeat(" ", 2*headSize) + "Bråthen caf\xe9", Text{Words: "Bråthen café", Gap: Encoding}},
+	"a page that names its encoding": {"<meta charset=windows-1251>\xec\xe8\xf0", Text{Words: "мир"}},
+	"escapes":                        {zipped("a", `{"a":"to\nGr\u00f8nvold"}`+"\n<p>H&oslash;y"), Text{Words: `a {"a":"to\nGr\u00f8nvold"} <p>H&oslash;y {"a":"to Grønvold"} <p>Høy`}},
+	"a hyphen that does not break":   {zipped("word/document.xml", "<p><t>3</t><noBreakHyphen/><t>4</t></p>"), Text{Words: "3-4"}},
+	"a chart and an object": {
+		zipped("word/document.xml", "<d/>", "word/charts/chart1.xml", "<c><v>Oslo</v></c>", "word/embeddings/a.bin", "\xd0\xcf\x11\xe0"), Text{"Oslo a.bin", UnknownType, "a.bin"},
+	},
+	"a web page": {"<!DOCTYPE html><script>hidden</script><p>Tide<br>t<i>able</i>s &amp; more", Text{Words: "Tide tables & more"}},
+	"mail":       {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Check this A note"}},
+	"a mailbox":  {posted + posted, Text{Words: strings.TrimSpace(strings.Repeat("Message-Id: <1@example.org> Subject: Tides Low ", 2))}},
+	"a memo":     {"Received: Monday\nFrom the clerk, by hand", Text{Words: "Received: Monday From the clerk, by hand"}},
+	"archives":   {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},
 	"a scan in an archive": {
 		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg"},
 	},
@@ -136,6 +146,39 @@ func TestAPDFKeepsTheHyphenThatEndsALine(t *testing.T) {
 endstream endobj
 trailer<</Root 1 0 R>>`, len(page), page)
 	if got := extract([]byte(file)); strings.TrimSpace(got.Words) != "Signed by Ms Smith\u00adJones for the dredg\u00ading." {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAWorkbookIsReadBeyondItsCells(t *testing.T) {
+	const sheet, thousands = "Sheet1", 3
+	book := excelize.NewFile()
+	style, err := book.NewStyle(&excelize.Style{NumFmt: thousands})
+	var file bytes.Buffer
+	if err := errors.Join(err, book.SetCellInt(sheet, "A1", 918273), book.SetCellStyle(sheet, "A1", "A1", style),
+		book.SetHeaderFooter(sheet, &excelize.HeaderFooterOptions{OddHeader: "&CHansen"}),
+		book.AddShape(sheet, &excelize.Shape{Cell: "C3", Type: "rect", Paragraph: []excelize.RichTextRun{{Text: "Støylen"}}}), book.Write(&file)); err != nil {
+		t.Fatal(err)
+	}
+	if got := extract(file.Bytes()); strings.Join(strings.Fields(got.Words), " ") != "Sheet1 918,273 918273 Støylen Hansen" || got.Gap != "" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAPDFsFieldsCommentsAndAttachmentsAreRead(t *testing.T) {
+	slow.Test(t)
+	const font = "/Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Times-Roman>>>>>>"
+	stream := func(keys, data string) string {
+		return fmt.Sprintf("<<%s/Length %d>>stream\n%s\nendstream endobj\n", keys, len(data), data)
+	}
+	got := extract([]byte(`%PDF-1.4
+1 0 obj <</Type/Catalog/Pages 2 0 R/Names<</EmbeddedFiles<</Names[(a)<</F(a.txt)/EF<</F 6 0 R>>>>]>>>>>> endobj
+2 0 obj <</Type/Pages/Count 1/Kids[3 0 R]>> endobj
+3 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 595 842]/Contents 4 0 R` + font + `/Annots[<</Subtype/Widget/Rect[0 0 200 20]/AP<</N 5 0 R>>>>
+<</Subtype/Widget/Rect[0 30 200 50]/V(Typed)>><</Subtype/Text/Rect[0 60 9 69]/Contents(Doubted)>>]>> endobj
+4 0 obj ` + stream("", "BT /F 12 Tf 72 700 Td (Applicant) Tj ET") + "5 0 obj " + stream("/Subtype/Form/BBox[0 0 200 20]"+font, "BT /F 12 Tf 2 5 Td (Drawn) Tj ET") +
+		"6 0 obj " + stream("", "Attached") + "trailer<</Root 1 0 R>>"))
+	if strings.Join(strings.Fields(got.Words), " ") != "Applicant Typed Doubted Drawn a.txt Attached" || got.Gap != "" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,11 +15,21 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-// wordyParts matches the parts of Word, PowerPoint and OpenDocument files that hold what a reader sees: the body, and then the rest.
+// wordyParts matches the parts of office files that hold what a reader sees, but for cells: the body, and then the rest.
 var wordyParts = []*regexp.Regexp{
 	regexp.MustCompile(`^(word/document|ppt/slides/slide\d+|content)\.xml$`),
-	regexp.MustCompile(`^(word/(footnotes|endnotes|comments|header\d*|footer\d*)|ppt/(notesSlides|comments)/[^/]+|(word|ppt)/diagrams/data\d+|styles)\.xml$`),
+	regexp.MustCompile(`^(word/(footnotes|endnotes|comments|header\d*|footer\d*)|ppt/(notesSlides|comments)/[^/]+|(word|ppt|xl)/(diagrams/data|charts/chart|drawings/drawing)\d+|styles|[^/]+/content)\.xml$`),
 }
+
+var (
+	// embeddedPart matches the whole files that an office file may hold.
+	embeddedPart = regexp.MustCompile(`(?i)^((word|ppt|xl)/embeddings/.|word/afchunk|Object \d+$)`)
+	sheetPart    = regexp.MustCompile(`^xl/worksheets/[^/]+\.xml$`)
+	// marginCode matches what sets the place, font or colour in a sheet's header, or stands for a field.
+	marginCode = regexp.MustCompile(`&("[^"]*"|K[[:xdigit:]]{6}|\d+|[A-Z])`)
+	// groupedNumber matches a cell that is shown with its thousands set apart.
+	groupedNumber = regexp.MustCompile(`\d{1,3}(,\d{3})+`)
+)
 
 func (e *extraction) readOffice(archive *zip.Reader) error {
 	parts := slices.SortedFunc(slices.Values(archive.File), func(a, b *zip.File) int { // slide9 before slide10
@@ -34,7 +45,27 @@ func (e *extraction) readOffice(archive *zip.Reader) error {
 			}
 		}
 	}
+	for _, part := range parts {
+		if embeddedPart.MatchString(part.Name) {
+			e.zipped(path.Base(part.Name), part, (*extraction).read)
+		} else if sheetPart.MatchString(part.Name) {
+			e.zipped("", part, (*extraction).readMargins)
+		}
+	}
 	return nil
+}
+
+// readMargins reads a sheet's headers and footers, which come after its cells.
+func (e *extraction) readMargins(sheet []byte) error {
+	at := bytes.LastIndex(sheet, []byte("<headerFooter"))
+	if at < 0 {
+		return nil
+	}
+	var margins struct {
+		Each []string `xml:",any"`
+	}
+	err := xml.NewDecoder(bytes.NewReader(sheet[at:])).Decode(&margins)
+	return cmp.Or(err, e.write(marginCode.ReplaceAllString(strings.Join(margins.Each, "\n"), " ")+"\n"))
 }
 
 // listsEncryption reports whether a part is the manifest of an OpenDocument file that has a password.
@@ -56,16 +87,18 @@ func (e *extraction) readParagraphs(part []byte) error {
 		switch t := token.(type) {
 		case xml.StartElement:
 			switch t.Name.Local {
-			case "p", "h", "text": // The last is a comment on a slide.
+			case "p", "h", "text", "v": // The last two are a comment on a slide and a label of a chart.
 				depth++
-			case "s", "tab", "br", "line-break", "note", "annotation", "txbxContent":
+			case "noBreakHyphen":
+				err = e.write("-")
+			case "s", "tab", "ptab", "br", "cr", "sym", "line-break", "note", "annotation", "txbxContent":
 				err = e.write(" ")
 			// Field codes, deleted words, layout, second copies, and what OpenDocument puts before a note's words.
 			case "instrText", "delText", "moveFrom", "tracked-changes", "pPr", "positionH", "positionV", "Fallback", "note-citation", "creator", "creator-initials", "binary-data":
 				err = decoder.Skip()
 			}
 		case xml.EndElement:
-			if name := t.Name.Local; name == "p" || name == "h" || name == "text" {
+			if name := t.Name.Local; name == "p" || name == "h" || name == "text" || name == "v" {
 				if depth--; !strings.HasSuffix(e.words.String(), "\n\n") {
 					err = e.write("\n\n")
 				}
@@ -110,6 +143,11 @@ func (e *extraction) readSheet(book *excelize.File, sheet string) error {
 	for err = e.write(sheet + "\n\n"); err == nil && rows.Next(); {
 		var cells []string
 		if cells, err = rows.Columns(); err == nil && len(cells) > 0 {
+			for _, cell := range cells { // It is found as it was typed too.
+				if number := groupedNumber.FindString(cell); number != "" {
+					cells = append(cells, strings.ReplaceAll(number, ",", ""))
+				}
+			}
 			err = e.write(strings.Join(cells, "\t") + "\n")
 		}
 	}

@@ -2,42 +2,29 @@ package filetext
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/html"
-	"golang.org/x/net/html/charset"
 
 	"harborline/internal/content/pdf"
 )
 
-// decode turns text into UTF-8 as a browser would.
-func decode(file []byte) ([]byte, error) {
-	var err error
-	if !utf8.Valid(file) {
-		encoding, _, _ := charset.DetermineEncoding(file, "")
-		file, err = encoding.NewDecoder().Bytes(file)
-	}
-	return bytes.TrimPrefix(file, []byte("\ufeff")), err
-}
-
 func (e *extraction) readText(file []byte) error {
-	text, err := decode(file)
-	return errors.Join(err, e.write(string(text)))
+	text, gap := decode(file)
+	return cmp.Or(e.writePlain(text), gap)
 }
 
 // inlineTags can stand inside a word.
 var inlineTags = strings.Fields("a abbr b code em font i ins mark s small span strong sub sup u wbr")
 
 func (e *extraction) readPage(file []byte) error {
-	text, err := decode(file)
-	if err != nil {
-		return err
-	}
-	page, hidden := html.NewTokenizer(bytes.NewReader(text)), false
+	text, gap := decode(file)
+	page, hidden := html.NewTokenizer(strings.NewReader(text)), false
+	var err error
 	for err == nil && page.Next() != html.ErrorToken { // From memory, the only error is the end.
 		switch token := page.Token(); {
 		case token.Type == html.TextToken && !hidden:
@@ -49,7 +36,7 @@ func (e *extraction) readPage(file []byte) error {
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, gap)
 }
 
 func (e *extraction) readPDF(content []byte) error {
@@ -70,6 +57,13 @@ func (e *extraction) readPDF(content []byte) error {
 			err = gapError(NoText)
 		}
 		e.note(fmt.Sprint("page ", i+1), err)
+		notes, err := file.Notes(i, text)
+		e.note(fmt.Sprint("page ", i+1), cmp.Or(err, e.write(notes)))
+	}
+	for attached, err := range file.Attachments() {
+		if e.note(attached.Name, err); err == nil {
+			e.member(attached.Name, bytes.NewReader(attached.Content), (*extraction).read)
+		}
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ var skipReasons = map[client.SkipReason]string{
 	client.SkippedNoText:      "a picture, scan or recording",
 	client.SkippedPassword:    "locked with a password",
 	client.SkippedUnknownType: "a type that is not read",
+	client.SkippedEncoding:    "in an unknown encoding",
 	client.SkippedDamaged:     "damaged",
 	client.SkippedTooLarge:    "too large",
 	client.SkippedTooHard:     "too hard to read",

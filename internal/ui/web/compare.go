@@ -34,6 +34,7 @@ type comparison struct {
 
 func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, error) {
 	var texts [2]string
+	partial := false
 	for i, version := range []string{req.From, req.To} {
 		if version == "" {
 			continue
@@ -42,7 +43,10 @@ func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, e
 		if err != nil || !words.Readable {
 			return comparison{}, err
 		}
-		texts[i] = words.Text
+		texts[i], partial = words.Text, partial || words.Partial
+	}
+	if partial && texts[0] == texts[1] {
+		return comparison{}, nil // They may differ where they were not read.
 	}
 	if req.Clash {
 		return comparison{Readable: true, Spans: []span{}, Passages: s.passages(ctx, req, texts[0], texts[1])}, nil

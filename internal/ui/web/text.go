@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 
 	"harborline/client"
 	"harborline/internal/base/sandbox"
@@ -66,7 +65,7 @@ func (s *Server) read(ctx context.Context, req readRequest) (wording, error) {
 		return wording{}, err
 	}
 	if merge.IsText(file) && len(file) <= maxReadable && filetext.IsSource(file) {
-		return wording{Text: strings.ToValidUTF8(string(file), "\uFFFD"), Readable: true}, nil
+		return wording{Text: filetext.AsUTF8(file), Readable: true}, nil
 	}
 	texts, err := filetext.Extract(ctx, file)
 	if err != nil || texts[0].Words == "" {

@@ -29,6 +29,7 @@ const reasons = {
   no_text: 'pictures, scans or recordings',
   password: 'locked with a password',
   unknown_type: 'of a type that is not read',
+  encoding: 'in an unknown encoding',
   damaged: 'damaged',
   too_large: 'too large',
   too_hard: 'too hard to read',

@@ -1,0 +1,100 @@
+package pdf
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/klippa-app/go-pdfium/requests"
+)
+
+// Notes returns the words of a page's form fields and comments, less the lines that text, the page's own, has.
+// It makes them part of the page, so it is the last thing to ask of one.
+func (f *File) Notes(index int, text string) (string, error) {
+	count, err := f.engine.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: f.page(index)})
+	if err != nil {
+		return "", ErrDamaged
+	} else if count.Count == 0 {
+		return "", nil
+	}
+	var all, notes strings.Builder
+	for i := range count.Count {
+		note, err := f.engine.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: f.page(index), Index: i})
+		if err != nil {
+			continue // The list may have holes.
+		}
+		for _, key := range []string{"V", "Contents"} {
+			if value, err := f.engine.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: note.Annotation, Key: key}); err == nil {
+				all.WriteString(value.Value + "\n")
+			}
+		}
+		if _, err := f.engine.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: note.Annotation}); err != nil {
+			return "", ErrDamaged
+		}
+	}
+	drawn, err := f.flattenedText(index)
+	known := map[string]bool{"": true}
+	for line := range strings.Lines(text) {
+		known[strings.TrimSpace(line)] = true
+	}
+	for line := range strings.Lines(all.String() + drawn) {
+		if line = strings.TrimSpace(line); !known[line] {
+			known[line] = true
+			notes.WriteString(line + "\n\n")
+		}
+	}
+	return notes.String(), err
+}
+
+// flattenedText returns a page's words with those that its annotations draw. PDFium sees these only when it loads the page again.
+func (f *File) flattenedText(index int) (string, error) {
+	_, err := f.engine.FPDFPage_Flatten(&requests.FPDFPage_Flatten{Page: f.page(index)})
+	if err != nil {
+		return "", ErrDamaged
+	}
+	page, err := f.engine.FPDF_LoadPage(&requests.FPDF_LoadPage{Document: f.document, Index: index})
+	if err == nil {
+		_, err = f.engine.FPDF_ClosePage(&requests.FPDF_ClosePage{Page: page.Page})
+	}
+	if err != nil {
+		return "", ErrDamaged
+	}
+	return f.Text(index)
+}
+
+// Attachment is a file inside a PDF.
+type Attachment struct {
+	Name    string
+	Content []byte
+}
+
+// Attachments reads them one at a time.
+func (f *File) Attachments() iter.Seq2[Attachment, error] {
+	return func(yield func(Attachment, error) bool) {
+		count, err := f.engine.FPDFDoc_GetAttachmentCount(&requests.FPDFDoc_GetAttachmentCount{Document: f.document})
+		if err != nil {
+			yield(Attachment{}, ErrDamaged)
+			return
+		}
+		for i := range count.AttachmentCount {
+			if !yield(f.attachment(i)) {
+				return
+			}
+		}
+	}
+}
+
+func (f *File) attachment(index int) (Attachment, error) {
+	found, err := f.engine.FPDFDoc_GetAttachment(&requests.FPDFDoc_GetAttachment{Document: f.document, Index: index})
+	if err != nil {
+		return Attachment{}, ErrDamaged
+	}
+	name, err := f.engine.FPDFAttachment_GetName(&requests.FPDFAttachment_GetName{Attachment: found.Attachment})
+	if err != nil {
+		return Attachment{}, ErrDamaged
+	}
+	file, err := f.engine.FPDFAttachment_GetFile(&requests.FPDFAttachment_GetFile{Attachment: found.Attachment})
+	if err != nil {
+		return Attachment{Name: name.Name}, ErrDamaged
+	}
+	return Attachment{name.Name, file.Contents}, nil
+}
