@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -16,7 +17,9 @@ func TestAChangeThatAwaitsTheHostsIsInDoubtIfItsAnswerIsLost(t *testing.T) {
 		panic(http.ErrAbortHandler)
 	}))
 	defer crashing.Close()
-	c := client.Over(&http.Transport{Dial: func(string, string) (net.Conn, error) { return net.Dial("tcp", crashing.Listener.Addr().String()) }})
+	c := client.Over(&http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", crashing.Listener.Addr().String())
+	}})
 	_, revoking := c.Revoke(t.Context(), client.RevokeRequest{})
 	_, erasing := c.Erase(t.Context(), client.EraseRequest{})
 	for _, err := range []error{revoking, erasing} {
