@@ -94,9 +94,16 @@ A host that came back after its replacement stayed "needed" for ever, and a remo
 It is sent its removal and that record's past, so it knows the hosts of that day. But it doubted those appointed while it was away, since only votes end such a doubt and a former member gets none.
 It now goes by the approvals in the records, if only the hosts have changed the hosts. A stolen owner's device cannot make those.
 
-If those hosts have all gone too, it may send their successors nothing. Telling it of them would tell it of every record since, which is what a removal is meant to end.
-Recruiting it again as a learner would let a former host choose when it sees the graph. So it keeps its copy, since it cannot check that the space has all of it.
-A host that the hosts replaced stops saying that it is needed once most of the successors answer, because each was filled before it was appointed. One that an owner removed may have the only copy, and goes on saying so.
+If those hosts have all gone too, it must learn of their successors.
+
+| Option | Verdict |
+|---|---|
+| Send it the records that appoint them, with their past | That is every record since, which is what a removal is meant to end |
+| Recruit it again as a learner | A former host could choose when it sees the graph |
+| Keep its copy, and call it unneeded once the successors answer | Built, and removed. They were filled from hosts that may never have had its last write |
+| **Show it only the hosts' appointments, whose approvals it can check without their past** | Chosen. A majority's worth of present or former hosts could forge one, and would get ciphertext that they held already |
+
+An owner's appointment cannot be shown so. It takes the hosts' votes to tell it from a thief's, and a vote can be read only with the records.
 
 ## Measured
 

@@ -9,13 +9,16 @@ type DrainRequest struct {
 type Drain struct {
 	// Draining is set while the peer asks to be replaced.
 	Draining bool `json:"draining"`
-	// Safe is set once no space depends on it, so that it can be switched off.
+	// Safe is set once no space and no mailbox depends on it, so that it can be switched off.
 	Safe bool `json:"safe"`
 	// Spaces counts those that still do, and Bytes what it holds of them.
 	Spaces int   `json:"spaces"`
 	Bytes  int64 `json:"bytes"`
 	// Stuck are those that will not move unless someone acts.
 	Stuck []StuckSpace `json:"stuck"`
+	// Mailboxes counts the people whose mail still depends on it. StuckMailboxes are those for which no other peer has room.
+	Mailboxes      int `json:"mailboxes"`
+	StuckMailboxes int `json:"stuck_mailboxes"`
 }
 
 // StuckSpace is a space that cannot move off a peer, and why.

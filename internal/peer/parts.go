@@ -41,7 +41,6 @@ import (
 	"harborline/internal/app/successors"
 	"harborline/internal/app/trails"
 	"harborline/internal/authority"
-	"harborline/internal/net/mesh"
 	"harborline/internal/sync/connect"
 	"harborline/schema"
 )
@@ -203,7 +202,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	*p.successors = successors.Finder{
 		Device: p.device, Joined: kept.joined, Life: p.life, Mesh: p.mesh, Node: p.node, Shunned: p.shunned,
-		Everyday: p.role == mesh.RoleDevice && !p.Self.IsAlias, Every: p.config.ReviewEvery / 6, Patience: waits.Urgent,
+		Every: p.config.ReviewEvery / 6, Patience: waits.Urgent,
 	}
 	*p.Drain = operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}
 	*p.Network = operator.Network{Settings: p.home.Settings, Mesh: p.mesh, Contacts: p.Contacts}

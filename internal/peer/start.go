@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 
 	"harborline/internal/app/comments"
@@ -16,6 +17,7 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
+	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/base/osfile"
 	"harborline/internal/content/public"
@@ -68,6 +70,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 		p.life.Go(p.Documents.Moves().Run)
 		p.life.Go(p.runUpkeep)
 	} else {
+		p.life.LogFailure("noting the hosted spaces", operator.NoteHosted(p.home.Settings, p.node))
 		p.life.Go(p.Monitor.Run)
 		p.life.Go(p.keeper.Run)
 	}
@@ -157,6 +160,7 @@ func (p *Peer) openStore() (err error) {
 		MustRestart:  p.everyday().restart.Ring,
 		Dial:         p.reach.Dial,
 		Admit:        p.hostsFor,
+		Hosted:       func(space authority.SpaceID) bool { return slices.Contains(p.home.Settings.Get().Hosted, space) },
 		Budget:       p.home.Settings.Get().Budget,
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,

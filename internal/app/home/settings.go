@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 
+	"harborline/internal/authority"
 	"harborline/internal/base/atrest"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -39,6 +40,8 @@ type Settings struct {
 	RecoveryFile string `json:"recovery_file,omitempty"`
 	// KnownDevices are the person's other devices that the user has confirmed on this one.
 	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
+	// Hosted are the spaces that a community peer had taken on when its policy last changed.
+	Hosted []authority.SpaceID `json:"hosted,omitempty"`
 	schema.Settings
 }
 

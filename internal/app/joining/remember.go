@@ -38,6 +38,11 @@ func (s *Service) RememberSpaces(spaces []authority.SpaceID) error {
 			if link.Member == nil && len(link.Hosts) == 0 {
 				link = s.Reach.LinkTo(space)
 			}
+			_ = s.Node.Graph(space, func(g *authority.Graph) { // A member has the records.
+				if owners := g.Owners(); len(owners) > 0 {
+					link.Owner = new(owners[0])
+				}
+			})
 			s.OwnList.Publish(ownlist.SpaceEntry, space, link)
 		case authority.Former:
 			if !s.Catalog.PersonHasAccess(space) {

@@ -23,6 +23,8 @@ type Link struct {
 	Member *Member `cbor:"3,keyasint,omitempty" json:"member,omitempty"`
 	// Grant is the grant that the link came with, so that joining can wait for it.
 	Grant *authority.RecordID `cbor:"4,keyasint,omitempty" json:"-"`
+	// Owner is whose ranking the hosts follow when they replace each other. It is only in a person's own list.
+	Owner *identity.PersonID `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
 // Host is a host. Its address is empty if it was unknown.

@@ -3,6 +3,8 @@ package operator
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"harborline/internal/app/describe"
 	"harborline/internal/app/home"
@@ -20,31 +22,52 @@ type Drain struct {
 	Settings *home.File[home.Settings]
 	Mesh     *mesh.Mesh
 	Node     *replicate.Node
+
+	mu sync.Mutex
+	// asked has what each space's spare peers last said.
+	asked map[authority.SpaceID]answer
 }
 
+// answer is whether any spare peer would host a space.
+type answer struct {
+	willing bool
+	at      time.Time
+}
+
+// askSparesEvery is how often they are asked, however often the progress is looked at.
+const askSparesEvery = 5 * time.Second
+
 // Set starts or cancels the drain, and says how far it has got.
-func (d *Drain) Set(_ context.Context, req schema.DrainRequest) (schema.Drain, error) {
+func (d *Drain) Set(ctx context.Context, req schema.DrainRequest) (schema.Drain, error) {
 	if !d.Settings.Get().Community {
 		return schema.Drain{}, schema.Errorf(schema.CodeInvalid, "only a community peer is drained").WithHint("to give up a device, see `harborline device retire`")
+	}
+	if err := NoteHosted(d.Settings, d.Node); err != nil {
+		return schema.Drain{}, err
 	}
 	err := d.Settings.Update(func(s home.Settings) (home.Settings, error) {
 		s.Policy.Draining = !req.Cancel
 		return s, nil
 	})
-	return d.Progress(), err
+	return d.Progress(ctx), err
 }
 
 // Progress says what still depends on this peer.
-func (d *Drain) Progress() schema.Drain {
+func (d *Drain) Progress(ctx context.Context) schema.Drain {
 	out := schema.Drain{Draining: HostingOffer(d.Settings.Get().Policy, 0).Hosting == mesh.HostNobody, Stuck: []schema.StuckSpace{}}
 	directory := d.Mesh.Directory()
 	for _, status := range d.Node.Status() {
 		holds, stuck := status.HandingOver || status.Needed, schema.StuckSpace{Space: status.Space.String()}
+		var next *recruitment
 		_ = d.Node.Graph(status.Space, func(g *authority.Graph) { // without its records, a space needs nothing
 			if g.IsHost(d.Device) || g.IsLearner(d.Device) {
-				holds, stuck.Owners, stuck.Reason = true, describe.IDs(g.Owners()), d.obstacle(g, status, directory)
+				holds, stuck.Owners = true, describe.IDs(g.Owners())
+				stuck.Reason, next = d.obstacle(g, status, directory)
 			}
 		})
+		if next != nil && !d.anyWilling(ctx, status.Space, *next) {
+			stuck.Reason = "no other community peer can take it, or will: add one to the network, or ask an owner to run `harborline host remove`"
+		}
 		if holds {
 			out.Spaces, out.Bytes = out.Spaces+1, out.Bytes+status.Bytes
 		}
@@ -52,28 +75,47 @@ func (d *Drain) Progress() schema.Drain {
 			out.Stuck = append(out.Stuck, stuck)
 		}
 	}
-	out.Safe = out.Draining && out.Spaces == 0
+	mail := d.Mesh.MailLeft()
+	out.Mailboxes, out.StuckMailboxes = mail.Boxes, mail.Stuck
+	out.Safe = out.Draining && out.Spaces == 0 && out.Mailboxes == 0
 	return out
 }
 
-// obstacle says why a space's hosts cannot replace this one, or nothing.
-func (d *Drain) obstacle(g *authority.Graph, status replicate.SpaceStatus, directory []mesh.Entry) string {
-	policy, unwelcome, hosts, answering := g.Policy(), g.Unwelcome(), len(g.Hosts()), 1
+// recruitment is whom a space's hosts would ask to take this one's place.
+type recruitment struct {
+	owners []identity.PersonID
+	spares []mesh.Entry
+}
+
+// obstacle says why a space's hosts cannot replace this one, or else whom they would ask, if that is their next step.
+func (d *Drain) obstacle(g *authority.Graph, status replicate.SpaceStatus, directory []mesh.Entry) (string, *recruitment) {
+	policy, hosts, answering := g.Policy(), len(g.Hosts()), 1
 	for _, p := range status.Peers {
 		if p.Host && p.Connected {
 			answering++
 		}
 	}
-	spare := func(e mesh.Entry) bool { return !slices.Contains(unwelcome, e.Key) }
 	switch {
 	case !g.Replaceable(d.Device) || hosts < authority.MinApprovals:
-		return "only an owner can replace this host: ask one to run `harborline host auto`, or `host add` and then `host remove`"
+		return "only an owner can replace this host: ask one to run `harborline host auto`, or `host add` and then `host remove`", nil
 	case !g.IsHost(d.Device):
-		return ""
 	case 2*answering <= hosts:
-		return "too few of its hosts are in reach to agree on a change"
-	case len(g.Learners()) == 0 && hosts <= policy.Hosts && !slices.ContainsFunc(repair.Ranking(directory, g.Space(), g.Owners(), policy), spare):
-		return "no other community peer can take it: add one to the network, or ask an owner to run `harborline host remove`"
+		return "too few of its hosts are in reach to agree on a change", nil
+	case len(g.Learners()) == 0 && hosts <= policy.Hosts:
+		return "", &recruitment{slices.Clone(g.Owners()), repair.Spares(directory, g)}
 	}
-	return ""
+	return "", nil
+}
+
+func (d *Drain) anyWilling(ctx context.Context, space authority.SpaceID, r recruitment) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if last := d.asked[space]; len(r.spares) == 0 || time.Since(last.at) < askSparesEvery {
+		return len(r.spares) > 0 && last.willing
+	}
+	if d.asked == nil {
+		d.asked = map[authority.SpaceID]answer{}
+	}
+	d.asked[space] = answer{len(d.Mesh.Willing(ctx, r.spares, r.owners, 1)) > 0, time.Now()}
+	return d.asked[space].willing
 }

@@ -62,6 +62,9 @@ func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (sche
 		}
 		*people = describe.IDs(codec.SortIDs(ids))
 	}
+	if err := NoteHosted(s.Home.Settings, s.Node); err != nil {
+		return schema.Settings{}, err
+	}
 	if err := s.Home.Settings.Update(func(s home.Settings) (home.Settings, error) {
 		s.Settings = settings
 		return s, nil

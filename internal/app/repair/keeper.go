@@ -165,6 +165,14 @@ func Ranking(directory []mesh.Entry, space authority.SpaceID, owners []identity.
 	})
 }
 
+// Spares returns the peers that a space's hosts would recruit without a wait.
+func Spares(directory []mesh.Entry, g *authority.Graph) []mesh.Entry {
+	unwelcome, failures := g.Unwelcome(), g.FailedLearners()
+	return slices.DeleteFunc(Ranking(directory, g.Space(), g.Owners(), g.Policy()), func(e mesh.Entry) bool {
+		return slices.Contains(unwelcome, e.Key) || failures[e.Key] >= eagerTries
+	})
+}
+
 func (l *look) describe() Space {
 	c, m := l.council, l.memory
 	var downFor []time.Duration

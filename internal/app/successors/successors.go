@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/links"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/app/repair"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -26,6 +27,8 @@ import (
 const (
 	// peersAsked is how many of the best-ranked peers are asked. Balancing keeps the hosts among the first half of them.
 	peersAsked = 2 * mesh.OwnerPool
+	// mostWidenings is how often that doubles, which takes in the largest directory.
+	mostWidenings = 9
 	// longestPause is the most time between two searches for one space.
 	longestPause = time.Hour
 )
@@ -37,8 +40,6 @@ type Finder struct {
 	Life   *lifetime.Lifetime
 	Mesh   *mesh.Mesh
 	Node   *replicate.Node
-	// Everyday is set on a person's ordinary identity. Only that asks about a space whose policy it does not have.
-	Everyday bool
 	// Shunned returns the peers that must not see this identity, since they know another of the same person's.
 	Shunned func() []identity.DeviceID
 	// Every is how often it looks. Patience is how long it waits for hosts that answer but are of no use, as all are in a partition.
@@ -51,6 +52,8 @@ type Finder struct {
 type search struct {
 	since   time.Time
 	askedAt time.Duration
+	// rounds counts the times that peers have answered.
+	rounds int
 }
 
 // Run looks until ctx ends.
@@ -65,20 +68,22 @@ func (f *Finder) look(ctx context.Context) {
 	f.lost = map[authority.SpaceID]search{}
 	var due []authority.SpaceID
 	likely := map[identity.DeviceID]mesh.Entry{}
-	for _, space := range slices.Compact(codec.SortIDs(slices.AppendSeq(f.Node.Spaces(), maps.Keys(f.Joined.Get())))) {
+	known := f.links()
+	for _, space := range slices.Compact(codec.SortIDs(slices.AppendSeq(f.Node.Spaces(), maps.Keys(known)))) {
 		wait, lost := f.waitFor(space)
 		if !lost {
 			continue
 		}
-		s, known := before[space]
-		if !known {
+		s, sought := before[space]
+		if !sought {
 			s.since = now
 		}
 		if age := now.Sub(s.since); age >= wait && age >= s.askedAt+min(s.askedAt, longestPause) {
 			s.askedAt, due = age, append(due, space)
-			for _, e := range f.likelyHosts(space) {
+			for _, e := range f.likelyHosts(space, known[space], s.rounds) {
 				likely[e.Key] = e
 			}
+			s.rounds++
 		}
 		f.lost[space] = s
 	}
@@ -108,7 +113,7 @@ func (f *Finder) look(ctx context.Context) {
 			}
 		}
 		if len(hosts) > 0 {
-			f.Life.LogFailure("calling a space's new hosts", f.Node.Join(space, f.withLink(space, hosts)))
+			f.Life.LogFailure("calling a space's new hosts", f.Node.Join(space, withLink(known[space], hosts)))
 		}
 	}
 }
@@ -119,7 +124,7 @@ func (f *Finder) waitFor(space authority.SpaceID) (wait time.Duration, lost bool
 		return 0, false
 	}
 	status, known := f.Node.SpaceStatus(space)
-	if !known || status.Membership == authority.Former && !status.Needed {
+	if !known || status.Membership == authority.Former && !status.Needed && !status.HandingOver {
 		return 0, false
 	}
 	wait = f.Every / 2
@@ -133,31 +138,56 @@ func (f *Finder) waitFor(space authority.SpaceID) (wait time.Duration, lost bool
 	return wait, true
 }
 
-// likelyHosts returns the peers that a space's hosts would have chosen.
-func (f *Finder) likelyHosts(space authority.SpaceID) (likely []mesh.Entry) {
+// links returns what this device knows of where spaces are. One that has just been recovered has only its person's list.
+func (f *Finder) links() map[authority.SpaceID]links.Link {
+	known := map[authority.SpaceID]links.Link{}
+	maps.Copy(known, f.Joined.Get())
+	for key, value := range f.Mesh.List() {
+		space, isSpace := ownlist.ListedSpace(key)
+		if !isSpace {
+			continue
+		}
+		if listed, err := links.Unmarshal(value); err == nil {
+			link, joined := known[space]
+			if link.Owner = listed.Owner; !joined {
+				link = listed
+			}
+			known[space] = link
+		}
+	}
+	return known
+}
+
+// likelyHosts returns the peers that a space's hosts would have chosen. Without the space's records that is a guess,
+// since the link may name no owner or an earlier one, so each round in vain goes twice as far down the ranking.
+func (f *Finder) likelyHosts(space authority.SpaceID, link links.Link, rounds int) []mesh.Entry {
 	var (
 		owners []identity.PersonID
 		policy authority.Policy
 	)
-	best := func(owners ...identity.PersonID) {
-		ranked := repair.Ranking(f.Mesh.Directory(), space, owners, policy)
-		likely = append(likely, ranked[:min(len(ranked), peersAsked)]...)
+	directory, width := f.Mesh.Directory(), peersAsked
+	switch held := f.Node.Graph(space, func(g *authority.Graph) { owners, policy = g.Owners(), g.Policy() }) == nil; {
+	case held && !policy.InForce(), !held && len(link.Hosts) == 0:
+		return nil
+	case !held:
+		owners, width = []identity.PersonID{likelyOwner(link, f.Device.Person())}, peersAsked<<min(rounds, mostWidenings)
 	}
-	if f.Node.Graph(space, func(g *authority.Graph) { owners, policy = g.Owners(), g.Policy() }) == nil {
-		if policy.InForce() {
-			best(owners...)
-		}
-	} else if link, _ := f.Joined.Lookup(space); f.Everyday && len(link.Hosts) > 0 { // A link does not say who owns the space.
-		if best(f.Device.Person()); link.Member != nil {
-			best(link.Member.Person)
-		}
+	ranked := repair.Ranking(directory, space, owners, policy)
+	return ranked[:min(len(ranked), width)]
+}
+
+func likelyOwner(link links.Link, self identity.PersonID) identity.PersonID {
+	switch {
+	case link.Owner != nil:
+		return *link.Owner
+	case link.Member != nil:
+		return link.Member.Person
 	}
-	return likely
+	return self
 }
 
 // withLink adds the peers that a space's link names, which those who were found must not push out.
-func (f *Finder) withLink(space authority.SpaceID, peers []identity.DeviceID) []identity.DeviceID {
-	link, _ := f.Joined.Lookup(space)
+func withLink(link links.Link, peers []identity.DeviceID) []identity.DeviceID {
 	for _, host := range link.Hosts {
 		peers = append(peers, host.Key)
 	}

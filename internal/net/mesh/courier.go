@@ -23,6 +23,12 @@ func (s *stored) heldBy(peer *listing) {
 	if len(s.holders) > homeWindow {
 		s.holders = slices.Delete(s.holders, 0, 1)
 	}
+	s.unkept = slices.DeleteFunc(s.unkept, func(h holder) bool { return h.key == peer.key() || !slices.Contains(s.holders, h) })
+}
+
+// keptBy reports whether a peer is known to have taken the parcel.
+func (s *stored) keptBy(peer *listing) bool {
+	return slices.Contains(s.holders, peer.holder()) && !slices.Contains(s.unkept, peer.holder())
 }
 
 // lacking returns the parcels that a peer is not known to have.
@@ -32,7 +38,7 @@ func (b *mailbox) lacking(peer *listing) []*stored {
 
 // route gives a mailbox to the courier of each home peer that lacks some of it. The lock is held.
 func (o *postOffice) route(person identity.PersonID, b *mailbox) {
-	for _, home := range o.mesh.directory.view().homes(person) {
+	for _, home := range o.receivers(o.mesh.directory.view(), person) {
 		key := home.key()
 		if key == o.mesh.config.Device.ID() || len(b.lacking(home)) == 0 {
 			continue
@@ -50,6 +56,7 @@ func (o *postOffice) route(person identity.PersonID, b *mailbox) {
 func (o *postOffice) routeAll(context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.noteLeaving(o.mesh.directory.view())
 	for person, b := range o.boxes {
 		o.route(person, b)
 	}
@@ -59,11 +66,11 @@ func (o *postOffice) routeAll(context.Context) {
 func (o *postOffice) carry(ctx context.Context, key identity.DeviceID) {
 	pause := backoff{ceiling: o.mesh.timing.retry}
 	for {
-		peer, batch := o.nextBatch(key)
+		peer, batch, leaving := o.nextBatch(key)
 		if len(batch) == 0 {
 			return
 		}
-		_, err := o.mesh.pool.to(peer.seed())(ctx, &request{Put: parcelsOf(batch)})
+		r, err := o.mesh.pool.to(peer.seed())(ctx, &request{Put: parcelsOf(batch)})
 		// A peer that has no room took what it could, and is not pressed until it restarts.
 		if err != nil && !errors.Is(err, errFull) && !errors.Is(err, errPolicy) {
 			if await.Sleep(ctx, pause.next()) != nil {
@@ -73,22 +80,27 @@ func (o *postOffice) carry(ctx context.Context, key identity.DeviceID) {
 		}
 		pause.reset()
 		o.mu.Lock()
+		if o.leaving && !leaving { // The answer is from before.
+			batch = nil
+		}
 		for _, s := range batch {
-			s.heldBy(peer)
+			if s.heldBy(peer); errors.Is(err, errFull) || r != nil && r.Leaving {
+				s.unkept = append(s.unkept, peer.holder())
+			}
 		}
 		o.mu.Unlock()
 	}
 }
 
-// nextBatch returns what to send next. If there is nothing, it ends the courier.
-func (o *postOffice) nextBatch(key identity.DeviceID) (peer *listing, batch []*stored) {
+// nextBatch returns what to send next, and whether this peer is leaving. If there is nothing, it ends the courier.
+func (o *postOffice) nextBatch(key identity.DeviceID) (peer *listing, batch []*stored, leaving bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	v, c := o.mesh.directory.view(), o.couriers[key]
 	peer = v.find(key)
 	for person := range c.people {
 		var lacking []*stored
-		if b := o.boxes[person]; b != nil && slices.Contains(v.homes(person), peer) {
+		if b := o.boxes[person]; b != nil && slices.Contains(o.receivers(v, person), peer) {
 			lacking = b.lacking(peer)
 		}
 		if len(lacking) == 0 {
@@ -101,5 +113,5 @@ func (o *postOffice) nextBatch(key identity.DeviceID) (peer *listing, batch []*s
 	if len(batch) == 0 {
 		delete(o.couriers, key)
 	}
-	return peer, batchOf(batch)
+	return peer, batchOf(batch), o.leaving
 }

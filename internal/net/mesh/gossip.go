@@ -202,6 +202,14 @@ func (g *gossiper) doubt(ctx context.Context, peer *listing) {
 
 // exchange leaves both directories with the best of each.
 func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
+	err := g.compare(ctx, peer)
+	if err == nil {
+		g.mesh.vouchers.collect(ctx, peer)
+	}
+	return err
+}
+
+func (g *gossiper) compare(ctx context.Context, peer Seed) error {
 	call, directory := g.mesh.pool.to(peer), g.mesh.directory
 	if g.heat.Load() <= 0 {
 		r, err := call(ctx, &request{Ping: new(complete)})
@@ -232,7 +240,7 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 	if len(lacking) == 0 {
 		return nil
 	}
-	r, err = call(ctx, &request{Tell: flipAges(lacking)})
+	r, err = call(ctx, &request{Tell: flipAges(lacking), Voucher: g.mesh.vouchers.of(peer.Key)})
 	if g.mesh.roster.turnedAway.Store(errors.Is(err, errPolicy)); refused(err) {
 		return nil // It is alive.
 	} else if err != nil {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -341,4 +343,44 @@ func TestStoppingClosesEveryConnection(t *testing.T) {
 			t.Errorf("%+v", p.Mesh.config.Endpoint.Stats())
 		}
 	}
+}
+
+func TestMailOutlivesAllItsHomePeersIfTheyWaitUntilNoneIsLeft(t *testing.T) {
+	t.Parallel()
+	var leaving sync.Map
+	w := newWorld(t, 0, steady)
+	for range 6 {
+		w.host(func(c *Config) {
+			c.Policy = func() Policy {
+				if _, leaves := leaving.Load(c.Device.ID()); leaves {
+					return Policy{Hosting: HostNobody, Room: -1}
+				}
+				return Policy{Room: -1}
+			}
+		})
+	}
+	w.converge()
+	sender, receiver := w.device(newDevice()), w.device(newDevice()).ready()
+	receiver.stop()
+	notify(t, sender, receiver.Card(), "a grant")
+	w.awaitHomes(receiver.person(), noticeParcel, 1)
+	sender.awaitSent()
+	sender.stop()
+	ranked := w.ranked(receiver.person())
+	for _, home := range ranked[:homeCount] {
+		leaving.Store(home.id(), true)
+	}
+	for _, home := range ranked[:homeCount] {
+		eventually(t, "its mail to have moved", func() bool { return home.MailLeft() == MailLeft{} })
+		home.stop()
+	}
+	if !slices.ContainsFunc(ranked[homeCount:], func(p *peer) bool { return p.holds(receiver.person(), noticeParcel) == 1 }) {
+		t.Fatal("no peer that stays has the notice")
+	}
+	for _, last := range ranked[homeCount:] {
+		leaving.Store(last.id(), true)
+	}
+	eventually(t, "one of the last to say that the mail is stuck", func() bool {
+		return slices.ContainsFunc(ranked[homeCount:], func(p *peer) bool { return p.MailLeft().Stuck > 0 })
+	})
 }

@@ -146,6 +146,7 @@ type Mesh struct {
 
 	// Only a community peer has these.
 	roster     *roster
+	vouchers   *vouchers
 	expulsions *expulsions
 	guests     *guests
 	gossiper   *gossiper
@@ -204,7 +205,7 @@ func Open(config Config) (_ *Mesh, err error) {
 
 func (m *Mesh) openCommunity() (err error) {
 	m.seeds.added = await.NewBell()
-	m.roster, m.guests = openRoster(m), openGuests(m)
+	m.roster, m.vouchers, m.guests = openRoster(m), openVouchers(m), openGuests(m)
 	m.expulsions = &expulsions{mesh: m, list: readCache[[]expulsion](m, m.expulsionsFile())}
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {

@@ -19,6 +19,9 @@ type request struct {
 	Compare *comparison `cbor:"2,keyasint,omitempty"`
 	// Tell passes gossip on. The reply has the peer's own listing.
 	Tell []listing `cbor:"3,keyasint,omitempty"`
+	// Voucher may go with Tell. Vouch asks for one.
+	Voucher *voucher `cbor:"17,keyasint,omitempty"`
+	Vouch   bool     `cbor:"18,keyasint,omitempty"`
 	// Host asks for the peer's card, provided that it would host a space of these owners.
 	Host *hostQuery `cbor:"4,keyasint,omitempty"`
 	// Card asks for a person's card.
@@ -73,6 +76,9 @@ type reply struct {
 	Expelled   []expulsion `cbor:"10,keyasint,omitempty"`
 
 	Fingerprints [][16]byte `cbor:"11,keyasint,omitempty"`
+	Voucher      *voucher   `cbor:"12,keyasint,omitempty"`
+	// Leaving is set in the reply to a Put if the peer is being drained, which the directory may not say yet.
+	Leaving bool `cbor:"13,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

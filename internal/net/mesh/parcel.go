@@ -61,7 +61,8 @@ type stored struct {
 	list listHeader    // of a list
 
 	// The post office's lock guards the rest.
-	holders   []holder // other home peers that have it
+	holders   []holder // other home peers that have it, or are not pressed to take it
+	unkept    []holder // those of them that had no room, or are leaving
 	delivered bool     // some device has said that it has handled it
 	written   bool     // it is on disk
 }

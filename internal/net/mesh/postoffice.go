@@ -29,6 +29,7 @@ type postOffice struct {
 	mu       sync.Mutex
 	boxes    map[identity.PersonID]*mailbox
 	used     int64
+	leaving  bool
 	couriers map[identity.DeviceID]*courier
 }
 
@@ -167,7 +168,7 @@ func (o *postOffice) file(s *stored, from *listing) (c change, err error) {
 		}
 		defer o.route(s.person, b)
 	}
-	if from != nil && c.added.tag == s.tag {
+	if from != nil && !o.leaving && c.added.tag == s.tag {
 		c.added.heldBy(from)
 	}
 	return c, nil
@@ -247,7 +248,7 @@ func (o *postOffice) takeStale(now time.Time) (stale []*stored) {
 	for person, b := range o.boxes {
 		homes := v.homes(person)
 		needed := len(b.residents) > 0 || now.Sub(b.touched) < o.mesh.timing.sweep ||
-			slices.ContainsFunc(homes, func(l *listing) bool { return l.key() == self || len(b.lacking(l)) > 0 })
+			slices.ContainsFunc(homes, func(l *listing) bool { return l.key() == self || len(b.lacking(l)) > 0 }) || o.owes(v, person, b)
 		drop := slices.DeleteFunc(b.parcels(), func(s *stored) bool { return needed && !s.expired(now) })
 		if b.apply(change{dropped: drop}); !needed || len(b.parcels())+len(b.residents) == 0 {
 			delete(o.boxes, person)

@@ -33,14 +33,18 @@ const (
 	homeWindow = 12
 )
 
-// rank returns the first n peers for a person's mail. Those that are gone come last.
+// rank returns the first n peers for a person's mail. Those that are leaving come after the rest, and those that are gone last.
 func (v *view) rank(person identity.PersonID, n int) []*listing {
 	s := subjectOf("harborline home", person)
 	weight := func(l *listing) uint64 {
-		if l.Gone {
-			return s.score(l.key()) >> 1
+		switch score := s.score(l.key()) >> 2; {
+		case l.Gone:
+			return score
+		case l.leaving():
+			return score | 1<<62
+		default:
+			return score | 1<<63
 		}
-		return s.score(l.key())>>1 | 1<<63
 	}
 	best := make([]*listing, 0, n+1)
 	for i := range v.listings {

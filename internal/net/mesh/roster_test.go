@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -87,5 +88,23 @@ func TestHostsOfTwoNetworksFindEachOtherAndStayApart(t *testing.T) {
 	}
 	if ours.lists(theirs) || theirs.lists(ours) {
 		t.Error("an introduction joined the networks")
+	}
+}
+
+func TestAPeerThatIsRestoredFromBeforeAnyAdmissionRejoinsItsNetwork(t *testing.T) {
+	t.Parallel()
+	w := closedWorld(t, 3)
+	first := w.hosts[0]
+	for _, member := range w.hosts[1:] {
+		ok(t, member.gossiper.exchange(t.Context(), first.seed()))
+	}
+	first.wipe()
+	ok(t, os.Remove(first.config.RosterFile))
+	first.start()
+	eventually(t, "it to list the others", func() bool { return all(w.hosts, first.lists) })
+
+	stranger := w.host(membersOnly, alone)
+	if first.roster.vouchFor(stranger.id()).Voucher != nil || first.roster.recall(stranger.id(), w.hosts[1].vouchers.of(first.id())) {
+		t.Error("a stranger was given a voucher, or got in with another's")
 	}
 }

@@ -72,12 +72,14 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 		differing := v.differences(&q.Compare.Buckets, q.Compare.Detail)
 		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers)),
 			Expulsions: m.expulsions.digestFor(q.Compare.Detail)}, nil
-	case len(q.Tell) > 0 && !m.roster.believes(asker):
+	case len(q.Tell) > 0 && !m.roster.believes(asker) && !m.roster.recall(asker, q.Voucher):
 		m.guests.add(q.Tell)
 		return &reply{Refusal: errPolicy}, nil
 	case len(q.Tell) > 0:
 		err := m.gossiper.hear(flipAges(q.Tell))
 		return &reply{Listings: []listing{*m.directory.view().find(m.config.Device.ID())}}, err
+	case q.Vouch:
+		return m.roster.vouchFor(asker), nil
 	case q.Host != nil:
 		return m.offerHosting(q.Host.Owners), nil
 	case q.Expel != nil:
@@ -93,10 +95,11 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 		return m.office.card(*q.Card), nil
 	case len(q.Put) > 0:
 		err := m.office.put(q.Put, v.find(asker))
+		r := &reply{Leaving: m.policy().Hosting == HostNobody}
 		if reason, ok := errors.AsType[refusal](err); ok {
-			return &reply{Refusal: reason}, nil
+			r.Refusal, err = reason, nil
 		}
-		return &reply{}, err
+		return r, err
 	}
 	return nil, errProtocol
 }

@@ -23,7 +23,7 @@ const (
 	// Sync carries the records and content of spaces.
 	Sync Protocol = "harborline-sync/4"
 	// Mesh carries the directory, mailboxes and splices.
-	Mesh Protocol = "harborline-mesh/1"
+	Mesh Protocol = "harborline-mesh/2"
 
 	// mismatch is every version's last choice. Agreeing on it proves that the expected peer is there
 	// and speaks another version, which a bare TLS alert would not.

@@ -11,7 +11,7 @@ import (
 // Copies counts the spaces that a node hosts, by how they stand as far as it can see.
 type Copies struct {
 	Hosted int
-	// Short have a host that is out of reach, full or still being filled.
+	// Short have a host that is out of reach, full or still being filled, or have lost one and have no other.
 	Short int
 	// WithoutMajority have too few hosts in reach to give a lease, and Released are served without one.
 	WithoutMajority, Released int
@@ -37,12 +37,17 @@ func (n *Node) Copies() (all Copies) {
 		voters := s.pending.voters()
 		answering := slices.DeleteFunc(voters.All(), func(id identity.DeviceID) bool { return s.standingOf(id)&protocol.Witness == 0 })
 		all.Hosted++
-		count(&all.Short, slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool { return !isFilled(s.standingOf(id)) }))
+		count(&all.Short, s.lostAHost() || slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool { return !isFilled(s.standingOf(id)) }))
 		count(&all.WithoutMajority, !voters.Majority(answering))
 		count(&all.Released, s.fresh.Released())
 		count(&all.Full, s.room.short())
 	}
 	return all
+}
+
+// lostAHost reports whether a dismissal has left fewer hosts than the policy asks for. A small network may never have had so many.
+func (s *space) lostAHost() bool {
+	return len(s.graph.Hosts()) < s.graph.Policy().Hosts && len(s.graph.FormerHosts()) > 0
 }
 
 // Queues returns, for each peer that has lately echoed, how much longer its echoes take than they can.

@@ -30,7 +30,7 @@ func operatorRoutes() []route {
 			return p.Operator.SetSettings(ctx, req)
 		}),
 		get("/v1/drain", "How far a community peer has got with emptying itself", nil,
-			func(c *call) (client.Drain, error) { return c.peer.Drain.Progress(), nil }),
+			func(c *call) (client.Drain, error) { return c.peer.Drain.Progress(c.ctx), nil }),
 		post("/v1/drain", "Move every space off a community peer, or stop that",
 			func(p *peer.Peer, ctx context.Context, req client.DrainRequest) (client.Drain, error) {
 				return p.Drain.Set(ctx, req)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -38,7 +39,7 @@ func (d drainCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			told = progress.Spaces
 			e.note("Still to move: %s, with %s.", count(progress.Spaces, "space"), size(progress.Bytes))
 		}
-		if len(progress.Stuck) < progress.Spaces {
+		if len(progress.Stuck) < progress.Spaces || progress.StuckMailboxes < progress.Mailboxes {
 			stuckLooks = 0
 		}
 		if await.Sleep(ctx, drainPoll) != nil {
@@ -50,13 +51,17 @@ func (d drainCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	var unfinished error
 	if !progress.Safe {
-		unfinished = client.Errorf(client.CodeTimeout, "it is not safe to switch off: %s cannot move", count(progress.Spaces, "space")).
+		left := cmp.Or(when(progress.Spaces > 0, count(progress.Spaces, "space")), "people's mail")
+		unfinished = client.Errorf(client.CodeTimeout, "it is not safe to switch off: %s cannot move", left).
 			WithHint("keep this peer on, and run `harborline drain` again once that is mended")
 	}
 	return changed(unfinished, func() error {
 		return e.result(progress, func() {
 			for _, s := range progress.Stuck {
 				e.say("%s: %s", s.Space, s.Reason)
+			}
+			if progress.StuckMailboxes > 0 {
+				e.say("No other community peer can take the mail of %d of its users, whose recovery codes depend on it: add one to the network.", progress.StuckMailboxes)
 			}
 			if progress.Safe {
 				e.say("Every space has moved. It is safe to switch off.")

@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"harborline/client"
@@ -57,6 +60,8 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		Version:      e.build().Version,
 		Log:          slog.New(slog.NewTextHandler(e.Stderr, &slog.HandlerOptions{Level: s.LogLevel})),
 	}
+	// The reader of the log may go away. Unless the signal is asked for, the next line would end the process.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go releaseWhenIdle(ctx)

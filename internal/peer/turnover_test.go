@@ -1,0 +1,115 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/peer"
+	"harborline/tools/testnet"
+)
+
+func TestAnOwnerRecoversASpaceWhoseHostsHaveAllChangedWithNobodyOnline(t *testing.T) {
+	t.Parallel()
+	ctx, peers, key := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond), identity.NewRecovery()
+	ana, lost := testnet.Device(t, "Ana", peers...), testnet.New(t, peer.InitOptions{Name: "Ben", Recovery: key}, peers...).Start()
+	lost.AwaitStatus("to know every community peer", func(s client.Status) bool { return s.Directory == len(peers) })
+	space := newSpace(t, lost, "desk")
+	lost.Share(ana, "desk", client.Write)
+	lost.Write("desk:story", "the story", client.Replicated)
+	lost.Running.AwaitWayBack(ctx, testnet.Patience)
+	lost.Stop()
+	for _, gone := range hostsIn(space, peers) {
+		must(gone.SetDrain(ctx, client.DrainRequest{}))(t)
+		until(t, "the drain to end", func() bool { return must(gone.Drain(ctx))(t).Safe })
+		awaitReplaced(t, ana, space.Space, gone)
+		gone.Stop()
+	}
+	ana.Stop()
+
+	again := testnet.New(t, peer.InitOptions{Recovery: key}, peers...)
+	again.Config.ReviewEvery = 600 * time.Millisecond
+	must(again.Start().Recover(ctx, client.RecoveryRequest{Recovery: string(key.Marshal()), Timeout: client.Duration(testnet.Patience)}))(t)
+	again.AwaitText("desk:story", "the story")
+}
+
+func TestASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond)
+	rita := testnet.Device(t, "Rita", peers...)
+	invited := must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	source := testnet.New(t, peer.InitOptions{Source: true}, peers...)
+	source.Config.ReviewEvery = 600 * time.Millisecond
+	must(source.Start().JoinWith(ctx, client.JoinRequest{Link: invited.Link, Timeout: client.Duration(testnet.Patience)}))(t)
+	source.Write(invited.Space+":ledger", "the ledger", client.Replicated)
+	source.Running.AwaitWayBack(ctx, testnet.Patience)
+	source.Wipe("spaces.json")
+	spaces := must(rita.Spaces(ctx))(t)
+	for _, gone := range hostsIn(spaces[slices.IndexFunc(spaces, func(s client.Space) bool { return s.Space == invited.Space })], peers) {
+		must(gone.SetDrain(ctx, client.DrainRequest{}))(t)
+		until(t, "the drain to end", func() bool { return must(gone.Drain(ctx))(t).Safe })
+		awaitReplaced(t, rita, invited.Space, gone)
+		gone.Stop()
+	}
+	rita.Stop()
+	source.Start().AwaitText(invited.Space+":ledger", "the ledger")
+}
+
+func TestARestoredHostTakesBackItsSpacesThoughItRefusesTheirOwnerNow(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 3)
+	ana, host := testnet.Device(t, "Ana", hosts...), hosts[0]
+	newSpace(t, ana, "desk", hosts...)
+	written := ana.Write("desk:a", "text", client.Replicated)
+	settings := must(host.Settings(ctx))(t)
+	settings.Policy.Refuse = []string{ana.Self.Card}
+	must(host.SetSettings(ctx, settings))(t)
+	host.Wipe()
+	host.Start()
+	until(t, "the space to come back", func() bool { return holds(t, host, written.Blobs[0]) })
+}
+
+func TestADrainSaysSoIfNoSpareWillHostForTheOwner(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), eagerCommunity(t, 4, time.Hour)
+	ana := testnet.Device(t, "Ana", peers...)
+	hosts := hostsIn(newSpace(t, ana, "desk"), peers)
+	ana.Write("desk:a", "text", client.Replicated)
+	spare := peers[slices.IndexFunc(peers, func(p *testnet.Peer) bool { return !slices.Contains(hosts, p) })]
+	settings := must(spare.Settings(ctx))(t)
+	settings.Policy.Refuse = []string{ana.Self.Card}
+	must(spare.SetSettings(ctx, settings))(t)
+	must(hosts[0].SetDrain(ctx, client.DrainRequest{}))(t)
+	until(t, "the drain to give its reason", func() bool {
+		return slices.ContainsFunc(must(hosts[0].Drain(ctx))(t).Stuck, func(s client.StuckSpace) bool { return strings.Contains(s.Reason, "no other community peer") })
+	})
+}
+
+func TestTheLastPeerIsNotSafeToSwitchOffWhileItHasSomeonesMail(t *testing.T) {
+	t.Parallel()
+	ctx, last := t.Context(), testnet.Community(t, 1)[0]
+	testnet.Device(t, "Ana", last).Running.AwaitWayBack(ctx, time.Second)
+	must(last.SetDrain(ctx, client.DrainRequest{}))(t)
+	until(t, "the drain to say that mail is stuck", func() bool {
+		left := must(last.Drain(ctx))(t)
+		return !left.Safe && left.StuckMailboxes == 1
+	})
+}
+
+func TestASpaceThatIsLeftWithTooFewHostsIsShortOfACopy(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), eagerCommunity(t, 3, time.Hour)
+	ana := testnet.Device(t, "Ana", peers...)
+	newSpace(t, ana, "desk")
+	ana.Write("desk:a", "text", client.Replicated)
+	for _, p := range peers[:2] {
+		must(p.ExpelPeer(ctx, peers[2].Self.Card))(t)
+	}
+	until(t, "the expelled host to be dismissed", func() bool { return len(must(peers[0].Hosts(ctx, must(ana.Spaces(ctx))(t)[0].Space))(t)) == 2 })
+	if short := peers[0].Running.Monitor.Own().ShortOfCopies; short != 1 {
+		t.Errorf("%d spaces are short of a copy", short)
+	}
+}
