@@ -112,11 +112,13 @@ func TestASourcesSpaceStaysOffADeviceWhenAnotherIsRetired(t *testing.T) {
 	t.Parallel()
 	first, desk, travel, key := reporterWithSource(t)
 	keepOff(t, first, travel, "tips", key)
+	until(t, "the other device to hear of it", func() bool { return desk.Running.HasExcludedKeyOf(travel.Self.Device) })
+	before := desk.Running.AliasKeysOf(travel.Self.Device) // Two devices may each have given it one.
 	retireLost(t, desk, first, key)
 	// The same round of tending gives this device its key, and would give the travelling one another.
 	independentOf(t, desk, key).AwaitText("tips:note", "note")
-	if keys := desk.Running.AliasKeysOf(travel.Self.Device); keys != 1 {
-		t.Fatalf("the travelling device has been given %d keys", keys)
+	if keys := desk.Running.AliasKeysOf(travel.Self.Device); keys != before {
+		t.Fatalf("the travelling device had %d keys, and has %d", before, keys)
 	}
 }
 

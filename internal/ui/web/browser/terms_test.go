@@ -24,10 +24,8 @@ func TestSharingAgainStartsFromTheirTermsAndReplacesThem(t *testing.T) {
 	b.set("last_day", "2099-03-31")
 	b.inspectWidths("share-again")
 	b.submit("Share")
-	b.seeIn("dialog", "the access of 1 invitee now comes from you")
-	b.submit("Done")
 	b.seeIn(".people", "You let Reporter edit Courier and invite others until")
-	b.seeIn(".people", "You let Intern read Courier until")
+	b.seeIn(".people", "Reporter let Intern read Courier until")
 
 	b.click("Share")
 	b.set("who", "Reporter")
@@ -41,6 +39,7 @@ func TestSharingAgainStartsFromTheirTermsAndReplacesThem(t *testing.T) {
 	b.set("last_day", "")
 	b.submit("Share")
 	b.seeIn(".people", "You let Reporter edit Courier.")
+	b.seeIn(".people", "Reporter let Intern read Courier.")
 	b.until(`() => document.querySelectorAll('.graph .node:not(.ended)').length === 3`)
 }
 
