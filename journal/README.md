@@ -128,3 +128,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Faults that load runs showed](faults-under-load.md) | Wrongly current answers in a simulated burst went from 7 of 40 seeds to 0 of 60 |
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
+
+## Bugs
+
+[bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. The testers were models.
