@@ -132,9 +132,9 @@ func (cs *checks) onCheck(m *protocol.Check) {
 			continue
 		}
 		k := check{id: id}
-		switch isChange := i >= len(m.Cuts); {
-		case s.pending.find(id) != nil:
-		case isChange && s.wasFollowed(id): // Every peer follows every such change until it is confirmed.
+		switch p, followed := s.pending.find(id), i >= len(m.Cuts) && s.wasFollowed(id); {
+		case p != nil && (!p.relayed || !followed): // One that is only asked about again for a device may need the vote of a host that waits for this answer.
+		case followed: // Every peer follows every such change until it is confirmed.
 			k.confirmed = !slices.ContainsFunc(s.pending.list, func(p *pending) bool {
 				return p.followedByAll() && !s.graph.Covers([]authority.RecordID{p.id}, id)
 			})
