@@ -18,7 +18,9 @@ func NoteHosted(settings *home.File[home.Settings], node *replicate.Node) error 
 	}
 	hosted := slices.Clone(old.Hosted) // A restored peer has yet to get some of them back.
 	for _, status := range node.Status() {
-		hosted = slices.DeleteFunc(hosted, func(space authority.SpaceID) bool { return space == status.Space && status.Membership == authority.Former })
+		hosted = slices.DeleteFunc(hosted, func(space authority.SpaceID) bool {
+			return space == status.Space && status.Membership == authority.Former
+		})
 		if status.Membership == authority.Member {
 			hosted = append(hosted, status.Space)
 		}
