@@ -159,3 +159,67 @@ func TestAnEditFollowsARenameThatItCrossed(t *testing.T) {
 	}, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })
 	c.cat.AwaitText("news:final.md", bensEdit)
 }
+
+// openMove has Ana move the story to a space whose host is away.
+func (c *colleagues) openMove() (host *testnet.Peer, copied client.Written) {
+	host = c.withArchive()
+	host.Stop()
+	copied, err := c.ana.Move(c.Context(), testnet.Doc("news:story.md"), testnet.Doc("archive:story.md"), hurried)
+	wantCode(c.T, err, client.CodeTimeout)
+	return host, copied
+}
+
+func TestThePathOfADocumentThatIsBeingMovedIsFree(t *testing.T) {
+	c := newColleagues(t)
+	host, _ := c.openMove()
+	c.ana.Write("news:story.md", "The next story.", client.Saved)
+	host.Start()
+	until(t, "the original to end", func() bool {
+		return must(c.ana.Stat(t.Context(), client.Doc{Scope: "news", Resource: c.story.Resource}))(t).Moved
+	})
+	c.ben.AwaitText("news:story.md", "The next story.")
+	c.ana.AwaitText("archive:story.md", draft)
+}
+
+func TestErasingADocumentThatIsBeingMovedMissesNeitherPlace(t *testing.T) {
+	c := newColleagues(t)
+	c.openMove()
+	req := client.EraseRequest{Doc: testnet.Doc("news:story.md"), DryRun: true, Waiting: client.Waiting{NoWait: true}}
+	if told := must(c.ana.Erase(t.Context(), req))(t); len(told.Stays) == 0 {
+		t.Error("erasing the original does not name the copy")
+	}
+	req.Doc = testnet.Doc("archive:story.md")
+	if told := must(c.ana.Erase(t.Context(), req))(t); len(told.MovedFrom) != 1 {
+		t.Errorf("the preview is %+v", told)
+	}
+	req.DryRun = false
+	must(c.ana.Erase(t.Context(), req))(t)
+	until(t, "the original to be erased", func() bool {
+		_, err := c.ben.ReadAll(t.Context(), client.Doc{Scope: "news", Resource: c.story.Resource}, c.story.Version)
+		return client.CodeOf(err) == client.CodeNotFound
+	})
+}
+
+func TestAMoveEndsThoughItsFirstCopyWasErased(t *testing.T) {
+	c := newColleagues(t)
+	host, copied := c.openMove()
+	c.ana.Write("archive:story.md", anasEdit, client.Local)
+	req := eraseOf("archive:story.md", copied.Version)
+	req.NoWait = true
+	must(c.ana.Erase(t.Context(), req))(t)
+	host.Start()
+	c.awaitPaths(c.ben, "news")
+}
+
+func TestDeletingTheCopyCallsAMoveOff(t *testing.T) {
+	c := newColleagues(t)
+	host, _ := c.openMove()
+	must(c.ana.Remove(t.Context(), testnet.Doc("archive:story.md"), local))(t)
+	host.Start()
+	c.ana.Write("archive:later", "later", client.Saved)
+	until(t, "the story to be free to rename", func() bool {
+		_, err := c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:kept.md"), local)
+		return err == nil
+	})
+	c.ben.AwaitText("news:kept.md", draft)
+}

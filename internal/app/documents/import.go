@@ -52,6 +52,9 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	named := func(yield func(schema.File, error) bool) {
 		for file, err := range files {
 			err = cmp.Or(err, schema.CheckDocumentSize(file.Size), audience.CheckSize(in, file.Size))
+			if err == nil {
+				err = s.Moves().Vacate(ctx, in, file.Path)
+			}
 			if bad := document.CheckPath(file.Path); err == nil && bad != nil {
 				out.LeftOut = append(out.LeftOut, schema.LeftOut{Path: file.Path, Reason: bad.Error()})
 			} else if !yield(file, err) {

@@ -44,6 +44,11 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		return schema.Written{}, err
 	}
 	ctx = progress.Patient(ctx, opts.Timeout)
+	if in, err := s.Names.Scope(doc.Scope); err == nil && doc.Resource == "" && opts.Base == "" { // The write reports a bad scope.
+		if err := s.Moves().Vacate(ctx, in, doc.Path); err != nil {
+			return schema.Written{}, locate.About(doc, err)
+		}
+	}
 	var removed []schema.Warning
 	out, err := s.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		if err := audience.CheckSize(in, opts.Size); err != nil {

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
@@ -40,6 +41,7 @@ type Service struct {
 	Publishing *publishing.Service
 	Comments   *comments.Service
 	Guests     *guests.Service
+	Moves      moves.Service
 }
 
 // job is one request, with the erasures that it has made so far.
@@ -179,6 +181,9 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	}
 	// The public copy goes first, so that a crash cannot leave it up.
 	err := j.erasePublic(at, only, whole)
+	if err == nil && whole && !j.dryRun {
+		err = j.Moves.EndInto(j.ctx, at.Resource)
+	}
 	if err == nil && whole {
 		err = j.eraseEarlier(at)
 	}
@@ -219,7 +224,7 @@ func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
 	current, err := j.Vault.Stat(at.Scope, at.Resource, item.ID{})
 	if err != nil {
 		return
-	} else if current.Action == document.MovedAway {
+	} else if current.Action == document.MovedAway || j.Moves.IsLeaving(at.Resource) {
 		j.stays("the document in the space or group that it was moved to")
 	}
 	j.notePlainCopies(at, versions, current.Path)

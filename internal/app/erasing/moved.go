@@ -15,7 +15,7 @@ import (
 // A move to another scope makes a new document, and leaves the old one deleted with its history, its comments
 // and its guests' copies. To the user they are one document, so erasing it goes back along its moves.
 
-// movedInto returns the deleted documents that say they went on as another, in every scope that this device reads.
+// movedInto returns the deleted documents that say they went on as another, in every scope that this device reads, and those that are about to.
 func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
 	if j.moves == nil {
 		j.moves = map[item.ResourceID][]vault.Entry{}
@@ -30,7 +30,13 @@ func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
 			}
 		}
 	}
-	return j.moves[resource]
+	earlier := slices.Clip(j.moves[resource])
+	for _, m := range j.Moves.Into(resource) {
+		if old, err := j.Vault.Stat(m.From.Scope, m.From.Resource, item.ID{}); err == nil && old.Action != document.MovedAway {
+			earlier = append(earlier, old)
+		}
+	}
+	return earlier
 }
 
 // eraseEarlier erases a document wherever it was before its moves, or says where it stays. The earliest goes first, so that after a crash the rest still leads here.
@@ -88,7 +94,7 @@ func (j *job) first(at locate.Document) (first vault.Entry) {
 func (j *job) isMove(from, to locate.Document) bool {
 	there := j.Node.Reader.History(to.Scope.Space, to.Resource)
 	log, _ := j.Vault.Log(from.Scope, from.Resource) // with none, it is not
-	return slices.ContainsFunc(log, func(v vault.Revision) bool {
+	return j.Moves.IsLeaving(from.Resource) || slices.ContainsFunc(log, func(v vault.Revision) bool {
 		return v.Action == document.MovedAway && !v.SetAside && vault.MayHaveBegun(v.Author, there)
 	})
 }

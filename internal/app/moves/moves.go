@@ -68,6 +68,12 @@ func (o *Open) lookup(original item.ResourceID) (Move, bool) {
 	return m, open
 }
 
+func (o *Open) none() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.moves) == 0
+}
+
 func (o *Open) list() []Move {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -93,7 +99,7 @@ type Service struct {
 
 // CheckFree refuses to move a document that is on its way elsewhere already.
 func (s Service) CheckFree(original item.ResourceID) error {
-	if _, open := s.Open.lookup(original); open {
+	if s.IsLeaving(original) {
 		return schema.Errorf(schema.CodeConflict, "it is being moved already, and stays here until its copy is saved").
 			WithHint("`harborline status` shows which peers are in reach")
 	}
@@ -110,7 +116,7 @@ func (s Service) Run(ctx context.Context) {
 	for await.Sleep(ctx, lookEvery) == nil {
 		open := s.Open.list()
 		for _, m := range open {
-			s.Life.LogFailure("finishing a move", s.advance(ctx, m.From.Resource))
+			s.Life.LogFailure("finishing a move", s.advance(ctx, m.From.Resource, false))
 		}
 		err := s.store(ctx)
 		if s.Life.LogFailure("storing moves", err); err == nil && len(open) == 0 {
@@ -135,7 +141,7 @@ func (s Service) Await(ctx context.Context, original vault.Doc, b *progress.Batc
 			node.AwaitFreshness(bounded, m.From.Scope.Space, m.From.Scope.ID, func(r freshness.Report) bool { return !r.State.InProgress() })
 			cancel()
 		}
-		b.Note(s.advance(context.WithoutCancel(ctx), original.Resource))
+		b.Note(s.advance(context.WithoutCancel(ctx), original.Resource, false))
 	}
 	if _, open := s.Open.lookup(original.Resource); open {
 		if wanted.Wait == schema.Pending {
@@ -159,8 +165,26 @@ func (s Service) Await(ctx context.Context, original vault.Doc, b *progress.Batc
 // mayEnd reports whether the copy is as safe as it can be, and no news of the original, such as its erasure, is on its way.
 func (s Service) mayEnd(m Move) bool {
 	node := s.Settler.Node
-	return (node.Writes.State(m.To.Scope.Space, m.Copy) >= replicate.Saved || IsAlone(node, s.Settler.Device, m.To.Scope)) &&
+	return (node.Writes.State(m.To.Scope.Space, s.awaited(m)) >= replicate.Saved || IsAlone(node, s.Settler.Device, m.To.Scope)) &&
 		!node.Freshness(m.From.Scope.Space, m.From.Scope.ID).State.InProgress()
+}
+
+// awaited returns the version that has to be safe first: the copy or, if that has been erased, the one that is current there.
+func (s Service) awaited(m Move) item.ID {
+	if fate, _ := s.Settler.Node.Eraser.Fate(m.To.Scope.Space, m.To.Scope.ID, m.To.Resource, m.Copy); fate == replicate.Untouched {
+		return m.Copy
+	}
+	now, _ := s.Settler.Vault.Stat(m.To.Scope, m.To.Resource, item.ID{}) // With none, nothing is saved.
+	return now.Version
+}
+
+// calledOff reports whether the copy has been deleted, set aside or lost.
+func (s Service) calledOff(m Move) bool {
+	if doc, _ := s.Settler.Node.Latest.Document(m.To.Scope.Space, m.To.Resource); len(doc.Heads) == 0 && !doc.Previewed {
+		return true
+	}
+	now, err := s.Settler.Vault.Stat(m.To.Scope, m.To.Resource, item.ID{})
+	return err == nil && now.Deleted && now.Action != document.MovedAway
 }
 
 // IsAlone reports whether no other peer may hold a scope, so that nothing written there is ever saved.
@@ -173,8 +197,8 @@ func IsAlone(node *replicate.Node, self identity.DeviceID, in vault.Scope) (alon
 	return alone
 }
 
-// advance ends a move's original if it is time. It gives the move up if the copy, or the right to end the original, has gone.
-func (s Service) advance(ctx context.Context, original item.ResourceID) error {
+// advance ends a move's original if it is time, or now. It gives the move up if the copy, or the right to end the original, has gone.
+func (s Service) advance(ctx context.Context, original item.ResourceID, now bool) error {
 	if err := s.Open.ending.Lock(ctx, original); err != nil {
 		return err
 	}
@@ -183,8 +207,8 @@ func (s Service) advance(ctx context.Context, original item.ResourceID) error {
 	if !open {
 		return nil
 	}
-	_, here := s.Settler.Node.Latest.Document(m.To.Scope.Space, m.To.Resource)
-	if here && !s.mayEnd(m) {
+	here := !s.calledOff(m)
+	if here && !now && !s.mayEnd(m) {
 		return nil
 	} else if here {
 		if err := s.end(ctx, m); err != nil && !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, replicate.ErrErased) {
@@ -217,7 +241,7 @@ func (s Service) end(ctx context.Context, m Move) error {
 		return nil
 	}
 	if IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.
-		if _, err := s.Settler.Node.Writes.Await(ctx, m.To.Scope.Space, m.Copy, replicate.Local); err != nil {
+		if _, err := s.Settler.Node.Writes.Await(ctx, m.To.Scope.Space, s.awaited(m), replicate.Local); err != nil {
 			return err
 		}
 	}

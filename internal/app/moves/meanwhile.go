@@ -1,0 +1,59 @@
+package moves
+
+import (
+	"context"
+	"slices"
+
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// To its user a document has moved once the request has been answered. These let later requests treat it so, while the original is still listed.
+
+// IsLeaving reports whether a document is the original of an open move.
+func (s Service) IsLeaving(original item.ResourceID) bool {
+	_, open := s.Open.lookup(original)
+	return open
+}
+
+// Into returns the open moves of which a document is the copy.
+func (s Service) Into(copied item.ResourceID) []Move {
+	return slices.DeleteFunc(s.Open.list(), func(m Move) bool { return m.To.Resource != copied })
+}
+
+// EndInto ends the originals of a copy at once, and theirs. It is for a copy that is about to be erased, and so will never be saved.
+func (s Service) EndInto(ctx context.Context, copied item.ResourceID) error {
+	for _, m := range s.Into(copied) {
+		if err := s.EndInto(ctx, m.From.Resource); err != nil {
+			return err
+		} else if err := s.advance(ctx, m.From.Resource, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Vacate gives an original another name if it has a path, so that a write there begins a new document.
+func (s Service) Vacate(ctx context.Context, in vault.Scope, path string) error {
+	if s.Open.none() {
+		return nil
+	}
+	v := s.Settler.Vault
+	there, _ := v.Lookup(in, path) // The write reports a failure.
+	if !s.IsLeaving(there.Resource) {
+		return nil
+	} else if err := s.Open.ending.Lock(ctx, there.Resource); err != nil {
+		return err
+	}
+	defer s.Open.ending.Unlock(there.Resource)
+	m, open := s.Open.lookup(there.Resource)
+	if !open {
+		return nil
+	}
+	renamed, err := v.Rename(ctx, in, there.Resource, vault.ConflictName(path, there.Resource.String()[:8]))
+	if err == nil && slices.Equal(renamed.Parents, m.Seen) { // Otherwise it has an edit, which has to follow the move.
+		m.Seen = []item.ID{renamed.Version}
+		s.Add(m)
+	}
+	return err
+}

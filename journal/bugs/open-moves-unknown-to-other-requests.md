@@ -1,0 +1,13 @@
+# Other requests did not know of a move that was still open
+
+**Found by** a model tester, who tried the fix for [moves that were half saved](D5-D6-move-half-saved.md). No release had it.
+
+**How it showed.** After an offline move, a put at the old path replaced the moved story. Erasing the copy left the original listed. Erasing the copy's first version left the move open for good, and deleting the copy ended both.
+
+**Cause.** Only `mv` knew that the original was about to end.
+
+**Fix.** A put or an import at that path first gives the original a conflict name. Erasing the copy ends the original first, and so erases it too, and erasing the original names the copy. A move whose first copy is erased waits for the current version, and one whose copy is deleted or set aside is called off.
+
+**Test.** `TestThePathOfADocumentThatIsBeingMovedIsFree`, `TestErasingADocumentThatIsBeingMovedMissesNeitherPlace`, `TestAMoveEndsThoughItsFirstCopyWasErased`, `TestDeletingTheCopyCallsAMoveOff`.
+
+**Cost.** None unless a move is open.
