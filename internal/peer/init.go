@@ -29,6 +29,8 @@ type InitOptions struct {
 	Recovery *identity.Recovery
 	// RecoveryFile is where the person's secret is written. Default: nowhere.
 	RecoveryFile string
+	// ShowSecret, if set, is given a secret that is kept nowhere before its identity is made, which it can stop by failing.
+	ShowSecret func(Initialized) error
 	// NoSync skips every fsync, for making many homes at once.
 	NoSync   bool
 	Settings schema.Settings
@@ -63,12 +65,14 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 		}
 		contents.Device = identity.NewDevice(contents.Recovery)
 	}
-	if err := home.Create(dir, contents); err != nil {
-		return Initialized{}, err
-	}
 	made := Initialized{Identity: self.Describe(contents.Device.Chain(), contents.Device.Card(), settings), RecoveryFile: opts.RecoveryFile}
 	if contents.Recovery != opts.Recovery && opts.RecoveryFile == "" && !opts.Community && !opts.Source {
-		made.Recovery = contents.Recovery.Secret()
+		if made.Recovery = contents.Recovery.Secret(); opts.ShowSecret != nil {
+			contents.Before = func() error { return opts.ShowSecret(made) }
+		}
+	}
+	if err := home.Create(dir, contents); err != nil {
+		return Initialized{}, err
 	}
 	return made, nil
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/home"
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
@@ -81,14 +82,14 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	}, nil
 }
 
-// recoveredSpaces describes the spaces on the person's list, apart from those that they have lost.
+// recoveredSpaces describes the spaces on the person's list, apart from those that they have lost or that were deleted.
 func (s *Service) recoveredSpaces() []schema.RecoveredSpace {
 	spaces := []schema.RecoveredSpace{}
 	for key := range s.Mesh.List() {
 		id, listed := strings.CutPrefix(key, ownlist.SpaceEntry+"/")
 		space, err := authority.ParseSpaceID(id)
 		status, _ := s.Node.SpaceStatus(space)
-		if !listed || err != nil || status.Membership == authority.Former {
+		if !listed || err != nil || status.Membership == authority.Former || s.Catalog.Deleted(catalog.RootOf(space)) {
 			continue
 		}
 		arrived := status.Membership == authority.Member && status.Freshness.State.Current()

@@ -73,6 +73,8 @@ type Contents struct {
 	// Recovery is written to RecoveryPath, if both are set.
 	Recovery     *identity.Recovery
 	RecoveryPath string
+	// Before, if set, is called once the home is known to be vacant. If it fails, no identity is made.
+	Before func() error
 	// NoSync skips every fsync.
 	NoSync bool
 }
@@ -90,6 +92,11 @@ func (h *Home) create(c Contents) error {
 	defer h.Close()
 	if err := h.checkVacant(); err != nil {
 		return err
+	}
+	if c.Before != nil {
+		if err := c.Before(); err != nil {
+			return err
+		}
 	}
 	if c.Recovery != nil && c.RecoveryPath != "" {
 		if err := h.writeRecovery(&c); err != nil {

@@ -20,6 +20,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -77,12 +78,16 @@ func (f *Finder) FindCurrent(doc schema.Doc) (at Document, err error) {
 	if doc.Path == "" {
 		return at, ErrNoPath()
 	}
+	state := f.Node.Freshness(at.Scope.Space, at.Scope.ID).State // First, since what arrives may make the copy current.
 	entry, err := f.Unlocked(at.Scope, func() (vault.Entry, error) {
 		entry, err := f.Vault.LookupAny(at.Scope, doc.Path)
 		entry.Locked = false // Its history can be read all the same.
 		return entry, err
 	})
 	if at.Resource = entry.Resource; errors.Is(err, vault.ErrNotFound) {
+		if !state.UpToDate() && state != freshness.Offline { // An offline device says as of when it answers.
+			err = f.notCurrent(at.Scope, state)
+		}
 		err = cmp.Or(f.CheckNamed(at.Scope), err)
 	}
 	return at, About(doc, err)
@@ -95,6 +100,10 @@ func (f *Finder) unlessMissed(in vault.Scope, here func() bool) error {
 	if state.UpToDate() || here() {
 		return nil
 	}
+	return f.notCurrent(in, state)
+}
+
+func (f *Finder) notCurrent(in vault.Scope, state freshness.State) error {
 	return schema.Errorf(schema.CodeUnavailable, "this peer does not have that yet, and its copy of %s is not current: %s", f.Catalog.ScopePath(in), arrival.Reasons[state]).
 		WithHint("try again when `harborline status` shows the space in sync")
 }

@@ -84,6 +84,8 @@ func pictureExamples() []example {
 		{"a clean photograph", plainPhoto(), "", ""},
 		{"a turned photograph", withEXIF(string(orientationOnly(6))), "", ""},
 		{"a photograph", photo(51), inPhoto, ""},
+		{"a photograph from the south", withEXIF(encode("MM\x00*", uint32(8), uint16(1), uint16(0x8825), uint16(4), uint32(1), uint32(26), uint32(0), uint16(2),
+			uint16(1), uint16(2), uint32(2), "S\x00\x00\x00", uint16(2), uint16(5), uint32(3), uint32(56), uint32(0), []uint32{33, 1, 0, 1, 0, 1})), "location -33", ""},
 		{"a photograph with no GPS fix", photo(0), "author Ada", ""},
 		{"a camera's name", withEXIF(oneTag(0x0110, typeText, "Ada's phone")), "device", ""},
 		{"a maker's notes", withEXIF(oneTag(tagMakerNote, 7, "Ada's camera")), "unchecked", ""},

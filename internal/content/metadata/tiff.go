@@ -216,7 +216,7 @@ func (t *tiff) entry(e tiffEntry) {
 		entries, _ := t.directory(int(t.order.Uint32(data)))
 		for _, inner := range entries {
 			if e.tag == tagGPSDirectory {
-				t.position(inner)
+				t.position(inner, entries)
 			} else {
 				t.entry(inner)
 			}
@@ -247,11 +247,15 @@ func (t *tiff) entry(e tiffEntry) {
 	}
 }
 
-func (t *tiff) position(e tiffEntry) {
+// position reports one of the GPS tags. The tag before a latitude or a longitude has its direction.
+func (t *tiff) position(e tiffEntry, all []tiffEntry) {
 	const version = 0
 	value := t.text(e)
 	// A camera with no fix writes zeros, and the letters for north and east.
 	if name, named := gpsNames[e.tag]; named && strings.Trim(value, "0 ") != "" {
+		if slices.ContainsFunc(all, func(ref tiffEntry) bool { return ref.tag == e.tag-1 && (t.text(ref) == "S" || t.text(ref) == "W") }) {
+			value = "-" + value
+		}
 		t.add(kindOf(name, Location), name, value)
 	} else if e.tag != version && len(strings.Trim(value, "0 ")) > 1 {
 		t.add(Detail, fmt.Sprintf("GPS tag %d", e.tag), value)

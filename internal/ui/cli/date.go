@@ -16,7 +16,9 @@ type dateArg struct {
 func (d *dateArg) UnmarshalText(text []byte) error {
 	typed := strings.TrimSpace(string(text))
 	if day, err := time.ParseInLocation(time.DateOnly, typed, time.Local); err == nil {
-		*d = dateArg{day, day.AddDate(0, 0, 1)}
+		if *d = (dateArg{day, day.AddDate(0, 0, 1)}); d.end.Year() > 9999 { // JSON has no later year
+			return errors.New(strconv.Quote(typed) + " is too far off; for no end, leave the date out")
+		}
 		return nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04"} {

@@ -94,6 +94,7 @@ func (l deviceLinkCmd) answer(ctx context.Context, e *env, c *client.Client, req
 	return e.result(linked, func() {
 		e.say("%s", linked.Answer)
 		e.note("On the new device, run `harborline device link ANSWER`. Keep this one online until it has your spaces.")
+		e.note("%s", staysBehind)
 	})
 }
 

@@ -130,12 +130,19 @@ func (a *archive) history(ctx context.Context, doc client.Document, dir string) 
 	}
 	for _, v := range slices.DeleteFunc(versions, func(v client.Version) bool { return v.Deleted || v.Locked }) {
 		version := client.Document{Scope: v.Scope, Resource: v.Resource, Version: v.Version}
-		if err := export(ctx, a.c, version, a.root, path.Join(dir, v.Version+path.Ext(v.Path)), new(progress)); err != nil {
+		if err := export(ctx, a.c, version, a.root, path.Join(dir, v.Version+extension(v.Path)), new(progress)); err != nil {
 			return fmt.Errorf("%s: %w", v.Path, err)
 		}
 		a.done.Versions, a.done.Size = a.done.Versions+1, a.done.Size+v.Size
 	}
 	return nil
+}
+
+// extension returns a name's, unless what follows its last full stop is too long to be one.
+func extension(name string) string {
+	const longest = 16
+	ext := path.Ext(name)
+	return when(len(ext) <= longest, ext)
 }
 
 func (a *archive) writeJSON(name string, value any) error {

@@ -47,7 +47,7 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	content, err := c.Get(ctx, g.Doc.Doc, version)
-	if client.CodeOf(err) == client.CodeNotFound && !toStdout && version == "" {
+	if isUnknown(err) && !toStdout && version == "" {
 		if folderErr := g.exportFolder(ctx, e, c); client.CodeOf(folderErr) != client.CodeNotFound {
 			return folderErr
 		}

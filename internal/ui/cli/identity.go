@@ -33,20 +33,23 @@ func (i initCmd) Run(ctx context.Context, e *env) error {
 		Community:    i.Community,
 		RecoveryFile: i.RecoveryFile,
 		Settings:     client.Settings{FollowStrangers: i.FollowStrangers},
+		ShowSecret: func(made peer.Initialized) error {
+			return e.result(made, func() {
+				e.say("Write down this recovery secret now. It is shown only once, and is kept nowhere:")
+				e.say("")
+				e.say("    %s", inGroups(made.Recovery))
+				e.say("")
+				e.say("You need it when this device is lost. Keep it away from your devices: whoever has it can act as you.")
+			})
+		},
 	})
-	if err != nil {
+	if err != nil || e.json && made.Recovery != "" { // That answer has been printed.
 		return err
 	}
 	return e.result(made, func() {
 		e.say("Made an identity for %s in %s.", i.Name, home)
 		if made.RecoveryFile != "" {
 			e.say("The recovery file is %s. Keep it off this device, and safe: whoever has it can act as you.", made.RecoveryFile)
-		} else if made.Recovery != "" {
-			e.say("Write down this recovery secret now. It is shown only once, and is kept nowhere:")
-			e.say("")
-			e.say("    %s", inGroups(made.Recovery))
-			e.say("")
-			e.say("You need it when this device is lost. Keep it away from your devices: whoever has it can act as you.")
 		}
 		if i.Community {
 			e.say("Next: harborline serve --listen :PORT --advertise HOST:PORT, and --peer CARD to join an existing network.")

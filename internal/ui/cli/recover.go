@@ -86,6 +86,9 @@ func (e *env) recoveryText(ctx context.Context, file string) (string, error) {
 	return e.ask(ctx, "Recovery secret: ")
 }
 
+// staysBehind is what neither a recovery nor a link brings to a new device.
+const staysBehind = "Followed links, synced folders and open invitations are each device's own, and do not come along."
+
 func describeRecovery(e *env, found client.Recovered) {
 	e.say("This is a device of %s, with %s and %s.", cmp.Or(found.Name, short(found.Person)), count(len(found.Spaces), "space"), count(found.Contacts, "contact"))
 	for _, s := range found.Spaces {
@@ -95,6 +98,7 @@ func describeRecovery(e *env, found client.Recovered) {
 	if len(found.Spaces)+len(found.Others) == 0 {
 		e.say("This network has no trace of you. If that is wrong, run this again with the --peer of another.")
 	}
+	e.say("%s", staysBehind)
 	e.say("Next: harborline serve")
 	for _, d := range found.Others {
 		e.say("If %s is lost: harborline device retire %s --recovery-file FILE", cmp.Or(d.Name, "the device "+short(d.Device)), short(d.Device))

@@ -51,5 +51,5 @@ func (sourceListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	sources := slices.DeleteFunc(invitations, func(i client.Invitation) bool { return !i.Source })
-	return list(e, sources, "No sources. Invite one with `harborline source invite`.", invitationRow)
+	return list(e, sources, "No source was invited on this device. `harborline space list` has the spaces of those invited on your others.", invitationRow)
 }

@@ -13,11 +13,16 @@ import (
 func isTree(ctx context.Context, c *client.Client, doc client.Doc) bool {
 	if strings.HasSuffix(doc.Path, "/") {
 		return true
-	} else if _, err := c.Stat(ctx, doc); client.CodeOf(err) != client.CodeNotFound {
+	} else if _, err := c.Stat(ctx, doc); !isUnknown(err) {
 		return false
 	}
 	inside, _ := c.List(ctx, doc.Scope, client.ListOptions{Prefix: doc.Path + "/", Partial: true}) // the write itself will say what is wrong
 	return len(inside) > 0
+}
+
+// isUnknown reports whether err says that this device has no document at a path, whether or not others may.
+func isUnknown(err error) bool {
+	return client.CodeOf(err) == client.CodeNotFound || client.CodeOf(err) == client.CodeUnavailable
 }
 
 func (m mvCmd) moveTree(ctx context.Context, e *env, c *client.Client) error {

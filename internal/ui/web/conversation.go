@@ -43,7 +43,16 @@ func (s *Server) conversation(ctx context.Context, req conversationRequest) (con
 	}
 	slices.SortStableFunc(docs, func(a, b client.Document) int { return newestFirst(b, a) })
 	out := conversation{Remarks: []remark{}, Earlier: len(docs) - int(min(req.Limit, uint(len(docs))))}
+	var said []client.Document
 	for _, doc := range docs[out.Earlier:] {
+		log, err := s.peer.Log(ctx, client.Doc{Scope: doc.Scope, Resource: doc.Resource})
+		if err != nil {
+			return conversation{}, err
+		}
+		said = append(said, turns(doc, log)...)
+	}
+	slices.SortStableFunc(said, func(a, b client.Document) int { return newestFirst(b, a) })
+	for _, doc := range said {
 		r := remark{Document: doc, Mine: doc.Author == me.Person || slices.Contains(me.Aliases, doc.Author)}
 		if kind := strings.ToLower(path.Ext(doc.Path)); doc.Size <= maxMessage && !doc.OnlineOnly && (kind == ".txt" || kind == ".md") {
 			// One that cannot be read is shown as a file, and its download says why.
@@ -54,6 +63,31 @@ func (s *Server) conversation(ctx context.Context, req conversationRequest) (con
 		out.Remarks = append(out.Remarks, r)
 	}
 	return out, nil
+}
+
+// turns returns what each side has made of a document, under its present name, given its log with the newest first.
+// A turn is one person's versions in a row, dated by the first and with the words of the last. A renaming is no turn.
+func turns(doc client.Document, log []client.Version) (said []client.Document) {
+	var before client.Version
+	for _, v := range slices.Backward(log) {
+		if v.Deleted || v.SetAside || v.Locked {
+			continue
+		}
+		renamed := len(said) > 0 && v.Path != before.Path && v.Size == before.Size
+		if before = v; renamed {
+			continue
+		}
+		if len(said) == 0 || said[len(said)-1].Author != v.Author {
+			said = append(said, doc)
+			said[len(said)-1].Written = v.Time
+		}
+		turn := &said[len(said)-1]
+		turn.Author, turn.Version, turn.Size, turn.State = v.Author, v.Version, v.Size, v.State
+	}
+	if len(said) == 0 {
+		return []client.Document{doc}
+	}
+	return said
 }
 
 // conversationOperations are all that a source's page needs of the peer.
