@@ -65,7 +65,7 @@ type Grant struct {
 	// Issuer is the person who signed it.
 	Issuer string `json:"issuer"`
 	// Either Person or Group (a scope ID, or [ClosedGroup]) is the audience.
-	Person    string `json:"person,omitempty"`
+	Person    string `json:"person"`
 	Group     string `json:"group,omitempty"`
 	Scope     string `json:"scope"`
 	Level     Level  `json:"level"`
@@ -76,7 +76,7 @@ type Grant struct {
 	// RenewedBy is a later grant that gives the audience more. While that is live, this one has its end date.
 	RenewedBy string `json:"renewed_by,omitempty"`
 	// Via is the grant that it narrows; empty if an owner issued it.
-	Via  string `json:"via,omitempty"`
+	Via  string `json:"via"`
 	Live bool   `json:"live"`
 }
 

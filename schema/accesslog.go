@@ -12,11 +12,11 @@ type AccessChange struct {
 	After  time.Time `json:"after,omitzero"`
 	Before time.Time `json:"before,omitzero"`
 	// By is who made it, and Person whom it concerns.
-	By     string `json:"by,omitempty"`
-	Person string `json:"person,omitempty"`
+	By     string `json:"by"`
+	Person string `json:"person"`
 	Scope  string `json:"scope"`
 	// Lost are the others who could read no longer, such as those whom Person had invited.
-	Lost []string `json:"lost,omitempty"`
+	Lost []string `json:"lost"`
 	// Text tells it in words.
 	Text string `json:"text"`
 }

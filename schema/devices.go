@@ -8,14 +8,14 @@ import (
 type Device struct {
 	Device string `json:"device"`
 	// Name is known only to the person's own devices.
-	Name string `json:"name,omitempty"`
+	Name string `json:"name"`
 	// This marks the device that answers.
-	This bool `json:"this,omitempty"`
+	This bool `json:"this"`
 	// LinkedBy is the device that certified it, or empty if the recovery key did.
 	LinkedBy string `json:"linked_by,omitempty"`
-	Retired  bool   `json:"retired,omitempty"`
+	Retired  bool   `json:"retired"`
 	// New marks a device that the user has not confirmed on this one. See [Client.ConfirmDevice].
-	New bool `json:"new,omitempty"`
+	New bool `json:"new"`
 	// Unreviewed counts the spaces in which a retired device's grants still await review.
 	Unreviewed int `json:"unreviewed,omitempty"`
 }
@@ -104,7 +104,7 @@ type Retirement struct {
 	// Spaces are those where the retirement was not yet final.
 	Spaces []SpaceRetirement `json:"spaces"`
 	// Pending names the spaces in which most hosts do not have it yet.
-	Pending []string `json:"pending,omitempty"`
+	Pending []string `json:"pending"`
 	// Recovery says whether the device had the recovery file, which no retirement
 	// locks out. RecoveryUntil is when it reported that the file had been moved.
 	Recovery      RecoveryCustody `json:"recovery"`

@@ -40,7 +40,7 @@ type Invitation struct {
 	ID    string          `json:"id"`
 	State InvitationState `json:"state"`
 	// Link admits whoever uses it first. It is given once, when it is made, and not kept.
-	Link string `json:"link,omitempty"`
+	Link string `json:"link"`
 	// QR is a PNG image of the link.
 	QR      []byte    `json:"qr,omitempty"`
 	Expires time.Time `json:"expires"`
@@ -48,15 +48,15 @@ type Invitation struct {
 	Received bool `json:"received,omitempty"`
 	// Source marks one between a reporter and an outside source.
 	Source bool   `json:"source,omitempty"`
-	Space  string `json:"space,omitempty"`
+	Space  string `json:"space"`
 	// Scope is SPACE/GROUP..., as far as this device knows it.
-	Scope string `json:"scope,omitempty"`
+	Scope string `json:"scope"`
 	Level Level  `json:"level,omitempty"`
 	// SharedHosts marks a new source's space that has a host which also holds your other spaces, or has seen your everyday key:
 	// you named it, or the network has no other.
 	SharedHosts bool `json:"shared_hosts,omitempty"`
 	// Person and Name are the other side, once known.
-	Person string `json:"person,omitempty"`
+	Person string `json:"person"`
 	Name   string `json:"name,omitempty"`
 }
 

@@ -48,7 +48,7 @@ type Published struct {
 	From string `json:"from"`
 	// Warnings is all that was found, and Removed the part of it that the public copy lacks.
 	Warnings []Warning `json:"warnings"`
-	Removed  []Warning `json:"removed,omitempty"`
+	Removed  []Warning `json:"removed"`
 }
 
 // Takedown is how far the withdrawal of a public document has come.
@@ -101,9 +101,9 @@ type Followed struct {
 	// Time is when it was published, by the publisher's clock.
 	Time time.Time `json:"time,omitzero"`
 	// Withdrawn means that the publisher took it back. The copy is gone.
-	Withdrawn bool `json:"withdrawn,omitempty"`
+	Withdrawn bool `json:"withdrawn"`
 	// Stale means that no host confirmed this version at the last attempt.
-	Stale bool `json:"stale,omitempty"`
+	Stale bool `json:"stale"`
 }
 
 // FollowRequest names a public document by its link or, once it is followed, by its resource ID or the start of that.

@@ -20,7 +20,7 @@ type SearchResult struct {
 	Hits []Hit `json:"hits"`
 	// Total counts the matches of all pages. Next is empty on the last.
 	Total int    `json:"total"`
-	Next  string `json:"next,omitempty"`
+	Next  string `json:"next"`
 	// Documents counts all that were looked at. Of those, Unread have yet to be read, and so could match only by name.
 	Documents int `json:"documents"`
 	Unread    int `json:"unread"`

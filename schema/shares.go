@@ -34,7 +34,7 @@ type Share struct {
 	// Group is the scope in which the person finds their copy.
 	Group string `json:"group"`
 	// Held is the metadata that keeps the current version from them until it is shared again. Only admins' devices know it.
-	Held []Warning `json:"held,omitempty"`
+	Held []Warning `json:"held"`
 }
 
 // Shared is the answer to a [ShareRequest].

@@ -11,7 +11,7 @@ const PublicScope = "@public"
 type Space struct {
 	Space string `json:"space"`
 	// Name is empty while it is unknown, and always on a host.
-	Name   string   `json:"name,omitempty"`
+	Name   string   `json:"name"`
 	Link   string   `json:"link"`
 	Owners []string `json:"owners"`
 	// Hosts are device IDs. A space with none syncs only between devices that are online together.
@@ -103,7 +103,7 @@ type CancelJoinRequest struct {
 type Host struct {
 	Person    string `json:"person"`
 	Device    string `json:"device"`
-	Address   string `json:"address,omitempty"`
+	Address   string `json:"address"`
 	Connected bool   `json:"connected"`
 	// LastSync is when this peer and the host last agreed about the space.
 	LastSync time.Time `json:"last_sync,omitzero"`

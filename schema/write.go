@@ -129,7 +129,7 @@ type Imported struct {
 	// Removed is the metadata that was left out of cleaned copies.
 	Removed []Warning `json:"removed,omitempty"`
 	// LeftOut are the files that could not be imported.
-	LeftOut []LeftOut `json:"left_out,omitempty"`
+	LeftOut []LeftOut `json:"left_out"`
 	// Trouble is as in [Written].
 	Trouble string `json:"trouble,omitempty"`
 }

@@ -69,13 +69,13 @@ export function guestBanners(signal, doc) {
   if (original) return banner('warn', [h('strong', 'This is a guest’s copy. '), 'They see all that is here.'], original.resource && link(docHref(original), 'Open the team’s document', '.button'));
   if (for_guest) return banner('note', [h('strong', 'Shared with you. '), 'The text is kept in step with the team’s document, and all who read that see what you write.']);
   const el = h('');
-  const line = (/** @type {Share} */ share) => banner(share.held ? 'warn' : 'note',
+  const line = (/** @type {Share} */ share) => banner(share.held?.length ? 'warn' : 'note',
     [
       h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), share.level === 'write' ? ' can read and edit this document' : ' can read this document',
       share.until ? `, until ${new Date(share.until).toLocaleString()}.` : '.',
-      share.held && ' Its latest version may give away more than its words, so it has not been sent.',
+      Boolean(share.held?.length) && ' Its latest version may give away more than its words, so it has not been sent.',
     ],
-    share.held && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until })),
+    Boolean(share.held?.length) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until })),
     may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share)));
   live({
     signal,

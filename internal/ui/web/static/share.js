@@ -56,7 +56,7 @@ export async function share(scope) {
   who.onchange = () => {
     const chosen = who.value.split(':')[1];
     const before = present;
-    present = grants.findLast((g) => g.live && !g.renewed_by && g.scope === scope.scope && g.level !== 'hold' && (g.person ?? g.group) === chosen);
+    present = grants.findLast((g) => g.live && !g.renewed_by && g.scope === scope.scope && g.level !== 'hold' && (g.person || g.group) === chosen);
     // What is sent replaces their terms, so the form starts from those.
     if (present || before) {
       level.value = offered.includes(present?.level) ? present.level : usual;
