@@ -71,7 +71,7 @@ func (s *scope) bequeathToOwners() error {
 			owners = slices.Clone(g.Owners())
 		}
 	})
-	return s.bequeath(owners)
+	return s.bequeath(owners, false)
 }
 
 // bequeathWhenCurrent waits until all of the scope is here, since a key that has yet to come may lead to the others.
@@ -88,14 +88,20 @@ func (s *scope) bequeathWhenCurrent() error {
 }
 
 // bequeath gives this device's keys to the devices and recovery keys of some people who read the scope,
-// unless their recovery keys open them already.
-func (s *scope) bequeath(heirs []identity.PersonID) error {
+// unless their recovery keys open them already. A device that is leaving cannot be asked later, so it makes sure of their devices too.
+func (s *scope) bequeath(heirs []identity.PersonID, leaving bool) error {
 	if len(heirs) == 0 {
 		return nil
 	}
 	s.bequeathing.Lock()
 	defer s.bequeathing.Unlock()
-	due, err := s.tipsLacking(s.readersAmong(heirs))
+	var needed keySet
+	for _, chain := range s.readersAmong(heirs) {
+		if needed.add(chain.RecoveryKey()); leaving {
+			needed.add(chain.EncryptionKey())
+		}
+	}
+	due, err := s.tipsLacking(needed.keys)
 	if err != nil {
 		return err
 	}
@@ -132,8 +138,8 @@ func (s *scope) readersAmong(people []identity.PersonID) (readers []identity.Cha
 	return readers
 }
 
-// tipsLacking returns the tips that are not sealed to the recovery key of each of some devices.
-func (s *scope) tipsLacking(heirs []identity.Chain) (due []*tip, _ error) {
+// tipsLacking returns the tips that are not sealed to each of some keys.
+func (s *scope) tipsLacking(keys []identity.EncryptionKey) (due []*tip, _ error) {
 	for _, t := range s.tips() {
 		sealed, err := s.sealedEpoch(t.id)
 		if err != nil {
@@ -147,7 +153,7 @@ func (s *scope) tipsLacking(heirs []identity.Chain) (due []*tip, _ error) {
 				}
 			}
 		})
-		if slices.ContainsFunc(heirs, func(heir identity.Chain) bool { return !slices.Contains(served, seal.AddressOf(heir.RecoveryKey())) }) {
+		if slices.ContainsFunc(keys, func(key identity.EncryptionKey) bool { return !slices.Contains(served, seal.AddressOf(key)) }) {
 			due = append(due, t)
 		}
 	}
@@ -159,7 +165,7 @@ func (s *scope) tipsLacking(heirs []identity.Chain) (due []*tip, _ error) {
 func (v *Vault) Bequeath(space authority.SpaceID, heirs []identity.PersonID) (bequests []item.ID, _ error) {
 	scopes, err := v.privateScopes(space)
 	for _, s := range scopes {
-		err = errors.Join(err, s.bequeath(heirs))
+		err = errors.Join(err, s.bequeath(heirs, true))
 		if !s.hasHorizon() {
 			continue
 		}

@@ -379,7 +379,11 @@ func (m *manual) check() {
 	for _, p := range m.people {
 		listed := map[Scope]map[item.ResourceID]item.ID{m.room.root: {}, m.desk: {}}
 		for _, e := range m.versions {
-			now, has := ok(m.owner.Stat(e.Scope, e.Resource, item.ID{})), m.access(p, e.Scope)
+			now, err := m.owner.Stat(e.Scope, e.Resource, item.ID{})
+			if err != nil {
+				m.t.Fatalf("the owner, document %.6s: %v", e.Resource, err)
+			}
+			has := m.access(p, e.Scope)
 			gets := p == m.owner || !now.Deleted && (has == withHistory || has == currentOnly && now.Version == e.Version)
 			if p == m.away { // It may be gone again before they are back.
 				p.tolerated[e.Version] = p.tolerated[e.Version] || gets
@@ -389,7 +393,7 @@ func (m *manual) check() {
 			if !now.Deleted {
 				listed[e.Scope][e.Resource] = now.Version
 			}
-			_, err := p.Stat(e.Scope, e.Resource, e.Version)
+			_, err = p.Stat(e.Scope, e.Resource, e.Version)
 			if p.due[e.Version] && err != nil || !p.due[e.Version] && !p.tolerated[e.Version] && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrForbidden) {
 				m.t.Errorf("%s, version %.6s: due is %v, and reading it gives %v", p.name, e.Version, p.due[e.Version], err)
 			}

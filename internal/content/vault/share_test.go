@@ -546,3 +546,21 @@ func TestAnOfflineRedactionHoldsThoughTheLinkDropsBeforeItIsSent(t *testing.T) {
 		newcomer.cannotOpen(named)
 	})
 }
+
+func TestAFounderWhoTakesASpaceBackOnANewDeviceGetsEverything(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		heir, notes := r.hire(authority.Admin), r.owner.scrap("notes")
+		r.settle()
+		founder := r.owner.recovered()
+		heir.succeed(founder)
+		r.settle()
+		r.settle()
+		heir.letIn(founder, authority.Terms{Scope: r.root.ID, Level: authority.Admin})
+		r.settle()
+		ok(heir.Bequeath(r.root.Space, []identity.PersonID{founder.device.Person()}))
+		r.settle()
+		founder.succeed(heir)
+		r.settle()
+		founder.canOpen(notes)
+	})
+}
