@@ -41,3 +41,13 @@ func TestErasingAFileReachesWhatAnEarlierCleanerMadeOfIt(t *testing.T) {
 	must(n.editor.Erase(ctx, eraseOf("paper:memo.docx", named.Version)))(t)
 	n.awaitPublicHistory("memo.docx", "A correction.")
 }
+
+func TestPublishingAWithdrawnStoryIsNoUpdate(t *testing.T) {
+	n := newPaper(t)
+	n.editor.Write("paper:story.md", "A story.", client.Saved)
+	n.publish("paper:story.md")
+	must(n.editor.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc("paper:story.md")}))(t)
+	if again := n.publish("paper:story.md"); again.Update {
+		t.Errorf("the user is told %+v", again)
+	}
+}

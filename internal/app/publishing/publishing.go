@@ -111,7 +111,8 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		if err != nil {
 			return err
 		}
-		out.Update = len(places[0].Parents) > 0
+		before, _ := s.Vault.Stat(public, places[0].Resource, item.ID{}) // a new copy has none
+		out.Update = len(places[0].Parents) > 0 && !before.Deleted
 		out.Publication = schema.Publication{Scope: public.ID.String(), Path: places[0].Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
 		if !out.Held {
 			made, err = s.writeCopies(ctx, r.Entry, public, places, passed.Content)

@@ -106,7 +106,7 @@ function describe({ space, delay, failure, unsaved }) {
  * @param {() => unknown} hide
  */
 const codeCard = (code, hide) => h('section.card', h('h2', 'Your code'), h('p.passcode', code),
-  h('p', 'Learn it if you want to read replies later. Whoever has it can read all that you send and receive, and nobody can give it to you again.'), button('Hide it', hide));
+  h('p', 'Learn it if you want to read replies later. Whoever has it can read all that you send and receive, and once you have left nobody can give it to you again.'), button('Hide it', hide));
 
 /**
  * The peer gives a source's file a free name, and sends a cleaned copy.
