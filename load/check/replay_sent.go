@@ -44,6 +44,10 @@ func (r *replay) sent(e history.Event, to identity.DeviceID) {
 
 // sentContent judges anything that belongs to a scope by the sender's records.
 func (r *replay) sentContent(at int64, to identity.DeviceID, scope model.ID, what string) (permitted bool) {
+	if r.handsOverTo(to) {
+		r.found.pass(PermittedSends)
+		return true
+	}
 	permitted = r.view.DeviceLevel(to, scope) >= model.Hold
 	if permitted && scope != r.id.Public() {
 		r.found.pass(PermittedSends)
@@ -61,6 +65,8 @@ func (r *replay) sentContent(at int64, to identity.DeviceID, scope model.ID, wha
 	}
 	return permitted
 }
+
+func (r *replay) handsOverTo(to identity.DeviceID) bool { return r.view.Successor(r.peer.device, to) }
 
 func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 	permitted := r.sentContent(e.At, to, c.Scope, "an item")
@@ -94,7 +100,7 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 		r.found.fail(PermittedSends, "peer %v sent the relay %v an item that is neither a version nor a part", r.name(), short(to))
 	}
 	if c.Kind == item.Envelope {
-		r.found.expect(to == c.To || r.view.Host(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
+		r.found.expect(to == c.To || r.view.Host(to) || r.handsOverTo(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
 	}
 	if permitted && len(c.Blobs) > 0 {
 		r.noteExposure(e.At, to, c)
@@ -130,6 +136,10 @@ func (t *trial) judgeRelays() {
 }
 
 func (r *replay) sentRecords(to identity.DeviceID, keys []key, by map[key]*record) {
+	if r.handsOverTo(to) {
+		r.found.pass(NoMetadata)
+		return
+	}
 	if !r.view.Admitted(to) {
 		r.found.fail(NoMetadata, "peer %v sent records or heads of space %v to %v, which it has not admitted", r.name(), short(r.id), short(to))
 		return

@@ -11,6 +11,14 @@ func isHold(n *Node) bool { return n != nil && n.Kind == Grant && n.Level == Hol
 
 func (n *Node) makesHost() bool { return n.Level == Hold && !n.Relay && !n.Learner }
 
+// Successor reports whether a former member may hand over to a device: the hosts made it a host, by a grant that the view lacks.
+func (v *View) Successor(former, device ID) bool {
+	s := v.space
+	return !v.Member(former) && v.Admitted(former) && !v.Host(device) && slices.ContainsFunc(s.devices[device], func(d *Node) bool {
+		return slices.ContainsFunc(s.toPerson[d.Person], func(g *Node) bool { return g.makesHost() && g.byHosts() && !v.Has(g) && s.founded(g) })
+	})
+}
+
 // motionFlaw says why a record by the hosts is not well formed (rule 15).
 func (s *Space) motionFlaw(n *Node) string {
 	past := s.Past(n.Past)

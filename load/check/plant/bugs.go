@@ -51,7 +51,7 @@ var bugs = []bug{
 		{"internal/sync/carry/limits.go", "leastPiece = 6 << 10", "leastPiece = 2"},
 	}},
 	{"queue-outlives-the-cut", check.NothingAfterRevocation, []edit{
-		{gate, "case !Holds(v.Graph, to, scope):", "case v.Graph == nil || !v.Graph.EverHeld(to, scope):"},
+		{gate, "case !v.Successor && !Holds(v.Graph, to, scope):", "case v.Graph == nil || !v.Graph.EverHeld(to, scope):"},
 	}},
 	{"restart-forgets-cuts", check.NothingAfterRevocation, []edit{
 		{replicate + "replay.go", "list, refOf[r] = append(list, r), ref", "if r.IsCut() {\nbreak\n}\nlist, refOf[r] = append(list, r), ref"},
