@@ -53,7 +53,7 @@ func (g *Graph) LatestHorizons(on ScopeID) []*Record {
 	return g.latestHorizons(on, func(horizon) bool { return false })
 }
 
-// HorizonsInUse is LatestHorizons, but passes over those that bar no reader, such as one whose grant was never made.
+// HorizonsInUse is LatestHorizons, but passes over those that bar no reader from any key, such as one whose grant was never made.
 // They are in the order of their IDs.
 func (g *Graph) HorizonsInUse(on ScopeID) []*Record {
 	s := g.scope(on)
@@ -61,7 +61,11 @@ func (g *Graph) HorizonsInUse(on ScopeID) []*Record {
 		return nil
 	}
 	readers := g.Readers(on)
-	inUse := g.latestHorizons(on, func(h horizon) bool { return g.allOpen(readers, s, []horizon{h}, false) })
+	hasHistory := g.openers(s, nil, true)
+	withHistory := slices.DeleteFunc(slices.Clone(readers), func(reader identity.Chain) bool { return !hasHistory(g.people[reader.Person()]) })
+	inUse := g.latestHorizons(on, func(h horizon) bool {
+		return g.allOpen(readers, s, []horizon{h}, false) && g.allOpen(withHistory, s, []horizon{h}, true)
+	})
 	slices.SortFunc(inUse, func(a, b *Record) int { return codec.CompareIDs(a.id, b.id) })
 	return inUse
 }

@@ -17,9 +17,9 @@ import (
 // gaps are the documents whose share may not all be in the inventory.
 type gaps struct {
 	mu sync.Mutex
-	// surveyed is set once every document has been among the suspects.
-	surveyed bool
-	suspects map[item.ResourceID]bool
+	// surveyed is set once every document has been among the suspects, and history if the device was then due earlier versions.
+	surveyed, history bool
+	suspects          map[item.ResourceID]bool
 }
 
 func (x *gaps) suspect(resources ...item.ResourceID) {
@@ -34,11 +34,11 @@ func (x *gaps) suspect(resources ...item.ResourceID) {
 }
 
 // take returns the suspects, and whether every document is one.
-func (x *gaps) take() (suspects []item.ResourceID, all bool) {
+func (x *gaps) take(history bool) (suspects []item.ResourceID, all bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	suspects, all = slices.Collect(maps.Keys(x.suspects)), !x.surveyed
-	x.suspects, x.surveyed = nil, true
+	suspects, all = slices.Collect(maps.Keys(x.suspects)), !x.surveyed || history && !x.history
+	x.suspects, x.surveyed, x.history = nil, true, history
 	return suspects, all
 }
 
@@ -107,7 +107,7 @@ func (s *scope) findGaps(versions []item.ID, epochs map[item.ID]bool) (found boo
 // checkSuspects finds the gaps that hold up no answer: earlier versions, remarks, and heads that are withheld for no stated reason.
 func (s *scope) checkSuspects(epochs map[item.ID]bool) {
 	history := s.hasHistory()
-	for _, doc := range s.suspects() {
+	for _, doc := range s.suspects(history) {
 		due := slices.DeleteFunc(slices.Clone(doc.Heads), func(head item.ID) bool {
 			why, withheld := s.whyWithheld(head)
 			return !withheld || why != seal.Unexplained
@@ -124,8 +124,8 @@ func (s *scope) checkSuspects(epochs map[item.ID]bool) {
 }
 
 // suspects takes the suspects. A margin stands for its document.
-func (s *scope) suspects() (docs []replicate.Document) {
-	resources, all := s.gaps.take()
+func (s *scope) suspects(history bool) (docs []replicate.Document) {
+	resources, all := s.gaps.take(history)
 	if all {
 		return s.v.node.Reader.Documents(s.Space, s.ID)
 	}

@@ -204,6 +204,7 @@ func (s *scope) accessChanged() {
 	if changed {
 		s.gaps.forget()
 	}
+	s.lookForGaps()
 }
 
 // AwaitsKey reports whether something in a scope cannot be read for want of a key

@@ -564,3 +564,22 @@ func TestAFounderWhoTakesASpaceBackOnANewDeviceGetsEverything(t *testing.T) {
 		founder.canOpen(notes)
 	})
 }
+
+func TestSomeoneWhoWasGivenTheHistoryLaterGetsThatOfARestoredDocument(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		o, member := r.owner, r.person()
+		first := o.put(r.root, "story", "one")
+		second := o.put(r.root, "story", "two")
+		o.letIn(member, r.withoutHistory(authority.Read))
+		o.letIn(r.person(), r.toWrite())
+		ok(o.Remove(t.Context(), r.root, first.Resource))
+		o.letIn(member, r.toWrite())
+		r.settle()
+		member.cannotOpen(first)
+		ok(o.Restore(t.Context(), r.root, first.Resource, second.Version))
+		r.settle()
+		member.restart()
+		r.settle()
+		member.canOpen(first)
+	})
+}
