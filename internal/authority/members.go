@@ -217,10 +217,11 @@ func (g *Graph) Retired(chain identity.Chain) bool {
 	return g.hasRetire(chain, func(*cut) bool { return true })
 }
 
-// IsAgentOf reports whether a held record carries a retirement notice that names a device as its agent.
-func (g *Graph) IsAgentOf(device identity.DeviceID, id RecordID) bool {
+// RetiresFromOutside reports whether the space is kept off a device, and a held record carries a retirement notice that names it as the agent.
+func (g *Graph) RetiresFromOutside(device identity.DeviceID, id RecordID) bool {
 	r := g.Record(id)
-	return r != nil && r.Notice() != nil && r.Notice().Names(device)
+	return r != nil && r.Notice() != nil && r.Notice().Names(device) &&
+		slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool { return slices.ContainsFunc(e.chain.Devices(), g.Excluded) })
 }
 
 // Excluded reports whether a device has been retired in this space alone, by a record that names it.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a member device brought a retirement to a space, and the command left out every space in which it was a former member.
 
-**Fix.** The device now relays the notice into those spaces from outside. A host answers a former member about a retirement whose notice names it as the agent, so the command waits for that confirmation as for any other, and names the space if it does not come. A home that had skipped one relays it at its next start.
+**Fix.** The device now relays the notice into those spaces from outside. A host answers a device that the space is kept off, and no other former member, about a retirement whose notice names it as the agent, so the command waits for that confirmation as for any other, and names the space if it does not come. A home that had skipped one relays it at its next start.
 
 **Test.** `TestARetirementReachesASpaceThatIsKeptOffTheRetiringDevice`.
 

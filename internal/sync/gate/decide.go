@@ -206,7 +206,7 @@ func (v View) mayKnow(to identity.DeviceID, ids ...authority.RecordID) bool {
 
 // mayHearOf is mayKnow for the answer to a check. A device that a space is kept off still retires its person's others there.
 func (v View) mayHearOf(to identity.DeviceID, ids []authority.RecordID) bool {
-	return v.mayKnow(to, slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool { return v.Graph.IsAgentOf(to, id) })...)
+	return v.mayKnow(to, slices.DeleteFunc(slices.Clone(ids), func(id authority.RecordID) bool { return v.Graph.RetiresFromOutside(to, id) })...)
 }
 
 func (v View) holdsAll(ids []authority.RecordID) bool {

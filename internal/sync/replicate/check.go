@@ -59,7 +59,7 @@ func (cs *checks) mayName(id authority.RecordID) bool {
 // mayAnswer is mayName for a record that the other end has asked about.
 func (cs *checks) mayAnswer(id authority.RecordID) bool {
 	c := cs.channel
-	return cs.mayName(id) || c.membership == authority.Former && c.space.graph.IsAgentOf(c.link.peer, id)
+	return cs.mayName(id) || c.membership == authority.Former && c.space.graph.RetiresFromOutside(c.link.peer, id)
 }
 
 func (cs *checks) putCheck() {

@@ -106,7 +106,7 @@ func (ps *pendingRecords) answerable() []*pending {
 	}
 	removal := s.graph.Removal(s.n.self)
 	return slices.DeleteFunc(slices.Clone(ps.list), func(p *pending) bool {
-		return !s.graph.Covers(removal, p.id) && !s.graph.IsAgentOf(s.n.self, p.id)
+		return !s.graph.Covers(removal, p.id) && !s.graph.RetiresFromOutside(s.n.self, p.id)
 	})
 }
 
