@@ -62,3 +62,24 @@ func TestADeletionFollowsMoreHeadsThanOneVersionCanName(t *testing.T) {
 		t.Errorf("it is deleted: %t, with %d heads: %v", shown.Deleted, len(shown.Heads), err)
 	}
 }
+
+func TestErasingASalvageLeavesNoLaterVersionInDoubtAfterARestart(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.ann, 200_000)
+	d.converge(10 * time.Second)
+	d.w.net.split(d.bert)
+	apart := d.edited(d.bert, first)
+	d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	d.w.net.heal()
+	d.w.within(60*time.Second, "the edit is saved", apart.isSaved)
+	last := d.story(d.bert, 1000)
+	d.converge(time.Minute)
+	d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, apart, false).isConfirmed)
+	d.converge(time.Minute)
+	host := d.hosts[0]
+	host.node.Commit()
+	host.restart()
+	if d.w.run(time.Minute); host.node.Eraser.InDoubt(d.id, last.entry.Version) {
+		t.Error("a host that restarts doubts what no other peer does")
+	}
+}

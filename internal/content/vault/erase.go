@@ -285,7 +285,7 @@ func (x *eraser) outline(extent item.Extent, targets []item.ID) (item.Order, err
 }
 
 // erase salvages what is in use of some items, and orders them destroyed, in as many erasures as that takes.
-// What only the doomed versions use is not copied, so no erasure vouches for one of them. The latest go
+// What only the doomed versions use is not copied, so no erasure spares one of them. The latest go
 // first, so that those which are left if the work stops half-way build on nothing that is gone.
 func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 	age := make(map[item.ID]int, len(x.history)) // from 1, for the latest
@@ -332,7 +332,9 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 		}
 		order.Kept = slices.DeleteFunc(codec.SortIDs(parts), func(id item.ID) bool { return slices.Contains(targets[:n], id) })
 		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return age[id] == 0 || doomed[id] })
-		spared = slices.DeleteFunc(spared, func(id item.ID) bool { return doomed[id] })
+		if len(versions) == len(x.history) { // Otherwise the versions that stay may rest on the word for a doomed one, which is ordered by now.
+			spared = nil
+		}
 		if err := x.order(order, codec.SortIDs(spared)); err != nil {
 			return err
 		}
