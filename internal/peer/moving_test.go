@@ -223,3 +223,16 @@ func TestDeletingTheCopyCallsAMoveOff(t *testing.T) {
 	})
 	c.ben.AwaitText("news:kept.md", draft)
 }
+
+func TestAMoveThatACrashLeftUnstoredCanBeRepeated(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withArchive()
+	c.ana.Write("news:drafts/one.md", "one", client.Saved)
+	at, archive := located(t, c.ana, "news:drafts/one.md"), must(c.ana.Running.Names.Scope("archive"))(t)
+	if _, _, err := c.ana.Running.Documents.Vault.Copy(ctx, at.Scope, at.Resource, archive, "drafts/one.md"); err != nil {
+		t.Fatal(err)
+	}
+	must(c.ana.MoveTree(ctx, testnet.Doc("news:drafts"), testnet.Doc("archive:drafts"), client.WriteOptions{}))(t)
+	c.awaitPaths(c.ben, "news", "story.md")
+	c.awaitPaths(c.ana, "archive", "drafts/one.md", "welcome")
+}

@@ -8,6 +8,8 @@
 
 **Fix.** A put or an import at that path first gives the original a conflict name. Erasing the copy ends the original first, and so erases it too, and erasing the original names the copy. A move whose first copy is erased waits for the current version, and one whose copy is deleted or set aside is called off.
 
-**Test.** `TestThePathOfADocumentThatIsBeingMovedIsFree`, `TestErasingADocumentThatIsBeingMovedMissesNeitherPlace`, `TestAMoveEndsThoughItsFirstCopyWasErased`, `TestDeletingTheCopyCallsAMoveOff`.
+A crash can also come before a move is stored. The document then stays in both places, and the same `mv` now takes up the copy where it used to fail.
+
+**Test.** `TestAMoveThatACrashLeftUnstoredCanBeRepeated`, `TestThePathOfADocumentThatIsBeingMovedIsFree`, `TestErasingADocumentThatIsBeingMovedMissesNeitherPlace`, `TestAMoveEndsThoughItsFirstCopyWasErased`, `TestDeletingTheCopyCallsAMoveOff`.
 
 **Cost.** None unless a move is open.

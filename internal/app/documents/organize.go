@@ -130,6 +130,10 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 		return vault.Entry{}, schema.Errorf(schema.CodeExists, "this document is public already, as %q", old.Path).
 			WithHint("`harborline publish` updates that copy, at the same link")
 	}
+	if m, copied, found := s.Moves().Abandoned(ctx, at.Doc(), to, path); found {
+		s.Moves().Add(m)
+		return copied, nil
+	}
 	passed, version, err := s.Disclosure.PassDocument(ctx, at, to, consent)
 	if err != nil {
 		return vault.Entry{}, err

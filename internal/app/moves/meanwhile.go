@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -31,6 +32,18 @@ func (s Service) EndInto(ctx context.Context, copied item.ResourceID) error {
 		}
 	}
 	return nil
+}
+
+// Abandoned returns the copy that this device made of a document at a path, if a crash came before the move was stored.
+func (s Service) Abandoned(ctx context.Context, from vault.Doc, to vault.Scope, path string) (m Move, copied vault.Entry, found bool) {
+	v := s.Settler.Vault
+	copied, err := v.Lookup(to, path)
+	if err != nil || to == from.Scope || copied.Action != document.MovedHere || copied.Author != s.Settler.Device || len(s.Into(copied.Resource)) > 0 {
+		return m, copied, false
+	}
+	original, err := v.Stat(from.Scope, from.Resource, item.ID{})
+	m = Move{From: from, Seen: []item.ID{original.Version}, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version}
+	return m, copied, err == nil && !original.Deleted && original.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, original, copied)
 }
 
 // Vacate gives an original another name if it has a path, so that a write there begins a new document.

@@ -70,3 +70,9 @@ func (s Settler) DropTwin(ctx context.Context, earlier, later vault.Entry) error
 	_, err := s.Vault.RemoveSeen(ctx, in, drop.Resource, []item.ID{drop.Version})
 	return err
 }
+
+// SameBytes reports whether two versions are known to have the same content.
+func (s Settler) SameBytes(ctx context.Context, a, b vault.Entry) bool {
+	same, err := s.joiner(ctx, a.Scope, a.Resource).same(&draft{Entry: a}, &draft{Entry: b})
+	return err == nil && same
+}

@@ -102,7 +102,7 @@ func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Writ
 	to.Scope = cmp.Or(to.Scope, from.Scope)
 	target, err := s.open(to)
 	if err == nil {
-		err = source.checkRoomIn(target)
+		err = source.checkRoomIn(ctx, target)
 	}
 	leaves := source.scope != target.scope
 	if err == nil && leaves {
@@ -124,7 +124,7 @@ func (f folder) pathIn(target folder, doc schema.Document) string {
 	return target.prefix + strings.TrimPrefix(doc.Path, f.prefix)
 }
 
-func (f folder) checkRoomIn(target folder) error {
+func (f folder) checkRoomIn(ctx context.Context, target folder) error {
 	if f.scope == target.scope && strings.HasPrefix(target.prefix, f.prefix) {
 		return schema.Errorf(schema.CodeInvalid, "a folder cannot be moved into itself").WithHint("give it another name or place")
 	}
@@ -138,11 +138,18 @@ func (f folder) checkRoomIn(target folder) error {
 			return schema.Errorf(schema.CodeInvalid, "nothing was moved: %v", err)
 		} else if locate.IsBlank(path) {
 			return locate.ErrBlankPath()
-		} else if taken[path] {
+		} else if taken[path] && !f.wasCopied(ctx, doc, target.scope, path) {
 			return schema.Errorf(schema.CodeExists, "nothing was moved: there is already a document at %q", input.Clip(path)).WithHint("remove or rename it first")
 		}
 	}
 	return nil
+}
+
+// wasCopied reports whether a document's move to a path was cut short, and can be taken up.
+func (f folder) wasCopied(ctx context.Context, doc schema.Document, to vault.Scope, path string) bool {
+	resource, err := item.ParseResourceID(doc.Resource)
+	_, _, found := f.Documents.Moves().Abandoned(ctx, vault.Doc{Scope: f.scope, Resource: resource}, to, path)
+	return err == nil && found
 }
 
 // pass takes all the documents through the audience guard, so that the user is asked once, and confirms nothing unseen.
