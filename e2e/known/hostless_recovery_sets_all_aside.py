@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A space without hosts has an owner who writes, and a reader. The owner loses her laptop, recovers, retires it as the manual says, and joins
-again by the reader's link. Right (B4, P21): what was saved is still the text. --control: she retires it only once the documents have come."""
+again by the reader's link. Right: what was saved is still the text. --control: she retires it only once the documents have come."""
 import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
 from partition import *
 CONTROL = "--control" in sys.argv

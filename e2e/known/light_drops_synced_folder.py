@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A light device syncs a small folder, and then reads many photos. Right (P32; devices.md: "It always keeps pinned documents, synced folders"):
+"""A light device syncs a small folder, and then reads many photos. Right:
 offline, it still has the folder's documents. --control: they are pinned too."""
 import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
 from partition import *

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A folder of 600 documents is moved to a group, and the peer is killed (--term uses SIGTERM, which held) a third of the way through, then started again.
-Right (P65, D5: "a restart finishes them"): each document is listed once, and the same `mv` moves the rest. --control does not stop the peer."""
+Right: each document is listed once, and the same `mv` moves the rest. --control does not stop the peer."""
 import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
 from partition import *
 hosts, (mover,) = network(3, "mover"); s = newsroom(mover); mover.json("group", "create", f"{s}/archive"); t = f"{s}/archive"
