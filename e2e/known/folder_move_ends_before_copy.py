@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""D5 by dragging: a replicated file of 5 MB is moved from one synced folder to another, of a group, over a 4 Mbit/s link. Seven seconds later the laptop is lost.
+"""A replicated file of 5 MB is moved from one synced folder to another, of a group, over a 4 Mbit/s link. Seven seconds later the laptop is lost.
 Right: the document is listed and readable in one of the two places. --control loses the laptop once the copy has arrived."""
 import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
 import partition as lib; from partition import *
