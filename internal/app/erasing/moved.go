@@ -66,7 +66,7 @@ func (j *job) eraseEarlier(at locate.Document) error {
 }
 
 const (
-	staysWhereItWas = "the history in the space or group that it was moved from, where `harborline ls --deleted` lists it"
+	staysWhereItWas = "the history in the space or group that it was moved from, where `harborline ls --deleted` lists it, or the document itself if the move was called off"
 	staysTakenIn    = "the deleted document %q, whose text was taken into this one"
 )
 
