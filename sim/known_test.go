@@ -9,7 +9,9 @@ import (
 )
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
-var knownFailures = map[string]string{}
+var knownFailures = map[string]string{
+	"2814 with removals and a wrong clock": "before the removal, and is set aside",
+}
 
 // showsFailure is set in the environment of the process that plays one of them.
 const showsFailure = "HARBORLINE_SHOW_KNOWN_FAILURE"

@@ -21,6 +21,9 @@ A merge that counts only if each parent is vouched for by name drops a colleague
 
 **What is left.** A merge that arrives after the decline is a head until a writer's device joins the two. A conflict copy of a late edit is a document of its own, and stays.
 
+Where two removals cross, neither remover vouches, so a write from their last seconds rests on the hosts' dates alone. Seed 2814 shows one that goes to review, since its saver was dismissed too, and is expected to fail.
+The remover could vouch as soon as so many hosts have its cut that the rest could not have confirmed the other. That was not built.
+
 **Tests.** `TestAMergeBringsNoLateEditIn`, `TestDecliningALateEditDeclinesTheMergeOfIt`, `TestASecondRemovalBringsNoLateEditIn`, and two that guard what was in time.
 The schedules' check no longer excuses a late edit whose author was removed again.
 
