@@ -12,3 +12,6 @@ Checking out an older commit in which the marker was committed still counts as a
 **Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`.
 
 **Cost.** Changing a colleague's wording back by hand, to exactly an earlier version, now needs `folder allow`.
+
+**A regression.** The fix's own tester, a model, found that `git restore .` of one's own edits and a deletion was taken for a backup, and overwritten. A deleted file's return now counts as a sign
+only beside a file that undoes a colleague's work. The test is `TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup`. The deleted file is still removed again, as before the fix.

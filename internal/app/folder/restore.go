@@ -18,7 +18,7 @@ import (
 //  1. The marker has an earlier generation than the index, or is another file.
 //  2. Where the marker was not put back, a file has gone back to an earlier version, other files were
 //     rewritten with it, and there is something that no search and replace does: it has an old date,
-//     or a file that had gone has come back too.
+//     or it undoes a colleague's work and a file that had gone has come back too.
 
 // restore is a backup that is being put back. Nothing is synced until it is over.
 type restore struct {
@@ -82,7 +82,7 @@ var errDoubtful = errors.New("it may be from before a colleague's work")
 // screen keeps the uploads that may be part of a restore from being sent as edits.
 func (f *folder) screen(batch []*upload) error {
 	for _, u := range batch {
-		if u.change.undoes = u.undoes != nil; u.err == nil && u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && (u.sum == u.was.Sum || u.undoes != nil) {
+		if u.change.undoes = u.undoes != nil && u.undoes.others; u.err == nil && u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && (u.sum == u.was.Sum || u.undoes != nil) {
 			if f.rewritten[u.key] != u.stamp.Changed {
 				f.rewritten[u.key], f.stirred = u.stamp.Changed, time.Now()
 			}

@@ -33,7 +33,7 @@ type change struct {
 	stray bool
 	// renamedOnly is set if it was last read with its record's bytes, under a new name.
 	renamedOnly bool
-	// undoes is set if it was last read with the bytes of an earlier version.
+	// undoes is set if it was last read with the bytes of a version from before a colleague's.
 	undoes bool
 	// read is a large file as it was read in the background, and sending is
 	// set while it is being sent there.

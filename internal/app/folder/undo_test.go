@@ -93,3 +93,16 @@ func TestAFileThatBringsBackWhatAColleagueTookOutIsHeld(t *testing.T) {
 		})
 	}
 }
+
+func TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup(t *testing.T) {
+	first := files{"a": "A clerk said so.", "b": "A clerk agreed.", "c": "A clerk denied it.", "d": "Notes."}
+	named := files{"a": "Robin said so.", "b": "Robin agreed.", "c": "Robin denied it."}
+	_, ann, bob := pair(t, first)
+	ann.save(named)
+	ann.remove("d")
+	settle(named, ann, bob)
+	ann.Stop()
+	ann.save(first)
+	ann.Start()
+	converge(func(got files) bool { return got["a"] == first["a"] && got["b"] == first["b"] && got["c"] == first["c"] }, ann, bob)
+}
