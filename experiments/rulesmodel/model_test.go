@@ -167,7 +167,16 @@ func (m *model) mayCut(c *record, grant int) bool {
 	}
 	return m.byOwner(c) || g.person == personOf(c.signer) ||
 		(g.level == authority.Read || g.level == authority.Write) && m.adminOver(c.via, g.scope) ||
-		c.kind == authority.KindRevoke && g.until && c.via != none && m.records[c.via].level == authority.Hold
+		c.kind == authority.KindRevoke && c.via != none && m.records[c.via].level == authority.Hold && (g.until || m.givenADate(grant, c.past))
+}
+
+// givenADate reports whether a grant is dead in a past, and a later one there gives its audience an end date by a right to cut it.
+func (m *model) givenADate(grant int, past set) bool {
+	g := m.records[grant]
+	return m.grants(past).any(func(i int) bool {
+		later := m.records[i]
+		return later.until && later.past.has(grant) && later.person == g.person && later.target == g.target && later.scope == g.scope && m.mayCut(later, grant)
+	}) && !m.live(past).has(grant)
 }
 
 // fenced is rule 4.

@@ -104,5 +104,7 @@ func TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup(t *testing.T) {
 	ann.Stop()
 	ann.save(first)
 	ann.Start()
-	converge(func(got files) bool { return got["a"] == first["a"] && got["b"] == first["b"] && got["c"] == first["c"] }, ann, bob)
+	converge(func(got files) bool {
+		return got["a"] == first["a"] && got["b"] == first["b"] && got["c"] == first["c"]
+	}, ann, bob)
 }
