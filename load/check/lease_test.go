@@ -5,12 +5,12 @@ package check
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/bubble"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/load/check/history"
@@ -30,7 +30,7 @@ type story struct {
 func playStories(t *testing.T, check ID, breaks bool, stories map[string]func(story)) {
 	for name, play := range stories {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				s := story{stage: newStage(t)}
 				s.second, s.third = s.newDummy(Life{Community: true}), s.newDummy(Life{Community: true})
 				s.admit(s.second.Device, authority.Hold)

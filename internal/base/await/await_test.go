@@ -6,8 +6,9 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"harborline/internal/base/bubble"
 )
 
 func TestRingsAreKeptButNotCounted(t *testing.T) {
@@ -20,7 +21,7 @@ func TestRingsAreKeptButNotCounted(t *testing.T) {
 }
 
 func TestSleepEndsWithItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		start := time.Now()

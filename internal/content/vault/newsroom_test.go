@@ -12,10 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/bubble"
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
@@ -109,7 +109,7 @@ type member struct {
 // story runs a test in virtual time.
 func story(t *testing.T, test func(*testing.T, *newsroom)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, newNewsroom(t, false)) })
+	bubble.Test(t, func(t *testing.T) { test(t, newNewsroom(t, false)) })
 }
 
 func ok[T any](v T, err error) T {

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"harborline/internal/base/bubble"
 )
 
 func TestTheNewestHandshakeGoesFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var line turns
 		var served []int
 		impatient, giveUp := context.WithCancel(t.Context())

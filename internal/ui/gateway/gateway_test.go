@@ -5,8 +5,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 
+	"harborline/internal/base/bubble"
 	"harborline/internal/sync/item"
 	"harborline/internal/ui/gateway"
 )
@@ -66,7 +66,7 @@ func TestRequests(t *testing.T) {
 }
 
 func TestOneVisitorCannotUseUpTheGateway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ask, served := serving("story.md", "text"), 0
 		for range 300 {
 			if ask(http.MethodGet, local).Code == http.StatusOK {

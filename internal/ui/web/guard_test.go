@@ -7,10 +7,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/base/bubble"
 )
 
 func TestOnlyTheAppsOwnPagesAreAnswered(t *testing.T) {
@@ -59,7 +59,7 @@ func TestTheBrowsersAddressWorksOnce(t *testing.T) {
 }
 
 func TestTicketsExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var all tickets[int]
 		secret := all.issue(1)
 		time.Sleep(ticketLife)
