@@ -138,7 +138,7 @@ func pdfExamples() []example {
 		{"a photograph behind chained filters", pdfFile(picture, none,
 			stream("/Subtype/Image/Filter[/ASCIIHexDecode/FlateDecode/DCTDecode]", hex.EncodeToString([]byte(deflated(photo(51))))+">"), draw), inPhoto, ""},
 		{"a photograph among the commands", pdfFile("/Contents 4 0 R", none, stream("", "BI /F /DCT ID x EI")), "unchecked", "unchecked"},
-		{"an attachment", pdfFile("/AF[<</F(a.jpg)/EF<</F 4 0 R>>>>]", none, stream("", photo(51))), inPhoto, ""},
+		{"an attachment", pdfFile("/AF[<</F(a.jpg)/EF<</F 4 0 R>>>>]", none, stream("", photo(51))), inPhoto + ", hidden", "hidden"},
 		{"a program's own string", pdfFile("/PTEX.FileName(Ada)", none), "detail", ""},
 		{"a program's own stream", pdfFile("/Private 4 0 R", none, stream("", "Ada")), "unchecked", ""},
 		{"a deleted page", pdfFile("/Annots[<</Dest[4 0 R/Fit]>>]", none, "<</Type/Page/Contents 5 0 R>>", stream("", "(Ada) Tj")), "hidden", ""},

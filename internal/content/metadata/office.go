@@ -131,6 +131,8 @@ const (
 	hiddenCells     = "hidden rows or columns"
 	hiddenShape     = "a hidden shape or layer"
 	embeddedFile    = "another file, of which the page may show only a part"
+	attachedFile    = "an attached file, which no page shows"
+	trackedRow      = "a row of a table that was tracked as added or deleted"
 	trackedDeletion = "a deletion that was tracked"
 	hiddenSlide     = "a hidden slide"
 	hiddenText      = "text that is formatted as hidden"

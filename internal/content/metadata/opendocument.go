@@ -97,6 +97,9 @@ func openDocumentElement(p part, e *element) {
 	case e.is("annotation") && !e.parent.is("semantics"), e.is("tracked-changes"), e.is("notes") && !e.parent.is("master-page"):
 		e.remove(Hidden)
 		return
+	case e.is("header", "header-left", "header-first", "footer", "footer-left", "footer-first") && e.attr("display") == "false":
+		e.remove(Hidden)
+		return
 	case e.is("annotation-end", "change", "change-start", "change-end"):
 		e.remove("")
 	case e.Name.Space == "text" && propertyFields[e.Name.Local]:
@@ -109,6 +112,8 @@ func openDocumentElement(p part, e *element) {
 		p.add(Hidden, "", hiddenSheet)
 	case e.is("table-row", "table-column") && e.attr("visibility") != "" && e.attr("visibility") != "visible":
 		p.add(Hidden, "", hiddenCells)
+	case e.is("table-row-properties") && e.attr("text-changes-only") == "false":
+		p.add(Hidden, "", trackedRow)
 	case e.is("drawing-page-properties") && e.attr("visibility") == "hidden":
 		p.add(Hidden, "", hiddenSlide)
 	case e.is("hidden-text", "hidden-paragraph", "conditional-text"), isOn(e.attr("is-hidden")):

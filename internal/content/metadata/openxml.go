@@ -75,6 +75,7 @@ func readOpenXML(p part, members []member) []member {
 		members[i].content = p.in(m.Name).readAs(read, m.content)
 	}
 	p.withoutUnusedNotes(members)
+	p.withoutUnusedHeaders(members)
 	p.withoutUnusedRelationships(members, original)
 	return p.withoutUnrelatedParts(members)
 }
@@ -125,6 +126,9 @@ func unescaped(link string) string {
 
 func isOn(value string) bool { return value == "1" || value == "true" || value == "on" }
 
+// switchesOn reports whether one of Word's switches is on, as it is if it has no value.
+func (e *element) switchesOn() bool { return e.attr("val") == "" || isOn(e.attr("val")) }
+
 // cropsAway matches an amount above zero.
 var cropsAway = regexp.MustCompile(`^[0.]*[1-9]`)
 
@@ -147,12 +151,22 @@ func openXMLElement(p part, e *element) {
 		}
 	case "vanish":
 		switch run := e.parent.parent; {
-		case e.attr("val") != "" && !isOn(e.attr("val")):
+		case !e.switchesOn():
 		case run.is("r"):
 			run.remove(Hidden)
 			e.parent.remove("")
 		case run.is("style"):
 			p.add(Hidden, "style", hiddenText)
+		}
+
+	// A sheet keeps the words of a header that was switched off.
+	case "firstHeader", "firstFooter":
+		if !isOn(e.parent.attr("differentFirst")) {
+			e.remove(Hidden)
+		}
+	case "evenHeader", "evenFooter":
+		if !isOn(e.parent.attr("differentOddEven")) {
+			e.remove(Hidden)
 		}
 
 	// A chart has its own copy of what it shows.

@@ -249,6 +249,7 @@ func (d *pdf) stream(s types.StreamDict, at pdfPlace) types.Object {
 		last := s.FilterPipeline[filters-1]
 		replaceStream(&s, d.in("a photograph in the PDF").read(d.decode(s, filters-1)), last)
 	case at.parent == "EF":
+		d.add(Hidden, "", attachedFile)
 		replaceStream(&s, deflate(d.in("a file attached to the PDF").read(d.decode(s, filters))), types.PDFFilter{Name: filter.Flate})
 		if parameters, is := d.resolve(s.Dict["Params"]).(types.Dict); is {
 			d.dict(parameters, pdfPlace{key: "Params"})

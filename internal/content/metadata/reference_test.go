@@ -107,12 +107,12 @@ func (b bench) secrets(name string) (tags []string) {
 }
 
 // cleanCopy checks that what exiftool finds in a file is reported and is not in the copy, and returns the copy's name.
-func (b bench) cleanCopy(name string) string {
+func (b bench) cleanCopy(name string, left ...Finding) string {
 	b.Helper()
 	c := clean(b.T, b.read(name))
 	if len(b.secrets(name)) == 0 {
 		b.Fatalf("exiftool finds nothing in %s", name)
-	} else if c.Copy == nil || len(c.Left) > 0 {
+	} else if c.Copy == nil || !slices.Equal(c.Left, left) {
 		b.Fatalf("%s: found %q, left %q", name, c.Found, c.Left)
 	}
 	b.write("clean-"+name, string(c.Copy))
@@ -235,7 +235,7 @@ func TestPDFsAgainstPoppler(t *testing.T) {
 	b.write("updated.pdf", b.read("packed.pdf"))
 	b.tag("updated.pdf", "-Author=", "-XMP:Creator="+secret)
 	for _, name := range []string{"story.pdf", "packed.pdf", "restricted.pdf", "attached.pdf", "updated.pdf"} {
-		cleaned := b.cleanCopy(name)
+		cleaned := b.cleanCopy(name, map[string][]Finding{"attached.pdf": {{Hidden, "the file", attachedFile}}}[name]...)
 		b.run("qpdf", "--check", cleaned)
 		if strings.Contains(b.run("qpdf", "--qdf", "--preserve-unreferenced", cleaned, "-"), secret) {
 			t.Errorf("the copy of %s has the secret in a stream", name)

@@ -27,6 +27,13 @@ func remnantExamples() []example {
 		return archive(append([]string{"mimetype", "text", "content.xml", "<c>" + content + "</c>"}, parts...)...)
 	}
 	deleted := func(run string) string { return "<w:del><w:r>" + run + "</w:r></w:del>" }
+	section := func(pages, more string) string {
+		return `<w:sectPr><w:headerReference w:type="` + pages + `" r:id="r0"/>` + more + "</w:sectPr>"
+	}
+	headed := func(header, sections, settings string) string {
+		return story(sections, related("header header1.xml", "settings settings.xml"),
+			"word/header1.xml", "<w:t>"+header+"</w:t>", "word/settings.xml", "<w:settings>"+settings+"</w:settings>")
+	}
 	const blip, pictures = `<a:blip r:embed="r0"/>`, "/Resources<</XObject<</A 5 0 R/B#20b 6 0 R>>>>/Contents 4 0 R"
 	photo, pixels := plainPhoto(), stream("/Subtype/Image", "pixels")
 	return []example{
@@ -59,6 +66,21 @@ func remnantExamples() []example {
 		{"the picture of a page that was cut", pdfFile(pictures, "<<>>", stream("", "/A Do"), pixels, stream("/Subtype/Image", "Ada")), "hidden", ""},
 		{"the field of a page that was cut", pdfFile("/Fields[<</Subtype/Widget/Rect[0 0 1 1]/V(Ada)/P 4 0 R>>]", "<<>>", "<</Type/Page>>"), "hidden", ""},
 		{"a hidden field", pdfFile("/Annots[<</Subtype/Widget/Rect[0 0 1 1]/F 2/V(Ben)>>]", "<<>>"), "hidden", "hidden"},
+		{"a text attached to a PDF", pdfFile("/AF[<</F(a.txt)/EF<</F 4 0 R>>>>]", "<<>>", stream("", "Ben")), "hidden", "hidden"},
+		{"a row that is tracked", open(`<style:table-row-properties loext:text-changes-only="false"/>`), "hidden", "hidden"},
+		{"a header that is switched off", open(`<style:header style:display="false"><text:p>Ada</text:p></style:header>`), "hidden", ""},
+		{"a left footer that is switched off", open(`<style:footer-left style:display="false"><text:p>Ada</text:p></style:footer-left>`), "hidden", ""},
+		{"a header on show", open(`<style:header><text:p>Ben</text:p></style:header>`), "", ""},
+		{"a sheet's unused first header", word("xl/worksheets/sheet1.xml", `<headerFooter differentOddEven="1"><firstHeader>Ada</firstHeader></headerFooter>`), "hidden", ""},
+		{"a sheet's unused even footer", word("xl/worksheets/sheet1.xml", `<headerFooter differentFirst="1"><evenFooter>Ada</evenFooter></headerFooter>`), "hidden", ""},
+		{"a sheet's first header on show", word("xl/worksheets/sheet1.xml", `<headerFooter differentFirst="1"><firstHeader>Ben</firstHeader></headerFooter>`), "", ""},
+		{"Word's unused first header", headed("Ada", section("first", ""), ""), "hidden", ""},
+		{"Word's first header, switched off", headed("Ada", section("first", `<w:titlePg w:val="0"/>`), ""), "hidden", ""},
+		{"Word's first header, of which only an earlier section has one", headed("Ada", "<w:sectPr><w:titlePg/></w:sectPr>"+section("first", ""), ""), "hidden", ""},
+		{"Word's first header on show", headed("Ben", section("first", "<w:titlePg/>"), ""), "", ""},
+		{"Word's first header that a later section shows", headed("Ben", section("first", "")+"<w:sectPr><w:titlePg/></w:sectPr>", ""), "", ""},
+		{"Word's unused even header", headed("Ada", section("even", ""), ""), "hidden", ""},
+		{"Word's even header on show", headed("Ben", section("even", ""), "<w:evenAndOddHeaders/>"), "", ""},
 		{"an archive of a home folder", archive("home/ben/a.txt", "text"), "author home/ben", "author home/ben"},
 	}
 }

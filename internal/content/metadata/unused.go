@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"maps"
 	"path"
 	"regexp"
@@ -158,6 +159,38 @@ func (p part) withoutUnusedNotes(members []member) {
 			}
 		}), m.content)
 	}
+}
+
+// withoutUnusedHeaders drops the references to Word's headers and footers for first or even pages, where those are switched off.
+// A section that has none of its own shows that of the section before.
+func (p part) withoutUnusedHeaders(members []member) {
+	i := slices.IndexFunc(members, func(m member) bool { return m.Name == "word/document.xml" })
+	var evenPages bool
+	if i < 0 || !scan(contents(members)["/word/settings.xml"], func(e *element) { evenPages = evenPages || e.is("evenAndOddHeaders") && e.switchesOn() }) {
+		return
+	}
+	isReference := func(e *element, pages string) bool {
+		return e.is("headerReference", "footerReference") && e.attr("type") == pages
+	}
+	latest, shown := map[string]string{}, map[string]bool{} // for first pages, by relationship
+	if !scan(members[i].content, func(e *element) {
+		if isReference(e, "first") {
+			latest[e.Name.Local] = e.attr("id")
+		} else if e.is("titlePg") && e.switchesOn() {
+			e.parent.atEnd = func(*bytes.Buffer) {
+				for _, id := range latest {
+					shown[id] = true
+				}
+			}
+		}
+	}) {
+		return
+	}
+	members[i].content = p.in(members[i].Name).readAs(xmlReader(func(_ part, e *element) {
+		if isReference(e, "first") && !shown[e.attr("id")] || isReference(e, "even") && !evenPages {
+			e.remove("")
+		}
+	}), members[i].content)
 }
 
 // openDocumentAsset matches the members that serve only if the text refers to them, and captures the name that it would use.
