@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,6 +62,29 @@ func TestARestoredInviterAdmitsNobodyAgain(t *testing.T) {
 		t.Error("the removed person is back")
 	}
 	wantCode(t, joinPatiently(t, other, withdrawn.Link), client.CodeForbidden)
+}
+
+// An earlier version kept a withdrawal in the device's file alone, and so does a crash half-way through one.
+func TestAWithdrawalThatOnlyTheDevicesFileHadOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 1)
+	editor, other := testnet.Device(t, "editor", hosts...), testnet.Device(t, "other", hosts...)
+	newSpace(t, editor, "paper")
+	link := must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link
+	putBack := snapshotHome(t, editor)
+	editor.Stop()
+	file := filepath.Join(editor.Config.Home, "invitations.json")
+	withdrawn := bytes.ReplaceAll(must(os.ReadFile(file))(t), []byte(`"open"`), []byte(`"withdrawn"`))
+	if err := os.WriteFile(file, withdrawn, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	editor.Start()
+	awaitInvitation(t, editor, client.InvitationWithdrawn)
+	// This waits until a home peer has the person's list.
+	must(editor.WithdrawInvitation(t.Context(), must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).ID))(t)
+
+	putBack()
+	wantCode(t, joinPatiently(t, other, link), client.CodeForbidden)
 }
 
 func TestAnInvitationUndoesOnlyARemovalThatItHadSeen(t *testing.T) {

@@ -15,6 +15,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
 	p.AccessLog.Clerk.Resume()
+	p.life.LogFailure("listing withdrawn invitations", p.Invitations.ListWithdrawals())
 	p.Spaces.ForgetIntroductions()
 	p.Devices.ReportRecoveryFile()
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }

@@ -238,7 +238,7 @@ func (s *Service) Withdraw(ctx context.Context, req schema.InvitationRequest) (s
 		})
 	}
 	if err == nil && i.State == schema.InvitationWithdrawn {
-		err = describe.DoneHere(s.listWithdrawal(ctx, id))
+		err = describe.DoneHere(s.announceWithdrawals(ctx))
 	}
 	if err == nil && (i.State == schema.InvitationAdmitted || i.State == schema.InvitationWaiting) {
 		err = schema.Errorf(schema.CodeConflict, "the invitation has been used already").

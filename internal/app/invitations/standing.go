@@ -47,9 +47,21 @@ func (s *Service) asItStands(id ID, i Invitation) Invitation {
 	return i
 }
 
-// listWithdrawal puts a withdrawal in the person's list, and gives that a moment to reach a home peer.
-func (s *Service) listWithdrawal(ctx context.Context, id ID) error {
-	if err := s.Mesh.Set(id.listKey(), []byte{}); err != nil {
+// ListWithdrawals puts every withdrawal that this device's file has in the person's list. It is due at each start.
+func (s *Service) ListWithdrawals() error {
+	for id, i := range s.Table.Get() {
+		if !i.Received && i.State == schema.InvitationWithdrawn {
+			if err := s.Mesh.Set(id.listKey(), []byte{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// announceWithdrawals lists them, and gives the list a moment to reach a home peer.
+func (s *Service) announceWithdrawals(ctx context.Context) error {
+	if err := s.ListWithdrawals(); err != nil {
 		return err
 	}
 	s.Mesh.SaveProfile()

@@ -107,8 +107,11 @@ func (p *Peer) prepare(ctx context.Context) error {
 
 // join starts the peer unless it runs already, and learns its card.
 func (p *Peer) join(ctx context.Context, bootstrap []string) error {
-	var running bool
-	if p.PID, running = runningPID(ctx, p.Home); !running {
+	pid, running, err := runningPID(ctx, p.Home)
+	if err != nil {
+		return err
+	}
+	if p.PID = pid; !running {
 		flags := []string{"--listen", p.Address}
 		for _, card := range bootstrap {
 			flags = append(flags, "--peer", card)

@@ -29,25 +29,28 @@ func WritePID(home string) (remove func() error, err error) {
 	return remove, nil
 }
 
-// runningPID returns the process that serves home, if one does.
-func runningPID(ctx context.Context, home string) (int, bool) {
+// runningPID returns the process that serves home, if one does. It fails if that could not record itself.
+func runningPID(ctx context.Context, home string) (pid int, running bool, err error) {
 	c := client.New(home)
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if _, err := c.Health(ctx); client.CodeOf(err) == client.CodeNotRunning || errors.Is(err, context.Canceled) {
-		return 0, false
+		return 0, false, ctx.Err()
 	}
 	text, _ := os.ReadFile(filepath.Join(home, pidName)) // fails to parse below
-	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	return pid, err == nil && pid > 1
+	pid, err = strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil || pid <= 1 {
+		return 0, true, fmt.Errorf("the peer of %s is running but has no %s, so stop it yourself", home, pidName)
+	}
+	return pid, true, nil
 }
 
 // stop ends the peer of home, and reports whether one was running.
 func stop(ctx context.Context, home string) (bool, error) {
-	pid, running := runningPID(ctx, home)
-	if !running {
-		return false, ctx.Err()
+	pid, running, err := runningPID(ctx, home)
+	if !running || err != nil {
+		return running, err
 	}
 	process, err := os.FindProcess(pid)
 	if err != nil {

@@ -17,8 +17,8 @@ func RunPeer(ctx context.Context, config peer.Config, work func(*peer.Peer) erro
 	}
 	removePID, err := cluster.WritePID(config.Home)
 	defer func() { err = errors.Join(err, p.Close(), removePID()) }()
-	if err != nil {
-		return err
+	if err != nil && config.Log != nil { // Only `cluster` needs the record, and a peer with a full disk must still serve.
+		config.Log.Warn("the process's ID could not be recorded")
 	}
 	server, err := api.Serve(p)
 	if err != nil {
