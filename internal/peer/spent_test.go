@@ -78,9 +78,8 @@ func TestAWithdrawalThatOnlyTheDevicesFileHadOutlastsARestore(t *testing.T) {
 	if err := os.WriteFile(file, withdrawn, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	editor.Start()
-	awaitInvitation(t, editor, client.InvitationWithdrawn)
-	// This waits until a home peer has the person's list.
+	editor.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+	// On a device that is attached, this waits until a home peer has the person's list.
 	must(editor.WithdrawInvitation(t.Context(), must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).ID))(t)
 
 	putBack()
