@@ -2,6 +2,8 @@ package peer_test
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -53,6 +55,40 @@ func TestWhatWasReadFromANarrowerScopeIsHeldWhenItComesBack(t *testing.T) {
 	rita.Stop()
 	if kept := must(os.ReadFile(filepath.Join(rita.Config.Home, "read.json")))(t); bytes.Count(kept, []byte(`"head"`)) != 1 {
 		t.Errorf("after one of two was erased, the home remembers %s", kept)
+	}
+}
+
+func TestOnlyTheSameFileOnShowNowExcusesADownloadFromANarrowerScope(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 1)
+	rita, editor := testnet.Device(t, "rita", hosts...), testnet.Device(t, "editor", hosts...)
+	newSpace(t, rita, "paper")
+	must(rita.CreateGroup(ctx, "paper/desk"))(t)
+	rita.Share(editor, "paper", client.Read)
+	download := func(doc, text string) {
+		rita.Write(doc, text, client.Local)
+		rita.AwaitText(doc, text)
+	}
+	for _, padding := range []int{0, 5000} {
+		for name, want := range map[string]client.Code{"same": "", "deleted": client.CodeHeld, "erased": client.CodeHeld, "redacted": client.CodeHeld, "cut": client.CodeHeld} {
+			path := fmt.Sprint(name, padding)
+			redacted := path + strings.Repeat(" A payment to the harbour.", padding)
+			text, wide := redacted+" The clerk is called Ines.", "paper:"+path
+			download(wide, cmp.Or(map[string]string{"cut": redacted}[name], text))
+			rita.Write("paper/desk:"+path, text, client.Local)
+			switch name {
+			case "deleted":
+				must(rita.Remove(ctx, testnet.Doc(wide), local))(t)
+			case "erased":
+				must(rita.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(wide)}))(t)
+			case "redacted":
+				rita.Write(wide, redacted, client.Local)
+			}
+			rita.AwaitText("paper/desk:"+path, text)
+			if _, err := rita.Put(ctx, testnet.Doc(wide+"-again"), strings.NewReader(text), local); client.CodeOf(err) != want {
+				t.Errorf("%s: got %v, want %q", path, err, want)
+			}
+		}
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
@@ -41,6 +42,8 @@ type Guard struct {
 	Handed *Handouts
 	// Synced returns a finder of the synced folders' files, or nil. Those of wanted scopes are found even if they have not been sent. It may be nil.
 	Synced func(wanted func(vault.Scope) bool) Finder
+	// Open reads a version, or the current one. It is needed with Handed or Synced.
+	Open func(vault.Doc, item.ID) (*vault.Reader, error)
 	// HasShared reports whether a scope may have guests, and Guests returns those of one document.
 	HasShared func(vault.Scope) bool
 	Guests    func(vault.Scope, Target) []identity.PersonID

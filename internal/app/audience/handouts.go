@@ -155,8 +155,8 @@ func (h *Handouts) any() bool {
 	return len(h.byHead) > 0
 }
 
-// find returns the documents that a file with this start was read from.
-func (h *Handouts) find(start []byte) (from []vault.Doc) {
+// find returns the versions that a file with this start was read from.
+func (h *Handouts) find(start []byte) (from []origin) {
 	if !h.any() {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (h *Handouts) find(start []byte) (from []vault.Doc) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, out := range h.byHead[string(sum)] {
-		from = append(from, vault.Doc{Scope: vault.Scope{Space: out.Space, ID: out.Scope}, Resource: out.Resource})
+		from = append(from, origin{vault.Doc{Scope: vault.Scope{Space: out.Space, ID: out.Scope}, Resource: out.Resource}, out.Version})
 	}
 	return from
 }

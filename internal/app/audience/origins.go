@@ -1,6 +1,9 @@
 package audience
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"io"
 	"slices"
 	"sync"
 
@@ -43,25 +46,58 @@ func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {
 	return gain
 }
 
-// Origins returns the scopes that a file with this start was read from, or is synced with.
-// It leaves out either kind if the target's readers have the file in one of them.
+// origin is a version that begins as some file does. No version stands for the current one.
+type origin struct {
+	vault.Doc
+	version item.ID
+}
+
+// Origins returns the scopes that a file with this start was read from, or is synced with, and that lack some of the target's readers.
+// It leaves one out if those readers have the very same file in another such place.
 func (g Guard) Origins(start []byte, to vault.Scope, over Target) (scopes []vault.Scope) {
 	if len(start) < minRecognised {
 		return nil
 	}
-	kinds := [][]vault.Doc{g.Handed.find(start)}
+	found := g.Handed.find(start)
 	if g.synced != nil {
-		kinds = append(kinds, g.synced(start[:min(len(start), StartSize)]))
-	}
-	for _, docs := range kinds {
-		if slices.ContainsFunc(docs, func(from vault.Doc) bool { return !g.GainOver(from, to, over).Any() }) {
-			continue
+		for _, doc := range g.synced(start[:min(len(start), StartSize)]) {
+			found = append(found, origin{Doc: doc})
 		}
-		for _, doc := range docs {
-			if !slices.Contains(scopes, doc.Scope) {
-				scopes = append(scopes, doc.Scope)
-			}
+	}
+	var narrow, wide []origin
+	for _, from := range found {
+		if g.GainOver(from.Doc, to, over).Any() {
+			narrow = append(narrow, from)
+		} else {
+			wide = append(wide, from)
+		}
+	}
+	for _, from := range narrow {
+		if !slices.Contains(scopes, from.Scope) && !slices.ContainsFunc(wide, func(other origin) bool { return g.shows(other.Doc, from, start) }) {
+			scopes = append(scopes, from.Scope)
 		}
 	}
 	return scopes
+}
+
+// shows reports whether a document is now known to have the same bytes as a file.
+func (g Guard) shows(doc vault.Doc, file origin, start []byte) bool {
+	shown := g.sumOf(origin{Doc: doc})
+	if len(start) < headSize { // which is then all of it
+		return bytes.Equal(shown, sumOfHead(start))
+	}
+	return shown != nil && bytes.Equal(shown, g.sumOf(file))
+}
+
+// sumOf returns nil for what cannot be read.
+func (g Guard) sumOf(file origin) []byte {
+	content, err := g.Open(file.Doc, file.version)
+	if err != nil {
+		return nil
+	}
+	sum := sha256.New()
+	if _, err := io.Copy(sum, content); err != nil {
+		return nil
+	}
+	return sum.Sum(nil)
 }

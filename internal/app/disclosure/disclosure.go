@@ -55,7 +55,10 @@ func (c *Checker) Guard() audience.Guard {
 	return audience.Guard{
 		Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, ForSource: c.forSource, Handed: c.Handed, Synced: c.Synced,
 		IsLeftover: folder.IsLeftover,
-		HasShared:  func(scope vault.Scope) bool { return c.Holder(scope.Space).Catalog.HasShared(scope) },
+		Open: func(doc vault.Doc, version item.ID) (*vault.Reader, error) {
+			return c.Holder(doc.Scope.Space).Vault.Open(doc.Scope, doc.Resource, version)
+		},
+		HasShared: func(scope vault.Scope) bool { return c.Holder(scope.Space).Catalog.HasShared(scope) },
 		Guests: func(scope vault.Scope, over audience.Target) []identity.PersonID {
 			return slices.Collect(maps.Keys(c.guestsOf(scope, over)))
 		},
