@@ -7,11 +7,16 @@
 **Cause.** A file with the bytes of an earlier version began a restore if two other files were rewritten within two seconds.
 
 **Fix.** Rewriting alone no longer begins a restore. That takes the marker, an old date, or a deleted file that comes back with the rest. Otherwise the change is judged by what it would do (`folder/undo.go`): it is sent, unless it brings back words that another device took out, and then it is held.
-Checking out an older commit in which the marker was committed still counts as a backup, since it is one byte for byte. The manual now says not to commit the marker.
+Checking out an older commit in which the marker was committed is a backup byte for byte, but git's index has the times of the marker that git wrote, and such a marker shows no restore (`folder/checkout.go`).
+A backup passes for a checkout only if it has new dates, its marker is the committed one, and `git status` runs before the folder has been still for three seconds. It is then judged as one without a marker.
 
-**Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`.
+**Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`, `TestACheckoutThatBringsAnOlderMarkerIsAnEdit`.
 
 **Cost.** Changing a colleague's wording back by hand, to exactly an earlier version, now needs `folder allow`.
 
-**A regression.** The fix's own tester, a model, found that `git restore .` of one's own edits and a deletion was taken for a backup, and overwritten. A deleted file's return now counts as a sign
-only beside a file that undoes a colleague's work. The test is `TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup`. The deleted file is still removed again, as before the fix.
+**Regressions.** Model testers of the fix found two.
+
+- `git restore .` of one's own edits and a deletion was taken for a backup. Files that went back to an earlier text counted as signs of a copy. Now only what no edit does counts: a file that is written with its own bytes, or with an old date.
+  The test is `TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup`.
+- Undoing one's own edit was held if a colleague had made any version since, even a rename. Now it is held only if a step of another device's took out a word that comes back (`folder/redaction.go`).
+  The test is `TestUndoingYourOwnEditIsSentIfNoColleagueTookItsWordsOut`.

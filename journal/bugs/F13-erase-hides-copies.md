@@ -6,8 +6,8 @@
 
 **Cause.** Folders did not know rsync's names, and `erase` looked for no plain copies.
 
-**Fix.** Such names are left out. `erase` names the other documents of the scope, deleted or not, whose last content is that of an erased version (`erasing/copies.go`).
+**Fix.** A file with such a name is left out while it is open for writing, or closed to other users, as rsync's is. Going by the name alone also left out `.notes.2026Q1`. `erase` names the other documents of the scope, deleted or not, whose last content is that of an erased version (`erasing/copies.go`).
 
-**Test.** `TestWorkWithTheNameOfALeftoverIsSentOrListed`, `TestErasingNamesThePlainCopiesThatStay`.
+**Test.** `TestWorkWithTheNameOfALeftoverIsSentOrListed`, `TestAFileThatIsStillReceivedUnderRsyncsNameIsNoDocument`, `TestErasingNamesThePlainCopiesThatStay`.
 
 **Cost.** `erase` lists the scope once more. A copy that has been edited since is not named.

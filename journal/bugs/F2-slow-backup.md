@@ -8,6 +8,9 @@
 
 **Fix.** A file that would bring back what another device took out or deleted is held, however long the marker takes. Any other return to an earlier version is sent, and its record says what it undid. When the marker shows a restore from before that, the undone version is put back. A known file that is being filled again also counts as the copy going on.
 
-**Test.** `TestABackupUndoesNothingHoweverSlowlyItIsCopied`.
+A limit of ten minutes first kept an old redaction from being taken for part of a later copy, so a later marker took nothing back. The files now decide: the edit is taken back if it came with an old date, or if every file that the backup has unchanged was written too.
+Otherwise the edit stands, and the text that it replaced is written beside it and held. One's own deleted file is deleted again in the same way. After a restore, a file that the copy has not yet written is held if it goes back.
 
-**Cost.** A new field in the folder's index. A file with a new date is put back only within ten minutes of the marker, so that an old redaction is never taken for part of a later copy. Deletions that a copy makes more than 30 s before its marker are not undone, and stay under Deleted.
+**Test.** `TestABackupUndoesNothingHoweverSlowlyItIsCopied`, `TestAMarkerThatComesAloneOverwritesNothingAndSendsNothing`, `TestACopyThatStallsAfterItsMarkerUndoesNothing`.
+
+**Cost.** A new field in the folder's index. A search and replace that rewrites every file and takes one back to an earlier text, followed by a marker alone from before that, is a slow copy step for step, and is undone and listed. Deletions that a copy makes more than 30 s before its marker are not undone, and stay under Deleted.

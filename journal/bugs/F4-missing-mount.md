@@ -8,6 +8,8 @@
 
 **Fix.** The folder stores its mount points before it looks into them (`folder/mounts.go`). One that is bare or gone is an error for that directory, so nothing there is missing and nothing is downloaded into it. The same holds for another drive that was mounted over synced files.
 
-**Test.** `TestAMissingMountDeletesNothing`.
+A mount that the folder has never seen, as at the first start after an upgrade, is known by its mount point: an empty directory that has not changed since before the last sync, and is not the one that the files were in. Nothing can have been deleted from that, so its files are fetched again.
 
-**Cost.** One `statx` for each directory in a scan. Bind mounts are recognised from Linux 5.8, once a scan has seen them mounted.
+**Test.** `TestAMissingMountDeletesNothing`, `TestAMountThatWasNeverSeenDeletesNothing`.
+
+**Cost.** One `statx` for each directory in a scan. Bind mounts are recognised from Linux 5.8, once a scan has seen them mounted. An unseen mount's files are downloaded into its mount point. If that has gone too, or has files of its own, it cannot be told from a deletion.

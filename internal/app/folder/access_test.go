@@ -16,11 +16,22 @@ import (
 // revoke returns once the host has the cut.
 func (n *newsroom) revoke(req client.RevokeRequest) {
 	req.NoWait = true
-	cut, err := n.ann.Revoke(n.t.Context(), req)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && req.Grant != "" && refusal.Code == client.CodeStillHasAccess {
-		cut, err = *refusal.Revocation, nil // by the person's other grant
+	n.awaitCut(must(n.ann.Revoke(n.t.Context(), req)))
+}
+
+// lower revokes a grant of someone who has another, and returns once the host has the cut.
+func (n *newsroom) lower(grant string) {
+	req := client.RevokeRequest{Grant: grant}
+	req.NoWait = true
+	_, err := n.ann.Revoke(n.t.Context(), req)
+	refusal, refused := errors.AsType[*client.Error](err)
+	if !refused || refusal.Code != client.CodeStillHasAccess {
+		n.t.Fatalf("revoking one of two grants: %v", err)
 	}
-	check(n.t, err)
+	n.awaitCut(*refusal.Revocation)
+}
+
+func (n *newsroom) awaitCut(cut client.Revocation) {
 	n.host.AwaitStatus("to have the cut", func(s client.Status) bool { return slices.Contains(s.Spaces[0].Heads, cut.Record) })
 }
 
@@ -106,7 +117,7 @@ func TestAccessLoweredToReadLosesNothing(t *testing.T) {
 	bob.awaitUnsaved(1)
 	bob.Stop()
 	n.host.Start()
-	n.revoke(client.RevokeRequest{Grant: writing.Grant})
+	n.lower(writing.Grant)
 
 	bob.Start()
 	bob.awaitFolder("to be read only", func(f client.Folder) bool { return f.ReadOnly })

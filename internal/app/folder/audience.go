@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"path"
@@ -23,6 +24,8 @@ type hold struct {
 	Words sketch `cbor:"2,keyasint,omitempty"`
 	// Gone is when the file left its name, in Unix seconds. The hold outlasts it.
 	Gone int64 `cbor:"3,keyasint,omitzero"`
+	// Back is set if the file has gone back to an earlier version, or was made from one that has.
+	Back *reversal `cbor:"4,keyasint,omitzero"`
 }
 
 // heldError keeps a file back until the user allows it.
@@ -51,12 +54,16 @@ func (f *folder) holdBack(batch []*upload) {
 		return wider[from]
 	}
 	guard := f.Guard.Towards(f.scope)
-	var asked []*upload
+	var judged, asked []*upload
 	for _, u := range batch {
 		if r := f.index.records[held][u.key]; r != nil && r.Sum == u.sum && r.Hold.Reason != "" {
+			u.back = r.Hold.Back
 			f.hold(u, heldError{r.From, r.Hold.Reason})
 			continue
+		} else if u.back == nil {
+			u.back = f.findRedaction(u)
 		}
+		judged = append(judged, u)
 		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) })
 		u.from = append(u.from, guard.Origins(u.first, f.scope, u.target())...)
 		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
@@ -64,7 +71,10 @@ func (f *folder) holdBack(batch []*upload) {
 		}
 	}
 	each(f.disk, asked, false, func(u *upload, in dir, base string) error { return f.ask(guard, u, in, base) })
-	for _, u := range asked {
+	for _, u := range judged {
+		if u.err == nil && (u.back != nil || u.objection != "") {
+			u.err = heldError{reason: cmp.Or(u.objection, bringsBack)}
+		}
 		if hold, isHeld := errors.AsType[heldError](u.err); isHeld {
 			f.hold(u, hold)
 			f.OnHold(f.scope)
@@ -111,7 +121,7 @@ func (f *folder) ask(guard audience.Guard, u *upload, in dir, base string) error
 
 func (f *folder) hold(u *upload, why heldError) {
 	u.err = why
-	r := record{Kind: held, Name: u.name, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason}}
+	r := record{Kind: held, Name: u.name, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason, Back: u.back}}
 	old := f.index.records[held][u.key]
 	if old != nil && old.Sum == u.sum && old.Stamp == u.stamp && old.Hold.Gone == 0 && old.Hold.Reason != "" {
 		return

@@ -72,7 +72,7 @@ func TestOfflineEditsStayOnTheDiskOfSomeoneLoweredToReading(t *testing.T) {
 	bob.awaitUnsaved(8)
 	bob.Stop()
 	n.host.Start()
-	n.revoke(client.RevokeRequest{Grant: writing.Grant})
+	n.lower(writing.Grant)
 	for _, text := range []string{"Ann's", "Ann's next"} {
 		ann.save(version(text))
 		for name, want := range version(text) {

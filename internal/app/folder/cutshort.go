@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -10,17 +11,24 @@ import (
 var errCutShort = errors.New("not sent: a full disk seems to have cut this save short. Save it again, " +
 	"or delete it to get the last whole version back. If it is whole, `harborline folder allow` sends it")
 
+// A new file has no record to remember that, so it is held.
+const newCutShort = "a full disk seems to have cut it short; if so, save it again"
+
 // isCutShort reports whether a save seems to have failed part of the way. The
 // disk may have room again by now, so the file is asked too.
 func (f *folder) isCutShort(u *upload, in dir, base string) bool {
-	if u.was == nil || u.sum == u.was.Sum || f.allowed.has(u.key) {
+	was := cmp.Or(u.was, &record{})
+	if u.sum == was.Sum || f.allowed.has(u.key) {
 		return false
 	}
-	size, before := u.stamp.Size, u.was.Stamp.Size
+	if doc := f.catalog.holder(u.name); u.was == nil && (u.growing || doc != nil && doc.size == u.stamp.Size) {
+		return false // it is still being written, or may be that document
+	}
+	size, before := u.stamp.Size, was.Stamp.Size
 	// A write that runs out of room stops at the end of a block.
 	aligned, tight := size%diskBlock == 0, f.room(in.disk) < spareRoom
 	switch {
-	case u.sum == u.was.Cut:
+	case u.sum == was.Cut:
 		return true
 	case !aligned && !tight:
 		return false
@@ -47,7 +55,7 @@ func (f *folder) lacksEnd(u *upload, in dir, base string) bool {
 			return true
 		}
 	}
-	if u.stamp.Size >= u.was.Stamp.Size {
+	if u.was == nil || u.stamp.Size >= u.was.Stamp.Size {
 		return false
 	}
 	recorded, err := f.vault().Open(f.scope, u.was.Resource, u.was.Version)

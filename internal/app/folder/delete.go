@@ -52,7 +52,7 @@ func (f *folder) pushDeletions() error {
 		}
 		if r := f.index.at(k); r != nil {
 			// To take out a file that went back to an earlier version is to ask for the current one.
-			if hold != nil && hold.Version != (item.ID{}) || hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
+			if hold != nil && hold.Hold.Back != nil || hidden.stamps.has(r.Stamp.unmoved()) || hidden.ids.has(r.File) {
 				f.index.doubt(r)
 				r = f.index.at(k)
 			}

@@ -9,14 +9,17 @@ import (
 	"unicode"
 
 	"github.com/cespare/xxhash/v2"
-
-	"harborline/internal/content/vault"
 )
 
 // traceHolds finds the uploads that are held files, or may have been made from
 // them. Between two looks a file can get another name, other bytes and another
 // ID, so it is enough that a new file is like a held one.
 func (f *folder) traceHolds(batch []*upload) {
+	for _, u := range batch {
+		if r := f.index.records[departed][key(u.sum[:])]; r != nil && r.Hold != nil && u.stamp.Size > 0 {
+			u.reversals = append(u.reversals, r.Hold.Back)
+		}
+	}
 	holds := f.index.records[held]
 	if len(holds) == 0 {
 		return
@@ -37,7 +40,7 @@ func (f *folder) traceHolds(batch []*upload) {
 			same = append(same, r)
 		}
 		for _, r := range same {
-			u.comesFrom(r.From)
+			u.comesFrom(r)
 			if k := f.Naming.key(r.Name); k != u.key && holds[k] == r && f.hasLeft(r) {
 				f.index.depart(r) // it has been renamed, and takes its hold along
 			}
@@ -52,14 +55,18 @@ func (f *folder) traceHolds(batch []*upload) {
 	kin := f.gatherKin()
 	for _, u := range unknown {
 		for _, r := range kin.of(u) {
-			u.comesFrom(r.From)
+			u.comesFrom(r)
 		}
 	}
 }
 
-func (u *upload) comesFrom(scope vault.Scope) {
-	if !slices.Contains(u.from, scope) {
-		u.from = append(u.from, scope)
+// comesFrom gives an upload the reasons for which a file is held.
+func (u *upload) comesFrom(r *record) {
+	if !slices.Contains(u.from, r.From) {
+		u.from = append(u.from, r.From)
+	}
+	if r.Hold.Back != nil && !slices.Contains(u.reversals, r.Hold.Back) {
+		u.reversals = append(u.reversals, r.Hold.Back)
 	}
 }
 

@@ -276,3 +276,28 @@ func TestOlderTextNeverReplacesTheNewestSave(t *testing.T) {
 	settle(files{"a": "newest"}, ann, bob)
 	ann.wantDocuments("a")
 }
+
+func TestANewFileThatAFullDiskCutShortIsNotSent(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has another error for it")
+	}
+	_, ann, bob := pair(t, files{})
+	bob.onIO(func(op folder.Op, _ string) error {
+		if op == folder.OpWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	whole := strings.Repeat("word ", 2000)
+	bob.save(files{"notes.txt": whole[:8192]})
+	bob.awaitProblem(client.ProblemHeld, "notes.txt")
+
+	// Neither room nor a restart makes it whole.
+	bob.Stop()
+	bob.onIO(nil)
+	bob.Start()
+	bob.awaitProblem(client.ProblemHeld, "notes.txt")
+	bob.save(files{"notes.txt": whole})
+	settle(files{"notes.txt": whole}, ann, bob)
+	ann.wantVersions("notes.txt", 1)
+}

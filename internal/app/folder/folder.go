@@ -81,8 +81,8 @@ type view struct {
 	missing map[key]time.Time
 	// stirred is when a known file last went missing, or was rewritten with nothing new.
 	stirred time.Time
-	// rewritten has the change times of such files, and gaveWay those that a restore had made old.
-	rewritten map[key]int64
+	// rewritten has such files, and gaveWay those that a restore had made old.
+	rewritten map[key]rewrite
 	gaveWay   map[string]time.Time
 	// withdrawn has the files whose deletion took a public copy down.
 	withdrawn map[string]time.Time
@@ -218,7 +218,12 @@ func (f *folder) sync(m mail) error {
 	if time.Since(f.scanned) >= every || f.watcher.outgrown(len(f.index.records[tracked])) {
 		m.hint(top)
 	}
-	f.survey(m.hints)
+	first := f.scanned.IsZero()
+	if f.survey(m.hints); first {
+		if err := f.doubtUncovered(); err != nil {
+			return err
+		}
+	}
 	f.wakeAt(f.scanned.Add(every))
 	f.findRenamings()
 
@@ -279,7 +284,7 @@ func (f *folder) isInformed() bool {
 func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
-		rewritten: map[key]int64{}, gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
+		rewritten: map[key]rewrite{}, gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(),
 	}

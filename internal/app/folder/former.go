@@ -94,7 +94,7 @@ func (m *Manager) formerScopes(location string, to vault.Scope) (scopes []vault.
 		if err == nil && entry.IsDir() {
 			check(name)
 		}
-		hasFiles = hasFiles || err == nil && entry.Type().IsRegular() && !IsLeftover(entry.Name())
+		hasFiles = hasFiles || err == nil && entry.Type().IsRegular() && whyNoFile(entry.Name()) == nil
 		return nil
 	})
 	if !hasFiles {

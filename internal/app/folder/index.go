@@ -156,7 +156,11 @@ func (x *index) forget(r *record) {
 
 // remember keeps enough of a file to recognise it again.
 func (x *index) remember(r *record) {
-	x.put(record{Kind: departed, Name: path.Base(r.Name), Resource: r.Resource, Sum: r.Sum, Head: r.Head, Stamp: r.Stamp, File: r.File, From: r.From})
+	gone := record{Kind: departed, Name: path.Base(r.Name), Resource: r.Resource, Sum: r.Sum, Head: r.Head, Stamp: r.Stamp, File: r.File, From: r.From}
+	if r.Hold != nil && r.Hold.Back != nil {
+		gone.Hold = &hold{Back: r.Hold.Back}
+	}
+	x.put(gone)
 }
 
 // depart forgets a file that has gone, but for what remember keeps.

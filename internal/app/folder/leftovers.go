@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"io/fs"
 	"path"
 	"regexp"
 	"slices"
@@ -67,7 +68,7 @@ func whyNoFile(base string) error {
 	switch database, beside := databaseOf(folded); {
 	case beside && path.Ext(database) != "":
 		return errSideFile
-	case hasPrefix(folded, scratchPrefixes) || hasSuffix(folded, scratchSuffixes) || len(base) > 2 && base[0] == '#' && base[len(base)-1] == '#', isRsyncs(base):
+	case hasPrefix(folded, scratchPrefixes) || hasSuffix(folded, scratchSuffixes) || len(base) > 2 && base[0] == '#' && base[len(base)-1] == '#':
 		return errScratch
 	}
 	return nil
@@ -76,13 +77,19 @@ func whyNoFile(base string) error {
 // rsyncName is a dot, a file's name, a dot and six random characters.
 var rsyncName = regexp.MustCompile(`^\..+\.([A-Za-z0-9]{6})$`)
 
-// isRsyncs reports whether a name is that of a file which rsync is receiving. A word at the end, as in ".env.backup", shows that it is not.
-func isRsyncs(base string) bool {
+// mayBeRsyncs reports whether a name may be that of a file which rsync is receiving. A word at the end, as in ".env.backup", shows that it is not.
+// The name alone proves nothing, as ".notes.2026Q1" shows. But rsync keeps its file open, and closed to other users, until it is whole.
+func mayBeRsyncs(base string) bool {
 	if base == "" || base[0] != '.' {
 		return false
 	}
 	match := rsyncName.FindStringSubmatch(base)
 	return match != nil && strings.ContainsFunc(match[1], func(r rune) bool { return !unicode.IsLower(r) })
+}
+
+// isRsyncs reports whether a file has both the name and the mode of one that rsync is receiving, or has left behind.
+func isRsyncs(base string, info fs.FileInfo) bool {
+	return mayBeRsyncs(base) && info.Mode().Perm()&0o077 == 0
 }
 
 // whyLeftOut is [whyNoFile] for a file whose neighbours can be seen.
@@ -120,11 +127,11 @@ func isRepository(part string) bool {
 // system's own files. Those can make it run a program.
 func InRepository(name string) bool { return anyPart(loosest.fold(name), isRepository) }
 
-// IsLeftover reports whether a file's name shows it to be a program's, and not the user's.
-func IsLeftover(base string) bool { return whyNoFile(base) != nil }
+// IsLeftover reports whether a file's name suggests that it is a program's, and not the user's.
+func IsLeftover(base string) bool { return whyNoFile(base) != nil || mayBeRsyncs(base) }
 
 // ignored reports whether a file is left out for its name, or that of a directory above it.
-func ignored(name string) bool { return IsLeftover(path.Base(name)) || inLeftOutDirectory(name) }
+func ignored(name string) bool { return whyNoFile(path.Base(name)) != nil || inLeftOutDirectory(name) }
 
 func inLeftOutDirectory(name string) bool {
 	return anyPart(path.Dir(name), func(part string) bool { return whyNoDirectory(part) != nil })

@@ -10,10 +10,11 @@ import (
 func TestWorkWithTheNameOfALeftoverIsSentOrListed(t *testing.T) {
 	_, ann, bob := pair(t, files{"story/one.md": "1"})
 	resource := ann.stat("story/one.md").Resource
-	sent := files{"cases/4913/filing.pdf": "a", "4913": "b", "#metoo#/notes.md": "c", "drafts~/one.md": "d", "Report.part/one.md": "e", "~$/x": "f", ".env.backup": "l"}
-	listed := files{"Report 2.part": "g", "~$100 budget.txt": "h", "._notes.md": "i", "code/.git/config": "j", ".harborline-notes": "k", ".list.csv.Ab12Cd": "m"}
+	sent := files{"cases/4913/filing.pdf": "a", "4913": "b", "#metoo#/notes.md": "c", "drafts~/one.md": "d", "Report.part/one.md": "e", "~$/x": "f", ".env.backup": "l", ".notes.2026Q1": "n"}
+	listed := files{"Report 2.part": "g", "~$100 budget.txt": "h", "._notes.md": "i", "code/.git/config": "j", ".harborline-notes": "k"}
 	bob.save(sent)
 	bob.save(listed)
+	check(t, os.WriteFile(bob.path(".list.csv.Ab12Cd"), []byte("m"), 0o600)) // as rsync makes it
 	bob.rename("story", "story~")
 	for _, name := range []string{"Report 2.part", "~$100 budget.txt", "._notes.md", "code/.git", ".harborline-notes", ".list.csv.Ab12Cd"} {
 		bob.awaitProblem(client.ProblemSkipped, name)
@@ -68,4 +69,15 @@ func TestTwoFilesWhoseNamesFoldAlikeAreBothKept(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 	ann.wantVersions("Maße.txt", 1)
+}
+
+func TestAFileThatIsStillReceivedUnderRsyncsNameIsNoDocument(t *testing.T) {
+	_, ann, bob := pair(t, files{"list.csv": "name"})
+	file := must(os.Create(bob.path(".list.csv.Ab12Cd")))
+	must(file.WriteString("name, Robin"))
+	bob.awaitProblem(client.ProblemInUse, ".list.csv.Ab12Cd")
+	bob.rename(".list.csv.Ab12Cd", "list.csv")
+	check(t, file.Close())
+	settle(files{"list.csv": "name, Robin"}, ann, bob)
+	ann.wantDocuments("list.csv")
 }

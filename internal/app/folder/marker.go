@@ -33,6 +33,8 @@ type setting struct {
 	Barred bool `json:"barred,omitempty"`
 	// Mounts are the directories inside it that have been mount points.
 	Mounts []string `json:"mounts,omitempty"`
+	// Restored are the generations that the last backup to be put back was older than.
+	Restored generations `json:"restored,omitzero"`
 }
 
 func (f *folder) updateSetting(change func(*setting)) error {
@@ -41,7 +43,7 @@ func (f *folder) updateSetting(change func(*setting)) error {
 	if err := f.settings.Put(f.location, updated); err != nil {
 		return err
 	}
-	f.Inode, f.Former, f.Gap, f.Barred, f.Mounts = updated.Inode, updated.Former, updated.Gap, updated.Barred, updated.Mounts
+	f.Inode, f.Former, f.Gap, f.Barred, f.Mounts, f.Restored = updated.Inode, updated.Former, updated.Gap, updated.Barred, updated.Mounts, updated.Restored
 	return nil
 }
 

@@ -3,6 +3,7 @@ package folder
 import (
 	"errors"
 	"os"
+	"path"
 	"slices"
 )
 
@@ -56,4 +57,44 @@ func (f *folder) forgetMount(name string) bool {
 	})
 	f.disk.mounts.known = f.Mounts
 	return err == nil
+}
+
+// doubtUncovered deals with the files that are missing at a start, and may be on a mount that the folder has never seen, as after
+// an upgrade. Deleting a file changes its directory. So if what is left of its path is an empty directory that has
+// not changed since before the last sync, and is not the one that the file was in, nothing was deleted from it.
+func (f *folder) doubtUncovered() error {
+	if len(f.missing) == 0 {
+		return nil
+	}
+	marker, err := f.disk.top.stat(MarkerName)
+	if err != nil {
+		return err
+	}
+	// bare has the ID of such a directory, for itself and for the absent ones below it.
+	bare := map[string]*fileID{top: nil}
+	var look func(name string) *fileID
+	look = func(name string) *fileID {
+		if id, known := bare[name]; known {
+			return id
+		}
+		bare[name] = nil
+		if in, err := f.disk.open(name, false); absent(err) {
+			bare[name] = look(path.Dir(name))
+		} else if err == nil {
+			defer in.close()
+			info, unknown := lstat(in.root, top)
+			if names, err := in.list(); err == nil && unknown == nil && len(names) == 0 && max(stampOf(info).Changed, stampOf(info).Modified) < stampOf(marker).Modified {
+				bare[name] = new(in.id())
+			}
+		}
+		return bare[name]
+	}
+	for k := range f.missing {
+		if r := f.index.at(k); r != nil {
+			if id := look(path.Dir(r.Name)); id != nil && *id != r.Dir {
+				f.index.doubt(r)
+			}
+		}
+	}
+	return f.flush(nil) // before a download changes the directory
 }

@@ -45,3 +45,23 @@ func TestAMissingMountDeletesNothing(t *testing.T) {
 		})
 	}
 }
+
+// Renaming a directory leaves the one in it as it was, just as a mount leaves its mount point.
+func TestAMountThatWasNeverSeenDeletesNothing(t *testing.T) {
+	n := newNewsroom(t)
+	ann, bob, beside := n.ann, n.writer("Bob"), filepath.Dir(n.ann.dir)
+	check(t, os.MkdirAll(filepath.Join(beside, "bare", "photos"), 0o755))
+	want := files{"media/photos/a": "1", "media/photos/old/b": "2", "emptied/c": "3", "remade/d": "4"}
+	ann.save(want)
+	settle(want, ann, bob)
+
+	ann.Stop()
+	check(t, os.Rename(ann.path("media"), filepath.Join(beside, "mounted")))
+	check(t, os.Rename(filepath.Join(beside, "bare"), ann.path("media")))
+	ann.remove("emptied/c")
+	ann.remove("remade")
+	check(t, os.Mkdir(ann.path("remade"), 0o755))
+	ann.Start()
+	settle(files{"media/photos/a": "1", "media/photos/old/b": "2"}, ann, bob)
+	bob.wantVersions("media/photos/a", 1)
+}

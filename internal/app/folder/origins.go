@@ -98,7 +98,7 @@ func (f *folder) eachUnsent(visit func(path string, size int64)) {
 		} else if entry.IsDir() && whyNoDirectory(entry.Name()) != nil {
 			return fs.SkipDir
 		}
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && !IsLeftover(entry.Name()) && !f.index.accountsFor(name, stampOf(info)) {
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && whyNoFile(entry.Name()) == nil && !f.index.accountsFor(name, stampOf(info)) {
 			visit(filepath.Join(f.location, filepath.FromSlash(name)), info.Size())
 		}
 		return nil

@@ -43,6 +43,11 @@ type upload struct {
 	madeFrom item.ID
 	// undoes is set if it has gone back to an earlier version.
 	undoes *undoing
+	// reversals are the earlier versions that it is, or was made from, and back is one that it is held for.
+	reversals []*reversal
+	back      *reversal
+	// objection is a reason to hold it that the guard does not know of.
+	objection string
 	// from are the other scopes that its content comes from.
 	from []vault.Scope
 	// originals are the documents there that it is the file of.
@@ -124,7 +129,7 @@ func (f *folder) take(u *upload, in dir, base string) (err error) {
 		}
 	}
 	switch u.dir = in.id(); {
-	case isBusy(err), err == nil && (u.was == nil || u.was.Sum != u.sum) && in.isDatabase(base) && in.hasLiveJournal(base):
+	case isBusy(err), err == nil && u.was == nil && mayBeRsyncs(base) && in.inUse(base), err == nil && (u.was == nil || u.was.Sum != u.sum) && in.isDatabase(base) && in.hasLiveJournal(base):
 		return errInUse
 	case err == nil && f.isCutShort(u, in, base):
 		return errCutShort
@@ -289,6 +294,8 @@ func (f *folder) pushed(u *upload) {
 		f.holdMoved(u)
 	case errors.Is(u.err, errMadeFromErased), errors.Is(u.err, errMayBeErased), errors.Is(u.err, errMayBeMoved), errors.Is(u.err, errLeftItsName):
 		f.holdOld(u)
+	case errors.Is(u.err, errCutShort) && u.was == nil:
+		f.hold(u, heldError{reason: newCutShort})
 	case errors.Is(u.err, errCutShort) && u.was.Cut != u.sum:
 		cut := *u.was
 		cut.Cut = u.sum
@@ -308,8 +315,8 @@ func (f *folder) pushed(u *upload) {
 		return
 	}
 	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh}
-	if u.was != nil {
-		r.Anchor, r.Undid = u.was.Anchor, u.undid(f.allowed.has(u.key))
+	if r.Undid = f.undid(u); u.was != nil {
+		r.Anchor = u.was.Anchor
 	}
 	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {
 		f.gaveWay[u.name] = time.Now()

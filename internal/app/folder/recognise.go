@@ -24,6 +24,8 @@ func (f *folder) recognise(u *upload) {
 	case u.renamed:
 		if doc := f.catalog.docs[was.Resource]; doc != nil && doc.path == u.name && f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
 			u.resource, u.version = doc.resource, doc.version
+		} else if was.Sum != u.sum {
+			u.undoes = f.findUndoing(u)
 		}
 	case was.Sum == u.sum:
 		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {

@@ -12,7 +12,7 @@ type record struct {
 	Kind kind   `cbor:"1,keyasint,omitzero"`
 	Name string `cbor:"2,keyasint,omitzero"`
 	// Version is what the file was, and Anchor the last version before it, or
-	// itself, that is known to be on another peer. Of a held file, Version is the earlier one that it went back to, if any.
+	// itself, that is known to be on another peer.
 	Resource item.ResourceID `cbor:"3,keyasint,omitzero"`
 	Version  item.ID         `cbor:"4,keyasint,omitzero"`
 	Anchor   item.ID         `cbor:"5,keyasint,omitzero"`
@@ -36,7 +36,7 @@ type record struct {
 	Cut sum `cbor:"15,keyasint,omitzero"`
 	// From is the scope that a held or departed file came from, if not the folder's.
 	From vault.Scope `cbor:"16,keyasint,omitzero"`
-	// Hold is set for a held file.
+	// Hold is set for a held file, and for a departed one that had gone back to an earlier version.
 	Hold *hold `cbor:"17,keyasint,omitzero"`
 	// Head is a hash of the start of a long file.
 	Head uint64 `cbor:"19,keyasint,omitzero"`

@@ -4,27 +4,42 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"path"
 	"slices"
 	"time"
 
-	"harborline/internal/authority"
 	"harborline/internal/base/await"
 )
 
 // A backup that is put back looks like edits and deletions, which would undo
 // everyone's work since. Two things tell it apart:
 //
-//  1. The marker has an earlier generation than the index, or is another file.
-//  2. Where the marker was not put back, a file has gone back to an earlier version, other files were
-//     rewritten with it, and there is something that no search and replace does: it has an old date,
-//     or it undoes a colleague's work and a file that had gone has come back too.
+//  1. The marker has an earlier generation than the index, or is another file, and git has not written it.
+//  2. Where the marker was not put back, a file has gone back to an earlier version, and other files were copied with it:
+//     they were written with their own bytes or with an old date, which no edit does. There must also be something that
+//     no search and replace does: it has an old date, or it undoes a colleague's work and a file that had gone has come back too.
 
 // restore is a backup that is being put back. Nothing is synced until it is over.
 type restore struct {
 	began time.Time
 	// generation is the backup's.
 	generation uint64
+}
+
+// generations are those after one, up to another.
+type generations struct {
+	After uint64 `json:"after"`
+	Until uint64 `json:"until"`
+}
+
+func (g generations) covers(generation uint64) bool {
+	return g.After < generation && generation <= g.Until
+}
+
+// rewrite is a file that was written with nothing new.
+type rewrite struct {
+	changed int64
+	// copied is set if it has its own bytes or an old date. Otherwise it may be an edit.
+	copied bool
 }
 
 // beginRestore takes the folder for a copy of what it was at a generation.
@@ -52,6 +67,11 @@ func (f *folder) endRestore() (bool, error) {
 		f.wakeAt(over())
 		return false, nil
 	}
+	if f.gitWroteMarker() {
+		f.restore, f.shuffled = nil, true
+		return true, f.renewMarker()
+	}
+	undid := generations{f.restore.generation, f.index.generation}
 	if err := f.putBackUndone(); err != nil {
 		return false, err
 	}
@@ -61,7 +81,7 @@ func (f *folder) endRestore() (bool, error) {
 		}
 	}
 	for k, c := range f.changes {
-		if hold, isHeld := errors.AsType[heldError](c.err); isHeld && hold.reason == bringsBack {
+		if hold, isHeld := errors.AsType[heldError](c.err); isHeld && (hold.reason == bringsBack || hold.reason == lateCopy) {
 			c.err = nil
 		}
 		if r := f.index.at(k); r != nil {
@@ -70,7 +90,7 @@ func (f *folder) endRestore() (bool, error) {
 			f.index.put(doubted)
 		}
 	}
-	if err := cmp.Or(f.openGap(), f.flush(nil)); err != nil {
+	if err := cmp.Or(f.openGap(), f.updateSetting(func(s *setting) { s.Restored = undid }), f.flush(nil)); err != nil {
 		return false, err
 	}
 	f.restore, f.shuffled = nil, true
@@ -83,8 +103,8 @@ var errDoubtful = errors.New("it may be from before a colleague's work")
 func (f *folder) screen(batch []*upload) error {
 	for _, u := range batch {
 		if u.change.undoes = u.undoes != nil && u.undoes.others; u.err == nil && u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && (u.sum == u.was.Sum || u.undoes != nil) {
-			if f.rewritten[u.key] != u.stamp.Changed {
-				f.rewritten[u.key], f.stirred = u.stamp.Changed, time.Now()
+			if f.rewritten[u.key].changed != u.stamp.Changed {
+				f.rewritten[u.key], f.stirred = rewrite{u.stamp.Changed, u.sum == u.was.Sum || u.isBackdated()}, time.Now()
 			}
 		}
 	}
@@ -105,23 +125,22 @@ func (f *folder) screen(batch []*upload) error {
 		backdated := u.undoes != nil && u.isBackdated()
 		// The marker may be the last file to be copied.
 		switch at := f.restAt(u.change.since); {
-		case backdated && f.rewrittenWith(u.key, u.stamp) > 0:
+		case backdated && f.copiedWith(u.key, u.stamp) > 0:
 			f.beginRestore(f.index.generation)
 		case (u.undoes != nil || returned) && time.Now().Before(at):
 			u.change.due, u.err = at, errLater
 		case backdated && u.undoes.others:
 			u.err = errDoubtful
-		case f.level >= authority.Write && (u.was != nil || !u.change.stray):
-			f.holdUndoing(u)
+		case u.was != nil || !u.change.stray:
+			f.judgeUndoing(u)
 		}
 	}
 	return nil
 }
 
-// wasDeleted reports whether a file that had gone is back under its name, along with files that were rewritten.
+// wasDeleted reports whether a file that had gone is back under its name, along with files that were copied.
 func (f *folder) wasDeleted(u *upload) bool {
-	r := f.index.records[departed][key(u.sum[:])]
-	return u.err == nil && u.was == nil && u.stamp.Size > 0 && r != nil && r.Name == path.Base(u.name) && f.rewrittenWith(u.key, u.stamp) > 1
+	return u.err == nil && f.deletedAs(u) != nil && f.copiedWith(u.key, u.stamp) > 1
 }
 
 // cameWithCopy reports whether a new file came with a copy of the folder, which need not have undone any edit.
@@ -130,7 +149,7 @@ func (f *folder) cameWithCopy(k key) bool {
 	if c.stamp.isOld() {
 		signs++
 	}
-	return !c.stray && c.err == nil && f.index.at(k) == nil && signs+f.rewrittenWith(k, c.stamp) > 1
+	return !c.stray && c.err == nil && f.index.at(k) == nil && signs+f.copiedWith(k, c.stamp) > 1
 }
 
 // cameBackWithCopy is cameWithCopy for files that have been read. It takes one sign less
@@ -138,7 +157,7 @@ func (f *folder) cameWithCopy(k key) bool {
 func (f *folder) cameBackWithCopy(batch []*upload) bool {
 	came := set[sum]{}
 	for _, u := range batch {
-		if u.was == nil && u.err == nil && !u.change.stray && u.stamp.Size > 0 && f.rewrittenWith(u.key, u.stamp) > 0 {
+		if u.was == nil && u.err == nil && !u.change.stray && u.stamp.Size > 0 && f.copiedWith(u.key, u.stamp) > 0 {
 			if came.add(u.sum); f.index.records[departed][key(u.sum[:])] != nil {
 				return true
 			}
@@ -159,10 +178,10 @@ func (f *folder) restAt(since time.Time) time.Time {
 	return await.Earliest(last.Add(grace), since.Add(maxWait))
 }
 
-// rewrittenWith counts, up to two, the other files that were written with no new content at the same time as one.
-func (f *folder) rewrittenWith(own key, file stamp) (n int) {
-	for k, changed := range f.rewritten {
-		if k != own && time.Duration(changed-file.Changed).Abs() < together {
+// copiedWith counts, up to two, the other files that were copied at the same time as one.
+func (f *folder) copiedWith(own key, file stamp) (n int) {
+	for k, other := range f.rewritten {
+		if k != own && other.copied && time.Duration(other.changed-file.Changed).Abs() < together {
 			if n++; n == 2 {
 				break
 			}

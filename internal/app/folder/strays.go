@@ -87,7 +87,9 @@ func (f *folder) loadPast() {
 		paths[i] = set[key]{}
 		log, _ := f.vault().Log(f.scope, docs[i].Resource) // what cannot be read supersedes nothing
 		for _, revision := range log {
-			paths[i].add(f.Naming.key(revision.Path))
+			if !revision.SetAside { // which never had the name
+				paths[i].add(f.Naming.key(revision.Path))
+			}
 		}
 		now, err := f.vault().Stat(f.scope, docs[i].Resource, item.ID{})
 		moved[i] = err != nil && len(docs[i].Heads) > 0 || now.Action == document.MovedAway

@@ -220,11 +220,14 @@ func (s survey) look(in dir, base string) {
 		if isLock(base) {
 			s.locks.note(name, true)
 		}
-		if why := in.whyLeftOut(base); why != nil {
+		switch why := in.whyLeftOut(base); {
+		case why != nil:
 			s.leftOut(name, why)
-		} else if info.Mode().IsRegular() {
+		case isRsyncs(base, info) && s.index.at(s.Naming.key(name)) == nil:
+			s.leftOut(name, errScratch)
+		case info.Mode().IsRegular():
 			s.saw(name, info)
-		} else {
+		default:
 			err = notRegular(info)
 		}
 	case whyNoDirectory(base) != nil:

@@ -1,9 +1,10 @@
 package folder
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
-	"io"
+	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -13,27 +14,34 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// A file that has the bytes of an earlier version, and a new date, may be the user's save or the start
-// of a backup whose marker is still to come. Nothing on the disk tells which, so it goes by what it would do:
+// A file that has the bytes of an earlier version, and a new date, may be the user's save or part of a backup
+// whose marker is still to come, or came long before. Nothing on the disk tells which, so it goes by what it would do:
 //
 //  1. If it brings back words, or a file, that another device took out, it is held.
-//  2. Otherwise it is sent. If the marker then shows that it came with a backup, what it undid is put back.
+//  2. So it is if a backup that has been put back is known to have an older copy of it, and has not yet written that.
+//  3. Otherwise it is sent. If the marker then shows that it came with a backup, what it undid is put back.
+//     If the marker leaves that in doubt, both are kept.
 
-const bringsBack = "it is like an earlier version, and would bring back what someone has since taken out"
+const (
+	lateCopy   = "it is like an earlier version, and may be a late part of the backup that was put back"
+	keptBeside = "it is what the file beside it had before that went back to an earlier version, which may have been the work of a backup"
+)
 
 // undoing is what a file undoes by going back to an earlier version.
 type undoing struct {
-	// to is that version.
-	to item.ID
+	reversal
 	// others is set if another device's work is undone.
 	others bool
 }
 
-// undone is what a version that was sent under rule 2 replaced, and the marker's generation from when the file had that.
+// undone is what a version that was sent under rule 3 replaced.
 type undone struct {
-	_          struct{} `cbor:",toarray"`
-	Version    item.ID
+	_ struct{} `cbor:",toarray"`
+	// Version is zero for a deletion.
+	Version item.ID
+	// Generation is the marker's from when the file had that, and Written the time at which the file was last written before.
 	Generation uint64
+	Written    int64
 	// Old is set if the file came with an earlier date than the one that it replaced, which no save gives it.
 	Old bool
 }
@@ -44,7 +52,7 @@ func (f *folder) findUndoing(u *upload) *undoing {
 	if u.isBackdated() || slices.Contains(f.index.whoHad(u.sum, f.scope), vault.Doc{Scope: f.scope, Resource: u.was.Resource}) {
 		versions, budget = maxOldVersions, max(maxBaseSearch, 2*u.stamp.Size)
 	}
-	others, past := false, set[item.ID]{u.was.Version: {}}
+	past := set[item.ID]{u.was.Version: {}}
 	for _, revision := range slices.Backward(f.node().Reader.History(f.scope.Space, u.was.Resource)) {
 		if !past.has(revision.ID) {
 			continue
@@ -56,13 +64,13 @@ func (f *folder) findUndoing(u *upload) *undoing {
 			if budget -= u.stamp.Size; budget < 0 {
 				break
 			} else if f.hasContent(u.was.Resource, revision.ID, u.stamp.Size, u.sum) {
-				return &undoing{revision.ID, others}
+				back := reversal{Resource: u.was.Resource, Version: revision.ID}
+				return &undoing{back, f.othersChanged(back, u.was.Version)}
 			}
 		}
 		if versions--; versions == 0 {
 			break
 		}
-		others = others || revision.Author != f.device()
 	}
 	return nil
 }
@@ -70,111 +78,120 @@ func (f *folder) findUndoing(u *upload) *undoing {
 // isBackdated reports whether a file has an earlier date than the one that it has replaced.
 func (u *upload) isBackdated() bool { return u.stamp.Modified < u.was.Stamp.Modified }
 
-// holdUndoing applies rule 1. A held file that is edited stays held for as long as it has any of the words that came back.
-func (f *folder) holdUndoing(u *upload) {
-	var from item.ID
-	if r := f.index.records[held][u.key]; u.undoes != nil && u.undoes.others {
-		from = u.undoes.to
-	} else if r != nil {
-		from = r.Version
-	}
-	if u.was == nil && f.isTakenAway(u) || u.was != nil && from != (item.ID{}) && f.bringsBack(u, from) {
-		f.hold(u, heldError{reason: bringsBack})
-		noted := *f.index.records[held][u.key]
-		noted.Version = from
-		f.index.put(noted)
-		f.OnHold(f.scope)
-	}
-}
-
-// bringsBack reports whether a file has a word of an earlier version more often than its record's version has.
-// What cannot be compared as text does.
-func (f *folder) bringsBack(u *upload, earlier item.ID) bool {
-	now, then, file := f.wordsOf(u.was.Resource, u.was.Version), f.wordsOf(u.was.Resource, earlier), countWords(u.data)
-	if now == nil || then == nil || u.data == nil || file == nil {
-		return true
-	}
-	for word, n := range then {
-		if min(n, file[word]) > now[word] {
-			return true
-		}
-	}
-	return false
-}
-
-// wordsOf returns nil unless a version can be read, and is text of a size that is kept in memory.
-func (f *folder) wordsOf(resource item.ResourceID, version item.ID) map[uint64]int {
-	content, err := f.vault().Open(f.scope, resource, version)
-	if err != nil || content.Entry.Size > maxBuffered {
+// deletedAs returns what is remembered of a deleted document's file, if a new file has its name and its bytes.
+func (f *folder) deletedAs(u *upload) *record {
+	r := f.index.records[departed][key(u.sum[:])]
+	if u.was != nil || u.stamp.Size == 0 || r == nil || r.Name != path.Base(u.name) || r.Resource == (item.ResourceID{}) || f.catalog.docs[r.Resource] != nil {
 		return nil
 	}
-	text, err := io.ReadAll(content)
-	if err != nil {
-		return nil
-	}
-	return countWords(text)
+	return r
 }
 
-func countWords(content []byte) map[uint64]int {
-	if bytes.IndexByte(content, 0) >= 0 {
-		return nil
-	}
-	counts := map[uint64]int{}
-	for _, word := range phrases(content, 1) {
-		counts[word]++
-	}
-	return counts
-}
-
-// isTakenAway reports whether a new file has the name and the bytes that a document once had, which another
-// device has since deleted, or renamed and changed. It has not if the folder still has those bytes, as it has a template's.
-func (f *folder) isTakenAway(u *upload) bool {
-	return slices.ContainsFunc(f.index.whoHad(u.sum, f.scope), func(doc vault.Doc) bool {
-		now, err := f.vault().Stat(f.scope, doc.Resource, item.ID{})
-		if err != nil || now.Author == f.device() || now.Action == document.MovedAway {
-			return false
-		}
-		log, _ := f.vault().Log(f.scope, doc.Resource) // what cannot be read was not this file
-		return slices.ContainsFunc(log, func(r vault.Revision) bool {
-			return r.Path == u.name && r.Size == u.stamp.Size && f.hasContent(doc.Resource, r.Version, r.Size, u.sum)
-		})
-	}) && !slices.ContainsFunc(f.index.all(tracked), func(r *record) bool { return r.Sum == u.sum })
-}
-
-// undid returns what an upload's record is to say for rule 2. It says so until the file is written again.
-func (u *upload) undid(allowed bool) *undone {
-	switch {
-	case u.undoes != nil && u.wrote != nil && !allowed:
-		return &undone{Version: u.was.Version, Generation: u.was.Generation, Old: u.isBackdated()}
-	case u.was != nil && u.was.Stamp == u.stamp && u.was.Sum == u.sum:
-		return u.was.Undid
+// undoneBy returns what sending an upload would undo, or nil.
+func (f *folder) undoneBy(u *upload) *undone {
+	if u.undoes != nil {
+		return &undone{Version: u.was.Version, Generation: u.was.Generation, Written: u.was.Stamp.Changed, Old: u.isBackdated()}
+	} else if r := f.deletedAs(u); r != nil {
+		return &undone{Generation: r.Generation, Written: r.Stamp.Changed} // An old date shows nothing: the trash keeps it.
 	}
 	return nil
 }
 
-// putBackUndone applies rule 2 at the end of a restore. A copy writes each file once, so a file
-// that it has written since the undoing, or has left alone for longer than a copy lasts, was the user's save.
+// judgeUndoing gives an upload what rules 1 and 2 need.
+func (f *folder) judgeUndoing(u *upload) {
+	if u.undoes != nil {
+		u.reversals = append(u.reversals, &u.undoes.reversal)
+	} else if u.was == nil {
+		u.back = f.findTakenAway(u)
+	}
+	if undid := f.undoneBy(u); undid != nil && f.Restored.covers(undid.Generation) {
+		if u.objection = lateCopy; u.undoes != nil {
+			u.back = &u.undoes.reversal
+		}
+	}
+}
+
+// undid returns what an upload's record is to say for rule 3. It says so until the file is written again.
+func (f *folder) undid(u *upload) *undone {
+	if u.was != nil && u.was.Stamp == u.stamp && u.was.Sum == u.sum {
+		return u.was.Undid
+	} else if u.wrote != nil && !f.allowed.has(u.key) {
+		return f.undoneBy(u)
+	}
+	return nil
+}
+
+// putBackUndone applies rule 3 at the end of a restore. A copy writes each file once, so a file that it has written
+// since the undoing was the user's save. One with a new date is known to be the copy's only if that has written every file.
 func (f *folder) putBackUndone() error {
+	var undid []*record
+	oldest := int64(math.MaxInt64) // of the files that the backup has as they are
 	for k, r := range f.index.records[tracked] {
-		_, gone := f.missing[k]
-		c, recent := f.changes[k], f.restore.began.Sub(time.Unix(0, r.Stamp.Changed)) < maxRestore
-		if r.Undid == nil || r.Undid.Generation <= f.restore.generation || gone || c != nil && c.stamp != r.Stamp || !recent && !r.Undid.Old || f.level < authority.Write {
+		now := r.Stamp
+		if _, gone := f.missing[k]; gone {
 			continue
+		} else if c := f.changes[k]; c != nil {
+			now = c.stamp
 		}
-		content, err := f.vault().Open(f.scope, r.Resource, r.Undid.Version)
-		if errors.Is(err, vault.ErrNotFound) {
-			continue // it has been erased
-		} else if err != nil {
-			return err
+		if r.Generation <= f.restore.generation {
+			oldest = min(oldest, now.Changed)
+		} else if r.Undid != nil && r.Undid.Generation > f.restore.generation && now == r.Stamp && f.level >= authority.Write {
+			undid = append(undid, r)
 		}
-		w := vault.Write{Resource: r.Resource, Parents: []item.ID{r.Version}, Time: content.Entry.Time, Action: document.Restored}
-		if _, err := f.vault().Put(f.ctx, f.scope, w, content); err != nil && !errors.Is(err, vault.ErrMoved) {
+	}
+	for _, r := range undid {
+		var err error
+		if r.Undid.Old || oldest > r.Undid.Written {
+			err = f.putBack(r)
+		} else if r.Undid.Version != (item.ID{}) {
+			err = f.keepBeside(r)
+		}
+		if err != nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrMoved) { // It may have been erased.
 			return err
 		}
 		mended := *r
 		mended.Undid = nil
 		f.index.put(mended)
-		f.written, f.gaveWay[r.Name] = append(f.written, r.Resource), time.Now()
 	}
 	return nil
+}
+
+// putBack gives a document what its file undid.
+func (f *folder) putBack(r *record) (err error) {
+	if r.Undid.Version == (item.ID{}) {
+		_, err = f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{r.Version})
+	} else if content, unread := f.vault().Open(f.scope, r.Resource, r.Undid.Version); unread != nil {
+		return unread
+	} else {
+		w := vault.Write{Resource: r.Resource, Parents: []item.ID{r.Version}, Time: content.Entry.Time, Action: document.Restored}
+		_, err = f.vault().Put(f.ctx, f.scope, w, content)
+	}
+	if err == nil {
+		f.written, f.gaveWay[r.Name] = append(f.written, r.Resource), time.Now()
+	}
+	return err
+}
+
+// keepBeside writes what a file undid next to it. That is held, since the user may have taken its words out on purpose.
+func (f *folder) keepBeside(r *record) error {
+	name := conflictName(r.Name, sum(r.Undid.Version))
+	d := &download{task: task{name: name}, doc: listed{resource: r.Resource, version: r.Undid.Version}, temp: tempName()}
+	if each(f.disk, []*download{d}, false, f.stage); d.err != nil {
+		return d.err
+	}
+	f.index.put(record{Kind: held, Name: name, Sum: d.sum, Hold: &hold{Reason: keptBeside}})
+	err := f.flush(unsynced{path.Join(path.Dir(name), d.temp): name})
+	each(f.disk, []*download{d}, false, func(d *download, in dir, base string) error {
+		defer in.discard(d.temp)
+		if err != nil {
+			return err
+		}
+		return place(d, in, base)
+	})
+	f.unsynced.entry(name)
+	f.hint(name)
+	if errors.Is(d.err, errOccupied) { // by an earlier try
+		return nil
+	}
+	return cmp.Or(err, d.err)
 }

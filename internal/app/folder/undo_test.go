@@ -1,9 +1,10 @@
 package folder_test
 
 import (
-	"maps"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -44,19 +45,20 @@ func TestASearchAndReplaceOverAFolderIsNoBackup(t *testing.T) {
 
 // Each file has been dealt with before the next is copied.
 func TestABackupUndoesNothingHoweverSlowlyItIsCopied(t *testing.T) {
-	_, ann, bob := pair(t, files{"redacted": "Robin told us.", "extended": "It rained.", "deleted": "Call Robin.", "own": "Kim told us."})
+	_, ann, bob := pair(t, files{"redacted": "Robin told us.", "extended": "It rained.", "deleted": "Call Robin.", "own": "Kim told us.", "dropped": "Call Kim."})
 	old := ann.backUp()
 	want := files{"redacted": "A clerk told us.", "extended": "It rained. Ships waited.", "own": "A porter told us."}
 	bob.save(files{"redacted": want["redacted"], "extended": want["extended"]})
 	bob.remove("deleted")
 	ann.save(files{"own": want["own"]})
+	ann.remove("dropped")
 	settle(want, ann, bob)
 
 	for _, name := range []string{"deleted", "redacted"} {
 		old.putBack(ann, false, name)
 		ann.awaitProblem(client.ProblemHeld, name)
 	}
-	for _, name := range []string{"extended", "own"} {
+	for _, name := range []string{"extended", "own", "dropped"} {
 		old.putBack(ann, false, name)
 		bob.awaitFile(name, old.files[name])
 	}
@@ -65,7 +67,10 @@ func TestABackupUndoesNothingHoweverSlowlyItIsCopied(t *testing.T) {
 	ann.Start()
 	settle(want, ann, bob)
 	bob.wantVersions("redacted", 2)
-	bob.wantDocuments(append(slices.Collect(maps.Keys(want)), "deleted")...)
+	docs := must(bob.List(t.Context(), "news", client.ListOptions{Deleted: true}))
+	if docs = slices.DeleteFunc(docs, func(d client.Document) bool { return strings.HasPrefix(d.Path, "dropped") }); len(docs) != len(want)+1 {
+		t.Errorf("the documents are %+v", docs)
+	}
 }
 
 func TestAFileThatBringsBackWhatAColleagueTookOutIsHeld(t *testing.T) {
@@ -104,7 +109,138 @@ func TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup(t *testing.T) {
 	ann.Stop()
 	ann.save(first)
 	ann.Start()
-	converge(func(got files) bool {
-		return got["a"] == first["a"] && got["b"] == first["b"] && got["c"] == first["c"]
-	}, ann, bob)
+	settle(first, ann, bob)
+}
+
+func TestAHoldForARedactionFollowsTheFile(t *testing.T) {
+	const named, redacted = "Robin told us about the port.", "A clerk told us about the port."
+	for how, then := range map[string]func(*desk){
+		"renamed":            func(d *desk) { d.rename("story", "other") },
+		"renamed and edited": func(d *desk) { d.rename("story", "other"); d.save(files{"other": named + " Twice."}) },
+		"saved and renamed":  func(d *desk) { d.replace("story", named+" Twice."); d.rename("story", "other") },
+		"copied":             func(d *desk) { d.save(files{"other": named}) },
+	} {
+		for what, redact := range map[string]func(*desk) files{
+			"reworded": func(d *desk) files { d.save(files{"story": redacted}); return files{"story": redacted} },
+			"deleted":  func(d *desk) files { d.remove("story"); return files{} },
+		} {
+			t.Run(how+"/"+what, func(t *testing.T) {
+				_, ann, bob := pair(t, files{"story": named})
+				want := redact(bob)
+				settle(want, ann, bob)
+				ann.save(files{"story": named})
+				ann.awaitProblem(client.ProblemHeld, "story")
+				then(ann)
+				ann.awaitProblem(client.ProblemHeld, "other")
+				ann.awaitUnsaved(0)
+				settle(want, bob)
+				if ann.remove("other"); how == "copied" {
+					ann.remove("story")
+				}
+				settle(want, ann, bob)
+
+				// It is known again when it comes out of the trash.
+				ann.save(files{"third": named})
+				ann.awaitProblem(client.ProblemHeld, "third")
+			})
+		}
+	}
+}
+
+func TestAFileThatIsRenamedAsItGoesBackIsHeld(t *testing.T) {
+	_, ann, bob := pair(t, files{"story": "Robin told us."})
+	bob.save(files{"story": "A clerk told us."})
+	settle(files{"story": "A clerk told us."}, ann, bob)
+	ann.Stop()
+	ann.save(files{"story": "Robin told us."})
+	ann.rename("story", "other")
+	ann.Start()
+	ann.awaitProblem(client.ProblemHeld, "other")
+}
+
+func TestUndoingYourOwnEditIsSentIfNoColleagueTookItsWordsOut(t *testing.T) {
+	const first, named = "A clerk said so.", "Robin said so."
+	for how, colleague := range map[string]func(*desk) (name, text string){
+		"renamed": func(d *desk) (string, string) { d.rename("story", "other"); return "other", named },
+		"added": func(d *desk) (string, string) {
+			d.save(files{"story": named + " Twice."})
+			return "story", named + " Twice."
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"story": first})
+			ann.save(files{"story": named})
+			settle(files{"story": named}, ann, bob)
+			name, text := colleague(bob)
+			settle(files{name: text}, ann, bob)
+			ann.save(files{name: first})
+			settle(files{name: first}, ann, bob)
+		})
+	}
+}
+
+func TestAMarkerThatComesAloneOverwritesNothingAndSendsNothing(t *testing.T) {
+	start, named := files{"story": "A clerk told us.", "same": "Notes."}, files{"story": "Robin told us.", "same": "Notes."}
+	_, ann, bob := pair(t, start)
+	old := ann.backUp()
+	ann.save(files{"story": named["story"]})
+	settle(named, ann, bob)
+	ann.save(files{"story": start["story"]})
+	settle(start, ann, bob)
+	old.putBack(ann, false, folder.MarkerName)
+	ann.awaitProblem(client.ProblemHeld, "story (conflict")
+	converge(having(start["story"], named["story"], start["same"]), ann)
+	settle(start, bob)
+	bob.wantVersions("story", 3)
+}
+
+func TestACopyThatStallsAfterItsMarkerUndoesNothing(t *testing.T) {
+	_, ann, bob := pair(t, files{"early": "It rained.", "late": "Kim told us.", "dropped": "Call Kim."})
+	old, want := ann.backUp(), files{"early": "It rained. Ships waited.", "late": "A porter told us."}
+	ann.save(want)
+	ann.remove("dropped")
+	settle(want, ann, bob)
+	old.putBack(ann, false, folder.MarkerName, "early")
+	ann.awaitProblem(client.ProblemRestored, "early")
+	settle(want, ann, bob)
+	for _, name := range []string{"late", "dropped"} {
+		old.putBack(ann, false, name)
+		ann.awaitProblem(client.ProblemHeld, name)
+		ann.remove(name)
+	}
+	settle(want, ann, bob)
+	bob.wantVersions("late", 2)
+}
+
+func TestACheckoutThatBringsAnOlderMarkerIsAnEdit(t *testing.T) {
+	if _, err := exec.LookPath("git"); err != nil {
+		t.Skip("it needs git")
+	}
+	_, ann, bob := pair(t, files{"story": "They met."})
+	git := func(args ...string) {
+		cmd := exec.CommandContext(t.Context(), "git", append([]string{"-C", ann.dir, "-c", "user.name=Ann", "-c", "user.email=ann@example.org"}, args...)...)
+		cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "GIT_CONFIG_NOSYSTEM=1"}
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("git %s: %v: %s", args[0], err, out)
+		}
+	}
+	git("init")
+	git("add", "-A")
+	git("commit", "-m", "A draft")
+	old := ann.backUp()
+	rewrite := func() {
+		ann.save(files{"story": "They met in secret."})
+		settle(files{"story": "They met in secret."}, bob)
+		ann.awaitUnsaved(0)
+	}
+
+	// The same bytes from a backup are no edit.
+	rewrite()
+	old.putBack(ann, false, folder.MarkerName, "story")
+	ann.awaitProblem(client.ProblemRestored, "story")
+	ann.awaitFile("story", "They met in secret.")
+	ann.awaitUnsaved(0)
+
+	git("checkout", "--force", "HEAD")
+	settle(files{"story": "They met."}, bob)
 }
