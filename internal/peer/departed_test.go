@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -86,5 +88,43 @@ func TestRetiringADeviceChangesNeitherANameNorALimitOnHistory(t *testing.T) {
 			must(n.editor.SetRetention(ctx, client.Retention{Space: "paper", Days: 7}))(t)
 			until(t, "a later limit", keeps(n.editor, 7))
 		})
+	}
+}
+
+// A device that is catching up has another's limit before it has its own lifting of it back.
+func TestRepeatingAnOldLimitDoesNotReplaceItsLifting(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	must(n.editor.SetRetention(ctx, client.Retention{Space: "paper", Days: 1}))(t)
+	must(n.editor.SetRetention(ctx, client.Retention{Space: "paper"}))(t)
+	root := catalog.RootOf(must(n.editor.Running.Names.Space("paper"))(t))
+	must(0, n.editor.Running.Retention.Catalog.WriteNote(root, note.Retention{Days: 1, Revision: 1}))(t) // as Adopt would
+	if limit := must(n.editor.Retention(ctx, "paper"))(t); limit.Days != 0 {
+		t.Errorf("the limit is back at %d days", limit.Days)
+	}
+}
+
+// Version 0.4.0 counted a revision without the notes of devices that had been retired.
+func TestWhatAnOwnerChoseAfterARetirementOutranksTheRetiredDevicesWord(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	laptop := linkedDevice(t, n.editor)
+	until(t, "the renaming", func() bool { _, err := laptop.Rename(ctx, "paper/probe", "bob"); return err == nil })
+	must(laptop.Rename(ctx, "paper/bob", "bob-the-source"))(t)
+	until(t, "the limit", func() bool {
+		_, err := laptop.SetRetention(ctx, client.Retention{Space: "paper"})
+		return err == nil
+	})
+	root, notes := catalog.RootOf(must(n.editor.Running.Names.Space("paper"))(t)), n.editor.Running.Retention.Catalog
+	named := func(name string) bool {
+		return slices.ContainsFunc(must(n.editor.Scopes(ctx, ""))(t), func(s client.Scope) bool { return s.Name == name })
+	}
+	until(t, "word of both", func() bool { return named("bob-the-source") && len(notes.Vault.Topics(root, "retention")) > 0 })
+	laptop.Stop()
+	must(n.editor.RetireDevice(ctx, client.RetireRequest{Device: laptop.Self.Device}))(t)
+
+	group := must(n.editor.Running.Names.ReadableScope("paper/bob-the-source"))(t)
+	must(notes.Vault.SetNote(root, "retention", note.Marshal(note.Retention{Days: 30, Revision: 1})))(t)
+	must(0, notes.WriteNote(group, note.Name{Path: []string{"paper", "neutral"}, Revision: 1}))(t)
+	if days := must(n.editor.Retention(ctx, "paper"))(t).Days; days != 30 || !named("neutral") {
+		t.Errorf("the limit is %d days, and the owner's name for the group holds: %t", days, named("neutral"))
 	}
 }

@@ -179,6 +179,7 @@ func (c *Catalog) Lineage(scope vault.Scope) (line []authority.ScopeID) {
 // Authored is a note with the device that wrote it.
 type Authored[N note.Note] struct {
 	Author identity.DeviceID
+	Topic  string
 	Note   N
 	// Heads are the authority heads that the device held.
 	Heads []authority.RecordID
@@ -186,12 +187,28 @@ type Authored[N note.Note] struct {
 
 // ReadNotes returns the well-formed notes of one topic in a scope, the newest first.
 func ReadNotes[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[N], error) {
-	var topic N
-	stored, err := v.Notes(scope, topic.Topic())
+	var zero N
+	return readTopic[N](v, scope, zero.Topic())
+}
+
+// ReadNotesUnder returns those too whose topic is that one, a slash and more.
+func ReadNotesUnder[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[N], error) {
+	var zero N
+	topics := v.Topics(scope, zero.Topic()+"/")
+	all, failed := ReadNotes[N](v, scope)
+	for _, topic := range topics {
+		notes, err := readTopic[N](v, scope, topic)
+		all, failed = append(all, notes...), cmp.Or(failed, err)
+	}
+	return all, failed
+}
+
+func readTopic[N note.Note](v *vault.Vault, scope vault.Scope, topic string) ([]Authored[N], error) {
+	stored, err := v.Notes(scope, topic)
 	notes := make([]Authored[N], 0, len(stored))
 	for _, s := range stored {
 		if n, err := note.Unmarshal[N](s.Value); err == nil {
-			notes = append(notes, Authored[N]{s.Author, n, s.Heads})
+			notes = append(notes, Authored[N]{s.Author, topic, n, s.Heads})
 		}
 	}
 	return notes, err
@@ -205,12 +222,12 @@ func (c *Catalog) WriteNote(scope vault.Scope, n note.Note) error {
 }
 
 // adminsNames returns the name notes of a scope whose authors were its admins when they wrote them.
-func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (believed []note.Name) {
+func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (believed []Authored[note.Name]) {
 	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) {
 		for _, n := range notes {
 			if g.HadLevel(n.Author, scope.ID, authority.Admin, n.Heads) &&
 				(n.Note.Revision < note.RevisionBound || g.DeviceLevel(n.Author, scope.ID) == authority.Admin) {
-				believed = append(believed, n.Note)
+				believed = append(believed, n)
 			}
 		}
 	})
@@ -218,6 +235,7 @@ func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (b
 }
 
 // NameNote picks the note that names a scope: the latest revision by someone who was an admin then. With none, the oldest note stands.
+// One that an admin wrote knowing that another's author had gone is later than that, whatever their revisions.
 func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 	notes, _ := ReadNotes[note.Name](c.Vault, scope) // without a key there is no name
 	if len(notes) == 0 {
@@ -227,7 +245,16 @@ func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 	if len(believed) == 0 {
 		return notes[len(notes)-1].Note
 	}
-	return slices.MaxFunc(believed, func(a, b note.Name) int { return cmp.Compare(a.Revision, b.Revision) })
+	_ = c.Node.Graph(scope.Space, func(g *authority.Graph) {
+		if kept := slices.DeleteFunc(slices.Clone(believed), func(n Authored[note.Name]) bool {
+			return g.DeviceLevel(n.Author, scope.ID) != authority.Admin && slices.ContainsFunc(believed, func(later Authored[note.Name]) bool {
+				return !g.HadLevel(n.Author, scope.ID, authority.Admin, slices.Concat(n.Heads, later.Heads))
+			})
+		}); len(kept) > 0 { // Admins can have removed each other.
+			believed = kept
+		}
+	})
+	return slices.MaxFunc(believed, func(a, b Authored[note.Name]) int { return cmp.Compare(a.Note.Revision, b.Note.Revision) }).Note
 }
 
 // ForSource reports whether a space is shared with a source, and whether any
@@ -236,7 +263,7 @@ func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 func (c *Catalog) ForSource(space authority.SpaceID) (is, known bool) {
 	notes, _ := ReadNotes[note.Name](c.Vault, RootOf(space)) // a group's reader may have none
 	believed := c.adminsNames(RootOf(space), notes)
-	return slices.ContainsFunc(believed, func(n note.Name) bool { return n.Discreet }), len(believed) > 0
+	return slices.ContainsFunc(believed, func(n Authored[note.Name]) bool { return n.Note.Discreet }), len(believed) > 0
 }
 
 // KnownForSource is the first answer of ForSource, from the cache.

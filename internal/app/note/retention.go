@@ -1,5 +1,7 @@
 package note
 
+import "fmt"
+
 // Retention limits how long superseded versions are kept. An owner writes it on the space itself.
 type Retention struct {
 	// Days is zero for no limit.
@@ -8,8 +10,14 @@ type Retention struct {
 	Revision uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-// Topic implements [Note].
-func (Retention) Topic() string { return "retention" }
+// Topic implements [Note]. Each word has a topic of its own, so a device that has forgotten what it said cannot replace that with an older word.
+// Earlier releases wrote them all under that of the zero value.
+func (r Retention) Topic() string {
+	if r == (Retention{}) {
+		return "retention"
+	}
+	return fmt.Sprintf("retention/%d/%d", r.Revision, r.Days)
+}
 
 // KeepsMore reports whether r keeps versions for longer than another.
 func (r Retention) KeepsMore(than Retention) bool {

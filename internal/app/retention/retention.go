@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,13 +13,11 @@ import (
 	"harborline/internal/app/comments"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/naming"
-	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
-	"harborline/schema"
 )
 
 const (
@@ -44,7 +41,7 @@ type Service struct {
 	Names    *naming.Resolver
 	Comments *comments.Service
 
-	// setting is held while this device's note of a limit is worked out and written.
+	// setting is held while a new limit is numbered and written.
 	setting sync.Mutex
 	// settled has how each document stood when a sweep last left nothing to do in it. A sweep holds sweeping.
 	sweeping sync.Mutex
@@ -76,7 +73,8 @@ func (s *Service) Sweep(ctx context.Context, now time.Time) (failed error) {
 	for _, space := range s.Node.Spaces() {
 		policy := vault.Retention{Now: now, Before: s.Comments.Outlast}
 		if s.Catalog.Owns(space) {
-			policy.KeepFor = time.Duration(s.limit(space).Days) * day
+			limit, err := s.limit(space)
+			policy.KeepFor, failed = time.Duration(limit.Days)*day, errors.Join(failed, err)
 		}
 		for _, id := range s.Catalog.ReadableScopes(space) {
 			in := vault.Scope{Space: space, ID: id}
@@ -125,80 +123,4 @@ func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retent
 		}
 	}
 	return failed
-}
-
-// limit returns the latest word of an owner. That of a device which is no longer an owner's can lift or lengthen
-// a limit, but not set or shorten one: nothing shows that it was written in time, and what a limit erases is gone.
-func (s *Service) limit(space authority.SpaceID) (latest note.Retention) {
-	notes, _ := catalog.ReadNotes[note.Retention](s.Vault, catalog.RootOf(space)) // with none, everything is kept
-	var former []note.Retention
-	_ = s.Node.Graph(space, func(g *authority.Graph) {
-		for _, n := range notes {
-			switch {
-			case n.Note.Days > maxKeepDays || !g.OwnerAt(n.Author, n.Heads):
-			case !g.IsOwner(n.Author):
-				former = append(former, n.Note)
-			case n.Note.Revision > latest.Revision || n.Note.Revision == latest.Revision && n.Note.KeepsMore(latest):
-				latest = n.Note
-			}
-		}
-	})
-	inForce := latest
-	for _, n := range former {
-		if n.Revision >= inForce.Revision && n.Revision < note.RevisionBound {
-			if latest.Revision = max(latest.Revision, n.Revision); n.KeepsMore(latest) {
-				latest.Days = n.Days
-			}
-		}
-	}
-	return latest
-}
-
-// Adopt repeats a limit that another of this owner's devices has set. That shows it to have been set in time, so it outlasts that device.
-func (s *Service) Adopt(space authority.SpaceID) error {
-	s.setting.Lock()
-	defer s.setting.Unlock()
-	limit := s.limit(space)
-	if limit.Days == 0 || !s.Catalog.Owns(space) {
-		return nil
-	}
-	notes, _ := catalog.ReadNotes[note.Retention](s.Vault, catalog.RootOf(space)) // the limit is from one
-	own, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
-		return slices.ContainsFunc(notes, func(n catalog.Authored[note.Retention]) bool {
-			return n.Note == limit && g.IsOwner(n.Author) && g.SamePerson(n.Author, s.Catalog.Device.ID())
-		}), nil
-	})
-	if !own {
-		return nil
-	}
-	return s.Catalog.WriteNote(catalog.RootOf(space), limit)
-}
-
-// Limit returns how long a space keeps superseded versions.
-func (s *Service) Limit(text string) (schema.Retention, error) {
-	space, err := s.Names.Space(text)
-	if err == nil {
-		_, err = s.Names.ReadableScope(text)
-	}
-	return schema.Retention{Space: space.String(), Days: int(s.limit(space).Days)}, err
-}
-
-// SetLimit changes that. It takes an owner.
-func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Retention, error) {
-	if req.Days < 0 || req.Days > maxKeepDays {
-		return req, schema.Errorf(schema.CodeInvalid, "versions cannot be kept for %d days", req.Days).WithHint("give 1 to %d days, or all", maxKeepDays)
-	}
-	space, err := s.Names.Space(req.Space)
-	if err != nil {
-		return req, err
-	} else if !s.Catalog.Owns(space) {
-		return req, schema.Errorf(schema.CodeForbidden, "only an owner can limit how long versions are kept").WithHint("`harborline who SPACE` lists the owners")
-	}
-	req.Space = space.String()
-	s.setting.Lock()
-	defer s.setting.Unlock()
-	if err := s.Catalog.WriteNote(catalog.RootOf(space), note.Retention{Days: uint32(req.Days), Revision: s.limit(space).Revision + 1}); err != nil {
-		return req, err
-	}
-	return req, s.Node.Sync(ctx)
 }

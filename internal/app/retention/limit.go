@@ -1,0 +1,116 @@
+package retention
+
+import (
+	"context"
+	"slices"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/note"
+	"harborline/internal/authority"
+	"harborline/schema"
+)
+
+// word is what one device has said of a space's limit.
+type word = catalog.Authored[note.Retention]
+
+func (s *Service) words(space authority.SpaceID) ([]word, error) {
+	return catalog.ReadNotesUnder[note.Retention](s.Vault, catalog.RootOf(space))
+}
+
+// limit fails if a note cannot be read for now, since that one may lift it.
+func (s *Service) limit(space authority.SpaceID) (note.Retention, error) {
+	words, err := s.words(space)
+	if err != nil {
+		return note.Retention{}, err
+	}
+	return catalog.InGraph(s.Node, space, func(g *authority.Graph) (note.Retention, error) { return inForce(g, words), nil })
+}
+
+// inForce returns the latest word of an owner. That of a device which is no longer an owner's can lift or lengthen
+// a limit, but not set or shorten one: nothing shows that it was written in time, and what a limit erases is gone.
+func inForce(g *authority.Graph, words []word) (latest note.Retention) {
+	var former, unnumbered []word
+	for _, w := range words {
+		switch {
+		case w.Note.Days > maxKeepDays || !g.OwnerAt(w.Author, w.Heads):
+			continue
+		case !g.IsOwner(w.Author):
+			former = append(former, w)
+			continue
+		case w.Note.Revision > latest.Revision || w.Note.Revision == latest.Revision && w.Note.KeepsMore(latest):
+			latest = w.Note
+		}
+		if w.Topic != w.Note.Topic() { // An earlier release wrote it, and counted its revision without the former owners' words.
+			unnumbered = append(unnumbered, w)
+		}
+	}
+	least := latest.Revision
+	for _, w := range former {
+		outlived := slices.ContainsFunc(unnumbered, func(later word) bool { return !g.OwnerAt(w.Author, slices.Concat(w.Heads, later.Heads)) })
+		if !outlived && w.Note.Revision >= least && w.Note.Revision < note.RevisionBound {
+			if latest.Revision = max(latest.Revision, w.Note.Revision); w.Note.KeepsMore(latest) {
+				latest.Days = w.Note.Days
+			}
+		}
+	}
+	return latest
+}
+
+// Adopt repeats a limit that another of this owner's devices has set. That shows it to have been set in time, so it outlasts that device.
+func (s *Service) Adopt(space authority.SpaceID) error {
+	if !s.Catalog.Owns(space) {
+		return nil
+	}
+	words, err := s.words(space)
+	if err != nil {
+		return err
+	}
+	var limit note.Retention
+	own, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
+		limit = inForce(g, words)
+		return limit.Days != 0 && slices.ContainsFunc(words, func(w word) bool {
+			return w.Note == limit && g.IsOwner(w.Author) && g.SamePerson(w.Author, s.Catalog.Device.ID())
+		}), nil
+	})
+	if !own {
+		return nil
+	}
+	return s.Catalog.WriteNote(catalog.RootOf(space), limit)
+}
+
+// Limit returns how long a space keeps superseded versions.
+func (s *Service) Limit(text string) (schema.Retention, error) {
+	space, err := s.Names.Space(text)
+	if err == nil {
+		_, err = s.Names.ReadableScope(text)
+	}
+	if err != nil {
+		return schema.Retention{}, err
+	}
+	limit, err := s.limit(space)
+	return schema.Retention{Space: space.String(), Days: int(limit.Days)}, err
+}
+
+// SetLimit changes that. It takes an owner.
+func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Retention, error) {
+	if req.Days < 0 || req.Days > maxKeepDays {
+		return req, schema.Errorf(schema.CodeInvalid, "versions cannot be kept for %d days", req.Days).WithHint("give 1 to %d days, or all", maxKeepDays)
+	}
+	space, err := s.Names.Space(req.Space)
+	if err != nil {
+		return req, err
+	} else if !s.Catalog.Owns(space) {
+		return req, schema.Errorf(schema.CodeForbidden, "only an owner can limit how long versions are kept").WithHint("`harborline who SPACE` lists the owners")
+	}
+	req.Space = space.String()
+	s.setting.Lock()
+	defer s.setting.Unlock()
+	old, err := s.limit(space)
+	if err != nil {
+		return req, err
+	}
+	if err := s.Catalog.WriteNote(catalog.RootOf(space), note.Retention{Days: uint32(req.Days), Revision: old.Revision + 1}); err != nil {
+		return req, err
+	}
+	return req, s.Node.Sync(ctx)
+}
