@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Apart, Ann corrects the name in a sentence and Bob corrects its last word. The sentence has an uncommon lower-case abbreviation before a capital.
+"""Apart, Ann corrects the name in a sentence and Bob corrects its last word. The sentence has an abbreviation that is also a common word, before a capital.
 Right: it is one sentence, so one save becomes a conflict copy, and no file says what neither of them wrote. --control: the word is written out."""
 import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
 from folders import tree, write
 from partition import *
 CONTROL = "--control" in sys.argv
-def story(who, what): return f"{who} told the {'deputy' if CONTROL else 'dep.'} Prime Minister that he was {what}.\n"
+def story(who, what): return f"{who} told the {'managing' if CONTROL else 'man.'} Director that he was {what}.\n"
 hosts, (ann, bob) = network(1, "ann", "bob"); s = newsroom(ann, (bob, "write")); A, B = TMP + "/A", TMP + "/B"
 def agree(): return tree(A) == tree(B) and all(f["state"] == "in sync" for p in (ann, bob) for f in p.json("folder", "list"))
 write(A + "/story.md", story("Smith", "innocent")); ann.json("folder", "add", A, s); bob.json("folder", "add", B, s); until(lambda: "story.md" in tree(B) and agree(), "the first sync", 30)

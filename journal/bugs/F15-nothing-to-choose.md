@@ -6,8 +6,8 @@
 
 **Cause.** Two insertions at one place are a conflict, whatever the partial merge then keeps.
 
-**Fix.** If the losing text was typed, both only added paragraphs, and the result has them all, there is no copy (`merge.OnlyAdded`).
+**Fix.** If both only added paragraphs, and the result has them all, there is no copy (`merge.OnlyAdded`), whether the texts were typed or saved as files. Lines with no stop between them count as one paragraph, since they may be one sentence.
 
-**Test.** `TestParagraphsThatBothOnlyAddedNeedNoCopy`.
+**Test.** `TestParagraphsThatBothOnlyAddedNeedNoCopy`, `TestParagraphsThatBothAddedApartAreKeptWithNoCopy`, `TestLinesThatBothAddedToOneSentenceAreNoParagraphs`.
 
-**Cost.** None. Two saves of a file in synced folders that add at one place still make a copy.
+**Cost.** A join that conflicts also works out the partial merge.

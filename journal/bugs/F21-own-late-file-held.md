@@ -6,7 +6,9 @@
 
 **Cause.** If his own version, which was set aside, came back before the folder judged the file, that version's path counted as one that a document had left.
 
-**Fix.** Versions that are set aside have had no path (`loadPast`).
+About once in a hundred runs his edit became a conflict copy too. The folder had asked how fresh the scope was just before the new grant came, and was told of the records alone. It then took versions that were yet to come for lost.
+
+**Fix.** Versions that are set aside have had no path (`loadPast`). A pass asks for its level first, and for the freshness after that.
 
 **Test.** `TestRevocationTakesSyncedFilesAndLeavesUnsentWork`.
 

@@ -163,3 +163,10 @@ func (d *desk) scribble(random *rand.Rand, text string) {
 		_ = os.WriteFile(name, []byte(text), 0o644)
 	}
 }
+
+func TestParagraphsThatBothAddedApartAreKeptWithNoCopy(t *testing.T) {
+	const base, hers, his = "The vote was close.\n", "\nThe mayor would not comment.\n", "\nA new hearing is set.\n"
+	n, ann, bob := pair(t, files{"story.md": base})
+	n.apart(map[*desk]func(*desk){ann: saving(files{"story.md": base + hers}), bob: saving(files{"story.md": base + his})})
+	converge(func(got files) bool { return having(base+hers+his)(got) || having(base+his+hers)(got) }, ann, bob)
+}

@@ -167,7 +167,7 @@ var errNoSpace = errors.New("the scope has not come back to this device yet; `ha
 // pass does one round of work. An error pauses the folder.
 func (f *folder) pass() (err error) {
 	f.working()
-	f.standing = f.node().Freshness(f.scope.Space, f.scope.ID)
+	f.node().Budget.KeepScope(f.scope.Space, f.scope.ID, true)
 	m := f.inbox.take()
 	for _, call := range m.calls {
 		call()
@@ -180,6 +180,8 @@ func (f *folder) pass() (err error) {
 		return err
 	}
 	level, lost := f.access()
+	// Of a scope that is not held, the report speaks only of the records. So it is asked for after the level.
+	f.standing = f.node().Freshness(f.scope.Space, f.scope.ID)
 	if err := f.noteLevel(level, lost); err != nil {
 		return err
 	}

@@ -354,6 +354,7 @@ func (m *Manager) Remove(dir string) error {
 	if f != nil {
 		m.folders.Store(new(slices.DeleteFunc(slices.Clone(m.siblings()), func(other *folder) bool { return other == f })))
 		_ = f.close() // its index is about to go
+		f.node().Budget.KeepScope(f.scope.Space, f.scope.ID, slices.ContainsFunc(m.siblings(), func(other *folder) bool { return other.scope == f.scope }))
 	}
 	if err := m.settings.Delete(location); err != nil {
 		m.broken.Store(location, err)

@@ -194,7 +194,8 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 	default:
 		return true, nil
 	}
-	if !f.standing.State.Current() {
+	// The scope may have been lost during this pass, and its versions with it.
+	if level, _ := f.access(); level < authority.Read || !f.standing.State.Current() {
 		return false, errAwaited
 	}
 	base := r.Anchor

@@ -39,8 +39,14 @@ func Choices(name string, base, winner, kept, lost []byte) (edits []Edit) {
 // OnlyAdded reports whether both sides only added paragraphs to some prose, and kept has them all. Then a conflict copy would have nothing more.
 func OnlyAdded(name string, base, winner, kept, lost []byte) bool {
 	paragraphs := func(text []byte) (list []string) {
-		for _, line := range withoutGaps(lines(string(text))) {
-			list = append(list, strings.TrimSpace(line))
+		previous := ""
+		for line := range strings.Lines(string(text)) {
+			if line = strings.TrimSpace(line); line != "" && previous != "" && isWrapped(previous, "\n", line) {
+				list[len(list)-1] += "\n" + line
+			} else if line != "" {
+				list = append(list, line)
+			}
+			previous = line
 		}
 		return list
 	}

@@ -48,6 +48,11 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 		{"Smith told the Calif. Senate that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Smith told Yahoo! Finance that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Smith told Ald. Burke of Acme Bros. Shipping that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the dep. Prime Minister that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the act. Mayor and the exec. Director that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the environ. Agency that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Schmidt nannte den stellv. Minister unschuldig.", "Schmidt", "Meier", "unschuldig", "schuldig"},
+		{"Ruiz vive en la avda. Diagonal desde ayer.", "Ruiz", "Gil", "ayer", "mayo"},
 		{"They paid est. $40 million to three firms, incl. Acme, last year.", "paid", "owed", "last", "this"},
 		{"Er wurde am 3. Mai verurteilt.", "Er", "Sie", "verurteilt", "entlassen"},
 		{"“Did he pay?” Lund asked.", "pay", "lie", "Lund", "Berg"},
@@ -74,6 +79,8 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 func TestEditsToSeparateSentencesMerge(t *testing.T) {
 	check(t,
 		example{"a.md", "The port was sold. Workers struck.\n", "The port was leased. Workers struck.\n", "The port was sold. Nobody struck.\n", "The port was leased. Nobody struck.\n"},
+		example{"a.md", "It left the dock. Police came.", "It hit the dock. Police came.", "It left the dock. Police left.", "It hit the dock. Police left."},
+		example{"a.md", "Der Zug kam. Die Leute gingen.", "Der Bus kam. Die Leute gingen.", "Der Zug kam. Die Leute blieben.", "Der Bus kam. Die Leute blieben."},
 		example{"a.md", "港口关闭。工人罢工。", "港口开放。工人罢工。", "港口关闭。工人复工。", "港口开放。工人复工。"},
 		example{"a.md", "It rained.\n", "It snowed.\n", "It rained.\n\nShips waited.\n", "It snowed.\n\nShips waited.\n"},
 		example{"a.md", "It rained.\n", "It snowed.\n", "It rained. Ships waited.\n", "It snowed. Ships waited.\n"},
@@ -253,5 +260,18 @@ func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 				t.Errorf("%s: %+v stand against %q", name, choices, got)
 			}
 		}
+	}
+}
+
+func TestTheListOfWholeWordsCanBeSearched(t *testing.T) {
+	if !slices.IsSorted(wholeWords()) || !isWhole("dock") || isWhole("dep") {
+		t.Error("words.txt is not a sorted list of whole words")
+	}
+}
+
+func TestLinesThatBothAddedToOneSentenceAreNoParagraphs(t *testing.T) {
+	base, a, b := []byte("The judge was\naccused\n"), []byte("The judge was\nnever\naccused\n"), []byte("The judge was\nfalsely\naccused\n")
+	if OnlyAdded("a.md", base, a, []byte("The judge was\nnever\nfalsely\naccused\n"), b) {
+		t.Error("two changes to one sentence were mixed")
 	}
 }

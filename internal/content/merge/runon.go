@@ -1,14 +1,17 @@
 package merge
 
 import (
+	_ "embed"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 )
 
 // "He told the Calif. Senate" and "He told Smith. Police came" look alike, and no list has every
-// abbreviation. So a stop after a name ends a sentence for sure only before a word that begins sentences and is no name.
+// abbreviation. Nor does any tell "the dep. Prime Minister" from "the dock. Police came". So a stop ends a sentence for sure only
+// after a word that is known to be whole, or before a word that begins sentences and is no name.
 
 // openers are such words, in English, German, French, Spanish and Norwegian.
 var openers = strings.Fields(`a after also although an and another as at because before both but by despite during each for from he her here his how however
@@ -34,17 +37,35 @@ func mayRunOn(first, gap, second string) bool {
 	switch {
 	case word == "" || stop == '.' && (length > maxAbbreviation || slices.Contains(dates, word)):
 		return false
-	case !unicode.IsUpper(initial):
-		return stop == '.' && (slices.Contains(shortForms, word) || unicode.IsLetter(initial) && (unicode.IsDigit(next) || unicode.Is(unicode.Sc, next)))
+	case unicode.IsUpper(initial):
+	case stop != '.':
+		return false
+	case slices.Contains(shortForms, word) || unicode.IsLetter(initial) && (unicode.IsDigit(next) || unicode.Is(unicode.Sc, next)):
+		return true
+	case !unicode.IsLower(initial) || strings.ContainsFunc(word, unicode.IsDigit) || isWhole(word):
+		return false
 	}
 	opening, _, spaced := strings.Cut(strings.TrimLeftFunc(second, unicode.IsPunct), " ")
 	return !spaced || !slices.Contains(openers, strings.ToLower(strings.TrimSuffix(opening, ",")))
 }
 
+//go:embed words.txt
+var wordList string
+
+var wholeWords = sync.OnceValue(func() []string {
+	return slices.DeleteFunc(strings.Split(wordList, "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+})
+
+// isWhole reports whether a word in lower case is known to be no abbreviation.
+func isWhole(word string) bool {
+	_, found := slices.BinarySearch(wholeWords(), word)
+	return found
+}
+
 // dates end many sentences, and are no abbreviations.
 var dates = strings.Fields(`January March April May June July August October Monday Tuesday Friday Sunday`)
 
-// shortForms are abbreviations in lower case that can stand before a name, but also at the end of a sentence.
+// shortForms are abbreviations in lower case that can stand before any word, but also at the end of a sentence.
 var shortForms = strings.Fields(`abbr acc admin alias arr attn cit def dir dist div ed eds esp est excl feat gem govt incl inkl intl max min natl orig ref resp sog trans vol`)
 
 func startsBlock(gap, text string) bool {

@@ -15,7 +15,7 @@ import (
 )
 
 // A device whose spaces do not fit its budget is light. It holds every item, and the blobs of the documents that are
-// pinned or recent. It drops other blobs when it is over the budget:
+// pinned, in a kept scope or recent. It drops other blobs when it is over the budget:
 //
 //  1. never those of a document with a write of its own that is unsaved;
 //  2. borrowed ones of other devices' writes at once, unless a write of its own, which may be made of them, is not yet on two hosts;
@@ -38,6 +38,13 @@ type Budget struct {
 	sparedUntil time.Time
 	// leaving wait for the hosts' word.
 	leaving map[*entry]bool
+	// kept are the scopes whose documents are all held whole.
+	kept map[keptScope]bool
+}
+
+type keptScope struct {
+	space authority.SpaceID
+	id    authority.ScopeID
 }
 
 // SetLimit changes the bytes that a device may hold before it keeps only some blobs. Zero is no bound.
@@ -112,6 +119,12 @@ func (d *document) use() {
 
 func (d *document) pinned() bool { return d.scope.s.blobs.pinned[d.id] }
 
+// kept reports whether the document is held whole whatever the budget.
+func (d *document) kept() bool {
+	s := d.scope.s
+	return d.pinned() || s.n.Budget.kept[keptScope{s.id, d.scope.id}]
+}
+
 // age counts the items that the scope has gained since the document last changed, by its author's word.
 func (d *document) age() uint64 {
 	total := uint64(d.scope.main.digest.Len())
@@ -153,7 +166,7 @@ func (b *Budget) plan() {
 			for _, d := range sc.documents {
 				switch blobs := &d.blobs; {
 				case !sc.held || blobs.size == 0:
-				case d.pinned() || s.host || len(s.graph.Hosts()) == 0:
+				case d.kept() || s.host || len(s.graph.Hosts()) == 0:
 					room, free = room-blobs.absent, free-blobs.absent
 					d.want(true)
 				default:
@@ -272,7 +285,7 @@ func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
 }
 
 func (e *entry) mayLeave() bool {
-	return !e.bare() && !e.erased && e.scope.held && e.doc.blobs.shunned && !e.doc.pinned() &&
+	return !e.bare() && !e.erased && e.scope.held && e.doc.blobs.shunned && !e.doc.kept() &&
 		!slices.ContainsFunc(e.doc.versions, func(v *entry) bool { return !v.saved() })
 }
 
@@ -339,6 +352,20 @@ func (b *Budget) Pin(space authority.SpaceID, resource item.ResourceID, pinned b
 	b.planSoon()
 	s.blobs.replan()
 	return nil
+}
+
+// KeepScope has every document of a scope held as if it were pinned, or no longer, until the node stops.
+func (b *Budget) KeepScope(space authority.SpaceID, scope authority.ScopeID, kept bool) {
+	n := b.node
+	n.lock()
+	defer n.unlock()
+	if b.kept[keptScope{space, scope}] == kept {
+		return
+	}
+	put(&b.kept, keptScope{space, scope}, kept)
+	if b.planSoon(); n.spaces[space] != nil {
+		n.spaces[space].blobs.replan()
+	}
 }
 
 // BudgetStatus is how a device stands against its budget.

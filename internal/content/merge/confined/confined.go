@@ -87,18 +87,18 @@ func init() {
 	choiceJob = newJob("choices", func(in texts) []merge.Edit { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B) })
 }
 
-// Files is [merge.Files], and if that fails and partly is set, [merge.Favouring] of a, which is clean if [merge.OnlyAdded]. The only error is that of ctx.
+// Files is [merge.Files]. If that fails it is [merge.Favouring] of a, which is clean if [merge.OnlyAdded],
+// and is otherwise returned only with partly. The only error is that of ctx.
 func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (text []byte, clean bool, _ error) {
-	key := keyOf(name, base, a, b)
-	if clash, _ := verdicts.Get(key); clash && !partly {
-		return nil, false, nil
-	}
-	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b, Partly: partly})
+	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b, Partly: true})
 	if err != nil {
 		return a, false, ctx.Err()
 	}
-	verdicts.Add(key, !out.Clean)
-	return out.Text, out.Clean || out.Whole, nil
+	verdicts.Add(keyOf(name, base, a, b), !out.Clean)
+	if clean = out.Clean || out.Whole; !clean && !partly {
+		return nil, false, nil
+	}
+	return out.Text, clean, nil
 }
 
 // verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.
@@ -114,11 +114,15 @@ func keyOf(name string, base, a, b []byte) [sha256.Size]byte {
 
 // Clash reports whether [merge.Files] fails.
 func Clash(ctx context.Context, name string, base, a, b []byte) bool {
-	if clash, known := verdicts.Get(keyOf(name, base, a, b)); known {
+	key := keyOf(name, base, a, b)
+	if clash, known := verdicts.Get(key); known {
 		return clash
 	}
-	_, clean, _ := Files(ctx, name, base, a, b, false) // if ctx has ended, they do not merge
-	return !clean
+	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b})
+	if err == nil {
+		verdicts.Add(key, !out.Clean)
+	}
+	return err != nil || !out.Clean
 }
 
 // Diff is [merge.Diff]. The edits always turn before into after: failing all else, one replaces the whole.
