@@ -287,3 +287,33 @@ func TestDeletingASpaceSaysThatItsPublicCopiesAreWithdrawn(t *testing.T) {
 	}
 	n.serves(link, "")
 }
+
+func TestAPublicationThatCrossedAMoveBelongsToTheStoryAtItsNewPlace(t *testing.T) {
+	const moved = "paper/probe:story.md"
+	for name, end := range map[string]func(n paper){
+		"withdrawn": func(n paper) {
+			must(n.editor.Withdraw(n.Context(), client.WithdrawRequest{Doc: testnet.Doc(moved)}))(n.T)
+		},
+		"version erased": func(n paper) {
+			named := must(n.editor.Stat(n.Context(), testnet.Doc(moved)))(n.T).Version
+			n.editor.Write(moved, "A clerk told us.", client.Saved)
+			must(n.editor.Erase(n.Context(), client.EraseRequest{Doc: testnet.Doc(moved), Version: named}))(n.T)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, story := twoPublishers(t), "paper:story.md"
+			n.editor.Write(story, "Ines told us.", client.Replicated)
+			n.reporter.AwaitText(story, "Ines told us.")
+			var link string
+			n.whileAlone(func() {
+				link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Local}))(t).Link
+			})
+			must(n.editor.Move(t.Context(), testnet.Doc(story), testnet.Doc(moved), client.WriteOptions{Consent: client.Consent{Confirmed: true}}))(t)
+			n.reporterReturns()
+			n.serves(link, "Ines told us.")
+			until(t, "word of the copy", func() bool { _, err := n.editor.PublicCopy(t.Context(), testnet.Doc(moved)); return err == nil })
+			end(n)
+			n.serves(link, "")
+		})
+	}
+}

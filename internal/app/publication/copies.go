@@ -63,7 +63,7 @@ func (r Register) copies(doc Doc) (own, former []Copy) {
 	}
 	var down []Copy
 	seen := map[item.ResourceID]bool{}
-	for _, claim := range r.claims(r.linksOf(doc)) {
+	for _, claim := range r.claims(r.linksTo(doc)) {
 		c, ok := r.copyBy(claim)
 		if !ok || seen[claim.Public] {
 			continue

@@ -75,6 +75,22 @@ func (r Register) linksOf(doc Doc) (links []Link) {
 	return links
 }
 
+// linksTo adds to a document's own links those of the documents that it was moved from, since a mover carries only what it has heard of.
+func (r Register) linksTo(doc Doc) []Link {
+	links := r.linksOf(doc)
+	if history := r.Node.Reader.History(doc.Scope.Space, doc.Resource); len(history) > 0 && !history[0].AfterGap {
+		if first, err := r.Vault.Stat(doc.Scope, doc.Resource, history[0].ID); err == nil && first.Action != document.MovedHere {
+			return links
+		}
+	}
+	for _, link := range r.linksIn(doc.Scope.Space) {
+		if slices.Contains(r.Vault.Trail(link.Original).Docs[1:], doc) {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
 // linksIn returns what anyone has said of the documents of a space.
 func (r Register) linksIn(space authority.SpaceID) (links []Link) {
 	for _, id := range r.Catalog.ReadableScopes(space) {
