@@ -440,3 +440,36 @@ func TestAnInvitationCanLeaveEarlierVersionsOut(t *testing.T) {
 	}
 	c.ben.AwaitText("news:story.md", bothEdit)
 }
+
+func TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart(t *testing.T) {
+	for name, c := range map[string]struct {
+		ben   func(*colleagues)
+		path  string
+		paths int
+	}{
+		"a rename": {func(c *colleagues) {
+			must(c.ben.Move(c.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:final.md"), local))(c.T)
+		}, "news:final.md", 1},
+		"two edits": {func(c *colleagues) { // so that his side is the longer
+			c.ben.Write("news:story.md", draft+"More follows.\n", client.Local)
+			c.ben.Write("news:story.md", bensEdit, client.Local)
+		}, "news:story.md", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.apart(func() {
+				n.ana.Write("news:story.md", anasEdit, client.Saved)
+				must(n.ana.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("news:story.md"), Version: n.story.Version}))(t)
+			}, func() { c.ben(n) })
+			until(t, "the two sides to be joined", func() bool {
+				log, _ := n.cat.Log(t.Context(), testnet.Doc(c.path))
+				return slices.ContainsFunc(log, func(v client.Version) bool { return len(v.Parents) > 1 })
+			})
+			n.cat.AwaitText(c.path, anasEdit)
+			until(t, "a conflict copy only of new words", func() bool {
+				listed, err := n.cat.List(t.Context(), "news", client.ListOptions{})
+				return err == nil && len(listed) == c.paths
+			})
+		})
+	}
+}

@@ -45,6 +45,38 @@ func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 	return len(removers) > 0, byB && !byA
 }
 
+// standIn returns what serves for a base that is gone, or nil. A side that has only renamed the document still has that base's content.
+func (j *joiner) standIn(a, b []item.ID) *draft {
+	for _, sides := range [][2][]item.ID{{a, b}, {b, a}} {
+		if _, only := j.renames(sides[0], sides[1]); !only {
+			continue
+		}
+		base, errA := j.load(sides[0][0])
+		other, errB := j.load(sides[1][0])
+		if errA != nil || errB != nil {
+			return nil
+		}
+		base.Path = other.Path
+		if renamedToo, _ := j.renames(sides[1], sides[0]); renamedToo {
+			base.Path = ""
+		}
+		return base
+	}
+	return nil
+}
+
+// renames reports whether some of the versions that a side has and the other lacks are renames, and whether all are.
+func (j *joiner) renames(side, other []item.ID) (some, only bool) {
+	only = true
+	j.history.Walk(side, other, func(r replicate.Revision) ancestry.Next {
+		d, err := j.load(r.ID)
+		is := err == nil && d.Action == document.Renamed && len(r.Parents) < 2
+		some, only = some || is, only && is
+		return ancestry.Follow
+	})
+	return some, some && only
+}
+
 // removerFirst lets the side that removed the base, or that declined an edit which the other has merged, keep the name.
 // The other may still have the words that had to go.
 func (j *joiner) removerFirst(live []*draft) {

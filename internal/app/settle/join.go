@@ -56,7 +56,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //  3. Texts merge if [merge.Files] can merge them.
 //  4. Otherwise the later save wins, and the other is a loser. A loser that was
 //     typed may be hours of work, so its changes to other sentences are kept too.
-//  5. If their base has been erased or thinned, nothing merges, and the side that removed it wins.
+//  5. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
 	if err != nil {
@@ -134,7 +134,7 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	none := &draft{Entry: vault.Entry{Deleted: true}}
 	switch lost, _ := j.lostBase(done, []item.ID{next}); {
 	case lost:
-		return none, nil
+		return cmp.Or(j.standIn(done, []item.ID{next}), none), nil
 	case len(bases) == 0:
 		first, _ := j.history.Find(j.history.Oldest())
 		if bases = []item.ID{first.ID}; first.AfterGap {

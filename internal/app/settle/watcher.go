@@ -15,8 +15,8 @@ import (
 )
 
 // Watcher settles in the background what no person is there to: typed versions
-// that no open editor has joined, an edit that crossed a rename, this device's edits that a move left behind,
-// and its puts of a file that turned out to be there already. Other concurrent versions
+// that no open editor has joined, an edit that crossed a rename, versions whose base was erased,
+// this device's edits that a move left behind, and its puts of a file that turned out to be there already. Other concurrent versions
 // may be an application's own to merge, so it leaves them.
 type Watcher struct {
 	Settler
@@ -152,11 +152,11 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	if len(shown.LeftBehind) > 0 {
 		w.leftBehind.Store(in.Space, true)
 	}
-	typed := len(heads) > 1 && w.fromEditor(about, heads)
+	joins := len(heads) > 1 && (w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads))
 	switch {
 	case err != nil:
 		return 0, err
-	case len(heads) > 1 && shown.Action != document.MovedAway && !typed && !w.renamed(about, heads):
+	case len(heads) > 1 && shown.Action != document.MovedAway && !joins && !w.renamed(about, heads):
 		return 0, nil
 	case !w.current(in):
 		return turn, nil
@@ -170,7 +170,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	}
 	if wait := w.Delay(in, resource, heads) - time.Since(state.changed); wait > 0 {
 		return wait, nil
-	} else if !typed {
+	} else if !joins {
 		return 0, w.Merge(ctx, in, resource)
 	}
 	return 0, w.Join(ctx, in, resource, heads)
@@ -185,6 +185,16 @@ func (w *Watcher) renamed(about subject, heads []item.ID) bool {
 		}
 	}
 	return len(paths) > 1
+}
+
+// baseIsGone reports whether the version from which some heads went apart has been removed. Nobody can merge
+// those, and until they are joined the one that still has the erased words may be current.
+func (w *Watcher) baseIsGone(ctx context.Context, about subject, heads []item.ID) bool {
+	j := w.joiner(ctx, about.scope, about.resource)
+	return slices.ContainsFunc(heads[1:], func(head item.ID) bool {
+		lost, _ := j.lostBase(heads[:1], []item.ID{head})
+		return lost
+	})
 }
 
 // fromEditor reports whether one of heads was typed, or is a join that another device made at the same time as this one.

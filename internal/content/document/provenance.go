@@ -13,7 +13,7 @@ type Action uint8
 
 // The actions.
 const (
-	// Saved is an edit, a rename or a deletion: the parents show which.
+	// Saved is an edit, a deletion, or an earlier release's rename: the parents show which.
 	Saved Action = iota
 	// Placed begins a document whose author meant to replace whatever had its path, and found nothing there.
 	Placed
@@ -32,6 +32,8 @@ const (
 	Conflicted
 	// Mirrored repeats a version that was written on the other side of a share with a guest.
 	Mirrored
+	// Renamed has its first parent's content, which still shows once that parent has been erased.
+	Renamed
 )
 
 // Provenance is how a private version came about. Its times are by its author's clock.

@@ -11,6 +11,9 @@ import (
 // first. It sends no blobs. A concurrent version that w does not name stays a head.
 func (v *Vault) Amend(ctx context.Context, in Scope, w Write) (Entry, error) {
 	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) {
+		if w.Action == document.Saved && e.meta.Path != e.base.Path {
+			e.meta.Action = document.Renamed
+		}
 		return document.Written{Content: e.base.Content}, e.listed()
 	})
 }

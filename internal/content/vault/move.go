@@ -21,7 +21,7 @@ func (v *Vault) Rename(ctx context.Context, in Scope, resource item.ResourceID, 
 		return Entry{}, err
 	}
 	defer target.end()
-	return target.rewrite(Write{Resource: resource, Path: path}, func(e *edit) (document.Written, error) {
+	return target.rewrite(Write{Resource: resource, Path: path, Action: document.Renamed}, func(e *edit) (document.Written, error) {
 		e.meta.Time = e.base.Time
 		return document.Written{Content: e.base.Content}, e.current()
 	})
