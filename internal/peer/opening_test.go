@@ -96,6 +96,15 @@ func TestAReplacedPublicVersionIsHistory(t *testing.T) {
 	if log := must(dan.Log(t.Context(), testnet.Doc(first.Scope+":story")))(t); len(log) != 1 {
 		t.Errorf("the history is %+v", log)
 	}
+
+	member, guest := testnet.Device(t, "Member", c.host), testnet.Device(t, "Guest", c.host)
+	must(c.ana.CreateGroup(t.Context(), "news/desk"))(t)
+	c.ana.Share(member, "news/desk", client.Read)
+	awaitVersion(t, member, first)
+	shared := must(c.ana.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc("news:story.md"), Who: guest.Self.Card, Level: client.Read}))(t)
+	wantCode(t, joinPatiently(t, guest, shared.Link), "")
+	guest.AwaitText(first.Scope+":story", "a source")
+	wantCode(t, readVersion(t, guest, first), client.CodeNotFound)
 }
 
 func TestAReplyIsShownThoughItsThreadBeganBeforeTheGrant(t *testing.T) {

@@ -1,10 +1,7 @@
-# A saved version is withheld from a member under load
+# A member of a group was refused a replaced public version
 
-This is open.
-
-**Found by** timing the fixes against 0.4.0, with `harborline-load run workloads/peak.json --scale 0.3 --duration 15s` on a quiet 32-core machine.
-
-**How it showed.** 0.4.0 passed three runs of three. Both runs of this version that were let finish failed `nothing-lost`, and three more were cut off after 130 s.
-In the one that was read closely, 6 of 8,173 checks failed, each with "it is from before this device was let in". `exact-holdings` passed, so the versions were on the peers' disks.
-
-**Cause.** Not traced. The workload grants and removes while it writes, so the first suspect is the new rule for who may open which version. It is not known whether the refusal is wrong, or the checker's expectation.
+- **Found by** timing the fixes against 0.4.0, with `harborline-load run workloads/peak.json --scale 0.3 --duration 15s`.
+- **How it showed.** `nothing-lost` failed 6 of 8,173 checks, each with "it is from before this device was let in", where 0.4.0 passed. Tracing showed that no horizon had been drawn, so no key was missing.
+- **Cause.** The fix for [Y11](Y11-no-history-opens-history.md) hid replaced public versions from guests by hiding them from everyone who cannot read the space's own scope. That also took in the members of its groups. Load played no part.
+- **Fix.** Whoever reads a group that is no guest's is a member, and is shown public history by the terms of that grant. A group whose name has not arrived does not count yet.
+- **Test.** `TestAReplacedPublicVersionIsHistory`. The load run passes again.

@@ -185,7 +185,7 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 		return item.ID{}, nil
 	}
 	id, err := f.versionNamed(at, text)
-	if err == nil && f.Vault.WithholdsPublic(at.Scope, id) {
+	if err == nil && f.Catalog.WithholdsPublic(at.Scope, id) {
 		return item.ID{}, describe.DocumentError(vault.ErrWithheld)
 	}
 	return id, err
@@ -276,7 +276,7 @@ func (f *Finder) held(doc schema.Doc, version string) (at Document, id item.ID, 
 	if err == nil {
 		_, err = f.Vault.Stat(scope, resource, id)
 	}
-	return Document{scope, resource}, id, err == nil && !f.Vault.WithholdsPublic(scope, id)
+	return Document{scope, resource}, id, err == nil && !f.Catalog.WithholdsPublic(scope, id)
 }
 
 // Doc is the document as the register of publications knows it.
