@@ -211,17 +211,56 @@ func TestAMoveEndsThoughItsFirstCopyWasErased(t *testing.T) {
 	c.awaitPaths(c.ben, "news")
 }
 
-func TestDeletingTheCopyCallsAMoveOff(t *testing.T) {
+func TestAMoveEndsItsOriginalWhateverItsUserDoesMeanwhile(t *testing.T) {
+	erase := func(c *colleagues, doc, version string) {
+		req := eraseOf(doc, version)
+		req.NoWait = true
+		must(c.ana.Erase(c.Context(), req))(c.T)
+	}
+	for name, meanwhile := range map[string]func(*colleagues, client.Written){
+		"the copy's only version is erased": func(c *colleagues, copied client.Written) { erase(c, "archive:story.md", copied.Version) },
+		"the moved version is erased": func(c *colleagues, _ client.Written) {
+			erase(c, "news:story.md", c.stat(c.ana, "news:story.md").Version)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			c.ana.Write("news:story.md", anasEdit, client.Saved)
+			host, copied := c.openMove()
+			meanwhile(c, copied)
+			host.Start()
+			c.awaitPaths(c.ben, "news")
+		})
+	}
+}
+
+func TestAMovedDocumentThatIsDeletedEndsAtItsOldPlaceOnceItCanBeRestoredAtItsNew(t *testing.T) {
 	c := newColleagues(t)
-	host, _ := c.openMove()
+	host, copied := c.openMove()
 	must(c.ana.Remove(t.Context(), testnet.Doc("archive:story.md"), local))(t)
+	c.ana.Stop()
+	c.ana.Start().Write("news:later", "later", client.Saved)
+	c.awaitPaths(c.ben, "news", "later", "story.md")
 	host.Start()
-	c.ana.Write("archive:later", "later", client.Saved)
-	until(t, "the story to be free to rename", func() bool {
-		_, err := c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:kept.md"), local)
-		return err == nil
+	c.awaitPaths(c.ben, "news", "later")
+	must(c.ana.Restore(t.Context(), testnet.Doc("archive:story.md"), copied.Version, client.WriteOptions{}))(t)
+	c.ana.AwaitText("archive:story.md", draft)
+}
+
+func TestAMoveThatCrossedTheErasureOfItsVersionLeavesTheRedaction(t *testing.T) {
+	c := newColleagues(t)
+	must(c.ana.CreateGroup(t.Context(), "news/desk"))(t)
+	c.ana.Share(c.ben, "news/desk", client.Write)
+	c.ana.Write("news/desk:welcome", "w", client.Saved)
+	c.ben.AwaitText("news/desk:welcome", "w")
+	c.apart(func() {
+		c.ana.Write("news:story.md", anasEdit, client.Saved)
+		must(c.ana.Erase(t.Context(), eraseOf("news:story.md", c.story.Version)))(t)
+	}, func() {
+		must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
 	})
-	c.ben.AwaitText("news:kept.md", draft)
+	c.awaitPaths(c.ben, "news/desk", "welcome")
+	c.ben.AwaitText("news:story.md", anasEdit)
 }
 
 func TestAMoveThatACrashLeftUnstoredCanBeRepeated(t *testing.T) {

@@ -6,10 +6,10 @@
 
 **Cause.** Only `mv` knew that the original was about to end.
 
-**Fix.** A put or an import at that path first gives the original a conflict name. Erasing the copy ends the original first, and so erases it too, and erasing the original names the copy. A move whose first copy is erased waits for the current version, and one whose copy is deleted or set aside is called off.
+**Fix.** A put or an import at that path first gives the original a conflict name. Erasing the copy ends the original first, and so erases it too, and erasing the original names the copy. A move whose first copy is erased waits for the current version, and one whose copy is set aside is called off. Calling a move off when its copy was deleted turned out to be [a leak](open-move-called-off.md).
 
 A crash can also come before a move is stored. The document then stays in both places, and the same `mv` now takes up the copy where it used to fail.
 
-**Test.** `TestAMoveThatACrashLeftUnstoredCanBeRepeated`, `TestThePathOfADocumentThatIsBeingMovedIsFree`, `TestErasingADocumentThatIsBeingMovedMissesNeitherPlace`, `TestAMoveEndsThoughItsFirstCopyWasErased`, `TestDeletingTheCopyCallsAMoveOff`.
+**Test.** `TestAMoveThatACrashLeftUnstoredCanBeRepeated`, `TestThePathOfADocumentThatIsBeingMovedIsFree`, `TestErasingADocumentThatIsBeingMovedMissesNeitherPlace`, `TestAMoveEndsThoughItsFirstCopyWasErased`.
 
 **Cost.** None unless a move is open.

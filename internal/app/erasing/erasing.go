@@ -192,6 +192,9 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	} else if whole {
 		return j.destroy(at)
 	}
+	if err := j.Moves.EndOnto(j.ctx, at.Resource, only); err != nil {
+		return err
+	}
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
 	}

@@ -34,6 +34,14 @@ func (s Service) EndInto(ctx context.Context, copied item.ResourceID) error {
 	return nil
 }
 
+// EndOnto ends an original at once if one of some versions, which are about to be erased, is what its end has to follow.
+func (s Service) EndOnto(ctx context.Context, original item.ResourceID, versions []item.ID) error {
+	if m, _ := s.Open.lookup(original); !slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return slices.Contains(versions, seen) }) {
+		return nil
+	}
+	return s.advance(ctx, original, true)
+}
+
 // Abandoned returns the copy that this device made of a document at a path, if a crash came before the move was stored.
 func (s Service) Abandoned(ctx context.Context, from vault.Doc, to vault.Scope, path string) (m Move, copied vault.Entry, found bool) {
 	v := s.Settler.Vault

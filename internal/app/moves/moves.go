@@ -178,13 +178,16 @@ func (s Service) awaited(m Move) item.ID {
 	return now.Version
 }
 
-// calledOff reports whether the copy has been deleted, set aside or lost.
-func (s Service) calledOff(m Move) bool {
-	if doc, _ := s.Settler.Node.Latest.Document(m.To.Scope.Space, m.To.Resource); len(doc.Heads) == 0 && !doc.Previewed {
-		return true
-	}
-	now, err := s.Settler.Vault.Stat(m.To.Scope, m.To.Resource, item.ID{})
-	return err == nil && now.Deleted && now.Action != document.MovedAway
+// copyIsGone reports whether no version of the copy counts any more, and whether that is because it was erased, and not set aside or lost.
+func (s Service) copyIsGone(m Move) (gone, erased bool) {
+	doc, _ := s.Settler.Node.Latest.Document(m.To.Scope.Space, m.To.Resource)
+	gone = len(doc.Heads) == 0 && !doc.Previewed
+	return gone, gone && s.wasErased(m.To, m.Copy)
+}
+
+func (s Service) wasErased(doc vault.Doc, version item.ID) bool {
+	fate, _ := s.Settler.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, version)
+	return fate == replicate.Erased
 }
 
 // IsAlone reports whether no other peer may hold a scope, so that nothing written there is ever saved.
@@ -197,7 +200,7 @@ func IsAlone(node *replicate.Node, self identity.DeviceID, in vault.Scope) (alon
 	return alone
 }
 
-// advance ends a move's original if it is time, or now. It gives the move up if the copy, or the right to end the original, has gone.
+// advance ends a move's original if it is time, or now. It gives the move up if the copy was set aside or lost, or the right to end the original has gone.
 func (s Service) advance(ctx context.Context, original item.ResourceID, now bool) error {
 	if err := s.Open.ending.Lock(ctx, original); err != nil {
 		return err
@@ -207,10 +210,10 @@ func (s Service) advance(ctx context.Context, original item.ResourceID, now bool
 	if !open {
 		return nil
 	}
-	here := !s.calledOff(m)
-	if here && !now && !s.mayEnd(m) {
+	gone, erased := s.copyIsGone(m)
+	if !gone && !now && !s.mayEnd(m) {
 		return nil
-	} else if here {
+	} else if !gone || erased {
 		if err := s.end(ctx, m); err != nil && !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, replicate.ErrErased) {
 			return err
 		}
@@ -227,11 +230,12 @@ func (s Service) erasedByAnother(doc vault.Doc) bool {
 	})
 }
 
-// end can be repeated after a crash. If the original was erased meanwhile, it deletes the copy. It does
+// end can be repeated after a crash. If the original, or the version that was copied, was erased meanwhile, it deletes the copy. It does
 // not erase that, since the eraser may have seen the document in both places, and meant to keep one.
 func (s Service) end(ctx context.Context, m Move) error {
 	v, from := s.Settler.Vault, m.From
-	if s.erasedByAnother(from) {
+	if s.erasedByAnother(from) || !s.Settler.Node.Eraser.WasErased(from.Scope.Space, from.Scope.ID, from.Resource) &&
+		slices.ContainsFunc(m.Seen, func(version item.ID) bool { return s.wasErased(from, version) }) {
 		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy})
 		return err
 	}
@@ -240,7 +244,7 @@ func (s Service) end(ctx context.Context, m Move) error {
 	} else if now.Action == document.MovedAway && now.Successor == m.To.Resource {
 		return nil
 	}
-	if IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.
+	if gone, _ := s.copyIsGone(m); !gone && IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.
 		if _, err := s.Settler.Node.Writes.Await(ctx, m.To.Scope.Space, s.awaited(m), replicate.Local); err != nil {
 			return err
 		}
