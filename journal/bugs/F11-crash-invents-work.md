@@ -8,6 +8,8 @@
 
 **Fix.** A record notes the name that its file is about to get, and takes it if the file turns up there. Every version that is about to be sent has its sum noted, whatever its size, and renames too.
 
-**Test.** `TestACrashInAColleaguesRenameInventsNothing`, `TestARenameAfterACrashBuildsOnTheOneThatWasSent`, `TestAnEditOfALongTextAfterACrashBuildsOnTheOneThatWasSent`.
+A test that cuts the power before each step of each operation then found one more: a new file that was sent, and then edited, renamed or deleted before the next start, became a conflict copy, was doubled or came back. Its document's ID is now chosen and noted first.
 
-**Cost.** One more commit of the index before each batch of renames and each large edit, and a new field in it.
+**Test.** `TestACrashAtAnyStepInventsNothingAndLosesNothing`, `TestANewFileThatACrashLeftUnrecordedIsItsDocuments`, `TestACrashInAColleaguesRenameInventsNothing`, `TestARenameAfterACrashBuildsOnTheOneThatWasSent`, `TestAnEditOfALongTextAfterACrashBuildsOnTheOneThatWasSent`.
+
+**Cost.** One more commit of the index before each batch of renames or new files and each large edit. New files are made durable before they are sent.

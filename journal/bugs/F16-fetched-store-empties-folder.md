@@ -8,6 +8,6 @@
 
 **Fix.** A file goes only if its document is seen to be deleted or erased, or is absent from a store that is up to date (`hasEnded`).
 
-**Test.** The tester's script, which needs a slow line. There is no Go test yet.
+**Test.** `TestAStoreThatIsFetchedBackSlowlyRemovesNoFile`.
 
 **Cost.** None.

@@ -269,7 +269,7 @@ func (x *index) eachForeign(own, to vault.Scope, visit func(r *record, from vaul
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for k, records := range x.records {
-		if kind(k) == earlier || kind(k) == tracked && own == to {
+		if kind(k) == earlier || kind(k) == adding || kind(k) == tracked && own == to {
 			continue
 		}
 		for _, r := range records {

@@ -104,7 +104,9 @@ func (f *folder) hiddenFiles() hidden {
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
-		if err := f.end(r, doc.version); err != nil {
+		if err := f.disk.step(OpSend, r.Name); err != nil {
+			return err
+		} else if err := f.end(r, doc.version); err != nil {
 			return err
 		}
 		f.written = append(f.written, r.Resource)

@@ -24,6 +24,10 @@ const (
 	OpWrite Op = "write"
 	OpSync  Op = "sync"
 	OpPlace Op = "place"
+	// OpMove takes a file from its name, OpSend writes a version or a deletion, and OpRecord commits the index.
+	OpMove   Op = "move"
+	OpSend   Op = "send"
+	OpRecord Op = "record"
 )
 
 // skipError says why something in a folder is left alone.
@@ -57,8 +61,8 @@ type disk struct {
 	intercept func(Op, string) error
 	locks     *locks
 	mounts    mounts
-	// writers lists the files that were open for writing when it was first called.
-	writers func() (set[inodeOn], error)
+	// opened lists the files that were open when it was first called.
+	opened func() (set[inodeOn], error)
 }
 
 // dir is an open directory that was reached without following a link. All I/O
@@ -79,7 +83,7 @@ func openDisk(ctx context.Context, location string, home fs.FileInfo, intercept 
 		return nil, errors.Join(err, root.Close())
 	}
 	d := &disk{ctx: ctx, device: sysOf(info).device, home: home, intercept: intercept}
-	d.top, d.writers = dir{root, top, d}, sync.OnceValues(func() (set[inodeOn], error) { return listWriters(ctx) })
+	d.top, d.opened = dir{root, top, d}, sync.OnceValues(func() (set[inodeOn], error) { return listOpen(ctx) })
 	return d, nil
 }
 

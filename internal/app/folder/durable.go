@@ -107,5 +107,8 @@ func (f *folder) flush(staged unsynced) error {
 	if err := f.node().Sync(f.ctx); err != nil || !f.index.dirty() {
 		return err
 	}
+	if err := f.disk.step(OpRecord, top); err != nil {
+		return err
+	}
 	return f.index.commit()
 }

@@ -28,7 +28,7 @@ type earlierContent struct {
 
 // keepEarlier notes the content of a record that is going. Its document is in the given scope, or with zero in the folder's.
 func (x *index) keepEarlier(r *record, in vault.Scope) {
-	if r.Kind == earlier || r.Resource == (item.ResourceID{}) || r.Stamp.Size == 0 {
+	if r.Kind == earlier || r.Kind == adding || r.Resource == (item.ResourceID{}) || r.Stamp.Size == 0 {
 		return
 	}
 	latest := earlierContent{Fingerprint: fingerprintOf(r.Sum), Lasted: int64(time.Since(time.Unix(0, r.Stamp.Changed)).Seconds())}

@@ -1,6 +1,7 @@
 package folder_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -12,9 +13,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/tools/testnet"
 )
 
 func TestAnUnmountedDrivePausesSyncing(t *testing.T) {
@@ -158,7 +161,7 @@ type powerCut struct {
 func (p *powerCut) step(op folder.Op, name string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if op == folder.OpList || op == folder.OpRead {
+	if op != folder.OpWrite && op != folder.OpSync && op != folder.OpPlace {
 		return nil
 	}
 	if p.steps--; p.steps == -1 {
@@ -300,4 +303,34 @@ func TestANewFileThatAFullDiskCutShortIsNotSent(t *testing.T) {
 	bob.save(files{"notes.txt": whole})
 	settle(files{"notes.txt": whole}, ann, bob)
 	ann.wantVersions("notes.txt", 1)
+}
+
+func TestAStoreThatIsFetchedBackSlowlyRemovesNoFile(t *testing.T) {
+	want := files{}
+	for i := range 300 { // They are listed long before their content is here.
+		content := make([]byte, 30_000)
+		must(rand.Read(content))
+		want[fmt.Sprint(i)] = string(content)
+	}
+	_, ann, bob := pair(t, want)
+	bob.Wipe()
+	line := new(testnet.Network)
+	bob.Config.Network = line
+	lift := line.Throttle(100_000)
+	bob.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpMove {
+			t.Errorf("%s was taken away", name)
+		}
+		return nil
+	})
+	bob.Start()
+	testnet.Eventually(t, "the list", func() error {
+		if docs, err := bob.List(t.Context(), "news", client.ListOptions{}); len(docs) < len(want) {
+			return fmt.Errorf("it has %d (%w)", len(docs), err)
+		}
+		return nil
+	})
+	time.Sleep(2 * time.Second) // for the folder to look again
+	lift()
+	settle(want, bob, ann)
 }

@@ -212,7 +212,10 @@ func (f *folder) sync(m mail) error {
 	f.readWritten()
 	f.retry(&m)
 	f.refresh(keys(m.news))
-	f.checkCaughtUp()
+	if !f.caughtUp {
+		f.checkCaughtUp()
+		f.findAdded(&m)
+	}
 	every := rescanEvery
 	if f.watcher.blind {
 		every = pollEvery
@@ -316,9 +319,7 @@ func (f *folder) dropView() {
 }
 
 func (f *folder) checkCaughtUp() {
-	if f.caughtUp {
-		return
-	} else if !f.isInformed() || len(f.unread) > 0 && f.vault().AwaitsKey(f.scope) {
+	if !f.isInformed() || len(f.unread) > 0 && f.vault().AwaitsKey(f.scope) {
 		f.wakeAt(time.Now().Add(minRetry))
 		return
 	}

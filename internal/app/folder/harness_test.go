@@ -50,6 +50,11 @@ func check(t *testing.T, err error) {
 
 func newNewsroom(t *testing.T) *newsroom {
 	t.Parallel()
+	return openNewsroom(t)
+}
+
+// openNewsroom is for a test that sees to its own concurrency.
+func openNewsroom(t *testing.T) *newsroom {
 	n := &newsroom{t: t, host: testnet.Community(t, 1)[0]}
 	n.ann = n.device("Ann", false)
 	must(n.ann.CreateSpace(t.Context(), client.SpaceRequest{Name: "news"}))

@@ -200,7 +200,7 @@ func (x *index) logged(r *record, ref store.Ref) {
 
 // commit makes the changes durable. A crash keeps a prefix of them, so voids go
 // first: a record too few is made up for by comparing content. Those of renamed
-// files go last, so that no document loses its file. Earlier contents go before the records that they replace.
+// and added files go last, so that no document loses its file. Earlier contents go before the records that they replace.
 func (x *index) commit() error {
 	x.trimDeparted()
 	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure
@@ -213,7 +213,7 @@ func (x *index) commit() error {
 			contents = append(contents, r)
 		case !r.Void:
 			puts = append(puts, r)
-		case r.Kind == tracked && x.byResource[r.Resource] != nil:
+		case (r.Kind == tracked || r.Kind == adding) && x.byResource[r.Resource] != nil:
 			renamed = append(renamed, r)
 		default:
 			voids = append(voids, r)

@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"crypto/rand"
 	"slices"
 
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
 
@@ -15,6 +17,7 @@ import (
 //  2. An edit or a rename that is about to be sent has its sum noted. If this device's version with that sum
 //     turns up, it was the file, and any later edit is its child.
 //  3. A file that is about to be removed or renamed is doubted, and has its new name noted. If it turns up there, it is its document's.
+//  4. A new file that is about to be sent has the ID of its document noted. If that turns up, its first version was the file.
 
 // intendToPlace applies rule 1. The next flush makes it durable.
 func (f *folder) intendToPlace(d *download) {
@@ -35,19 +38,26 @@ func (f *folder) withdrawIntent(d *download) {
 	}
 }
 
-// intendToSend applies rule 2, durably.
+// intendToSend applies rules 2 and 4, durably.
 func (f *folder) intendToSend(batch []*upload) error {
 	noted := false
 	for _, u := range batch {
-		if u.err == nil && u.was != nil && !u.isVersion() {
+		if u.err != nil || u.isVersion() {
+			continue
+		}
+		if u.was != nil {
 			r := *u.was
 			r.Sending, r.Fresh = u.sum, true
 			f.index.put(r)
-			if noted = true; u.needsContent() && !isLarge(u.stamp.Size) { // A large one is synced in the background.
-				f.unsynced[u.name] = u.name // or a power failure could put back a text that would undo the version
-			}
-			f.unsynced.entry(u.name)
+		} else {
+			rand.Read(u.seed[:])
+			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
+			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir})
 		}
+		if noted = true; u.needsContent() && !isLarge(u.stamp.Size) { // A large one is synced in the background.
+			f.unsynced[u.name] = u.name // or a power failure could put back a text that would undo the version
+		}
+		f.unsynced.entry(u.name)
 	}
 	if !noted {
 		return nil
@@ -75,6 +85,26 @@ func (f *folder) findRenamings() {
 			f.index.put(moved)
 			delete(f.missing, from)
 		}
+	}
+}
+
+// findAdded gives new files the records that a crash kept from being written. A document is awaited until the folder has caught up.
+func (f *folder) findAdded(m *mail) {
+	for _, noted := range f.index.all(adding) {
+		r, history := *noted, f.node().Reader.History(f.scope.Space, noted.Resource)
+		switch {
+		case f.index.byResource[r.Resource] != nil || f.index.at(f.Naming.key(r.Name)) != nil:
+		case len(history) > 0 && f.hasContent(r.Resource, history[0].ID, r.Stamp.Size, r.Sum):
+			r.Kind, r.Version, r.Fresh = tracked, history[0].ID, true
+			f.track(r)
+			f.queue(r.Resource)
+			m.hint(r.Name)
+		case !f.caughtUp:
+			continue
+		case f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)[r.Resource]:
+			f.index.put(record{Kind: held, Name: r.Name, Sum: r.Sum, Stamp: r.Stamp, File: r.File, From: f.elsewhere(), Hold: &hold{Reason: errMadeFromErased.Error()}})
+		}
+		f.index.forget(noted)
 	}
 }
 

@@ -156,3 +156,39 @@ func TestALargeFileThatIsRenamedWhileItIsSentIsOneDocument(t *testing.T) {
 	settle(files{"Interview/interview.wav": recording, "later": "1"}, ann)
 	ann.wantDocuments("Interview/interview.wav", "later")
 }
+
+func TestANewFileThatACrashLeftUnrecordedIsItsDocuments(t *testing.T) {
+	for how, then := range map[string]func(ann, bob *desk){
+		"renamed": func(ann, bob *desk) {
+			bob.rename("memo", "note")
+			bob.Start()
+			settle(files{"note": "the clerk"}, bob, ann)
+			ann.wantDocuments("note")
+		},
+		"deleted": func(ann, bob *desk) {
+			bob.remove("memo")
+			bob.Start()
+			settle(files{}, ann, bob)
+		},
+		"erased": func(ann, bob *desk) {
+			ann.erase("memo", "")
+			bob.save(files{"next": "1"})
+			bob.Start()
+			settle(files{"next": "1"}, ann)
+			bob.awaitUnsaved(0)
+			bob.wantDocuments("next")
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			_, ann, bob := pair(t, files{})
+			bob.crashOnceThat(func() bool {
+				_, err := bob.Stat(t.Context(), client.Doc{Scope: "news", Path: "memo"})
+				if err == nil {
+					ann.AwaitText("news:memo", "the clerk")
+				}
+				return err == nil
+			}, func() { bob.save(files{"memo": "the clerk"}) })
+			then(ann, bob)
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"strconv"
@@ -19,11 +20,11 @@ func (in dir) inUse(base string) bool {
 	if in.isLocked(base) || in.hasLiveJournal(base) {
 		return true
 	}
-	open, known := in.hasWriter(base)
+	open, known := in.ask(base, isOpen)
 	if !known {
 		info, err := in.root.Lstat(base)
-		writers, slow := in.disk.writers()
-		return err == nil && (slow != nil || writers.has(sysOf(info).place()))
+		opened, slow := in.disk.opened()
+		return err == nil && (slow != nil || opened.has(sysOf(info).place()))
 	}
 	return open
 }
@@ -36,39 +37,44 @@ func (in dir) unlessInUse(base string) error {
 }
 
 // hasWriter reports whether a program has a file open for writing, if the system can tell at once.
-func (in dir) hasWriter(base string) (open, known bool) {
+func (in dir) hasWriter(base string) (open, known bool) { return in.ask(base, isOpenForWriting) }
+
+// ask puts a question about other programs to the system.
+func (in dir) ask(base string, question func(*os.File) (open, known bool)) (open, known bool) {
 	file, err := in.openRegular(base)
 	if err != nil {
 		return isBusy(err), true // what the caller does next meets any other error
 	}
 	defer file.Close()
-	return isOpenForWriting(file)
+	return question(file)
 }
 
-// listWriters asks lsof for the files that are open for writing, where the
+// listOpen asks lsof for the files that are open, but for those that this process only reads, where the
 // system cannot tell of one file: on macOS, on network drives, and for another user's file.
 // It fails if lsof took too long, and then any file may be open.
-func listWriters(ctx context.Context) (set[inodeOn], error) {
+func listOpen(ctx context.Context) (set[inodeOn], error) {
 	ctx, cancel := context.WithTimeout(ctx, maxListing)
 	defer cancel()
 	// It fails if it could not see into some process, and still lists the rest.
-	out, _ := lsof(ctx, "-w", "-n", "-P", "-F", "faDi").Output()
-	writers, writing, device := set[inodeOn]{}, false, uint64(0)
+	out, _ := lsof(ctx, "-w", "-n", "-P", "-F", "pfaDi").Output()
+	opened, own, counts, device := set[inodeOn]{}, false, false, uint64(0)
 	for field := range strings.FieldsSeq(string(out)) {
 		switch value := field[1:]; field[0] {
+		case 'p':
+			own = value == strconv.Itoa(os.Getpid())
 		case 'f':
-			writing = false
+			counts = false
 		case 'a':
-			writing = value == "w" || value == "u"
+			counts = value == "w" || value == "u" || value == "r" && !own
 		case 'D':
 			device, _ = strconv.ParseUint(value, 0, 64)
 		case 'i':
-			if inode, err := strconv.ParseUint(value, 10, 64); err == nil && writing {
-				writers.add(inodeOn{device, inode})
+			if inode, err := strconv.ParseUint(value, 10, 64); err == nil && counts {
+				opened.add(inodeOn{device, inode})
 			}
 		}
 	}
-	return writers, ctx.Err()
+	return opened, ctx.Err()
 }
 
 // lockNames are the files by which LibreOffice and Microsoft Office mark a file as open.

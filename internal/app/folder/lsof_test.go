@@ -4,6 +4,7 @@ package folder
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 )
@@ -19,12 +20,32 @@ func TestLsofListsTheFilesThatAreOpenForWriting(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		writers, err := listWriters(t.Context())
+		writers, err := listOpen(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
 		if got := writers.has(sysOf(info).place()); got != want {
 			t.Errorf("opened with %#x, it is listed: %v", flag, got)
 		}
+	}
+}
+
+func TestLsofListsAFileThatAnotherProgramReads(t *testing.T) {
+	file, err := os.OpenFile(filepath.Join(t.TempDir(), "a name"), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	reader := exec.CommandContext(t.Context(), "sleep", "600")
+	if reader.Stdin = file; reader.Start() != nil {
+		t.Fatal("sleep did not start")
+	}
+	t.Cleanup(func() { _ = reader.Wait() }) // the test's context has ended it
+	info, err := fstat(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if opened, err := listOpen(t.Context()); err != nil || !opened.has(sysOf(info).place()) {
+		t.Errorf("it is not listed: %v", err)
 	}
 }

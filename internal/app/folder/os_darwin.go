@@ -36,6 +36,8 @@ func identify(file *os.File) fileID {
 
 func isOpenForWriting(*os.File) (open, known bool) { return false, false }
 
+func isOpen(*os.File) (open, known bool) { return false, false }
+
 // syncFile only hands a file to the drive. [os.File.Sync] would flush the drive's whole cache for each.
 func syncFile(file *os.File) error { return unix.Fsync(int(file.Fd())) }
 

@@ -55,9 +55,14 @@ func isMountRoot(root *os.Root) bool {
 
 // isOpenForWriting takes a read lease for an instant. The kernel refuses one
 // while any process has the file open, or mapped, for writing.
-func isOpenForWriting(file *os.File) (open, known bool) {
+func isOpenForWriting(file *os.File) (open, known bool) { return refusesLease(file, unix.F_RDLCK) }
+
+// isOpen takes a write lease, which is refused while the file is open in any other way too.
+func isOpen(file *os.File) (open, known bool) { return refusesLease(file, unix.F_WRLCK) }
+
+func refusesLease(file *os.File, kind int) (refused, known bool) {
 	fd := file.Fd()
-	_, err := unix.FcntlInt(fd, unix.F_SETLEASE, unix.F_RDLCK)
+	_, err := unix.FcntlInt(fd, unix.F_SETLEASE, kind)
 	if err == nil {
 		_, _ = unix.FcntlInt(fd, unix.F_SETLEASE, unix.F_UNLCK) // closing ends it too
 		return false, true

@@ -97,6 +97,9 @@ func isOpenForWriting(file *os.File) (open, known bool) {
 	return isBusy(err), true
 }
 
+// isOpen need not ask about readers: the system refuses to replace a file under one that has not agreed to it.
+func isOpen(file *os.File) (open, known bool) { return isOpenForWriting(file) }
+
 // isBusy reports whether a file could not be used because a program has it open.
 func isBusy(err error) bool {
 	return errors.Is(err, windows.ERROR_SHARING_VIOLATION) || errors.Is(err, windows.ERROR_LOCK_VIOLATION)

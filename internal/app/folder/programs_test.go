@@ -201,3 +201,16 @@ func TestALargeFileThatNeverRestsIsSavedAsFarAsItHasGot(t *testing.T) {
 		t.Errorf("its versions are %+v", first)
 	}
 }
+
+func TestAFileThatIsOpenOnlyForReadingIsNotReplaced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("elsewhere the reader would have to be another process")
+	}
+	_, ann, bob := pair(t, files{"story": "first"})
+	file := must(os.Open(bob.path("story")))
+	ann.save(files{"story": "second"})
+	bob.awaitProblem(client.ProblemInUse, "story")
+	bob.awaitFile("story", "first")
+	check(t, file.Close())
+	settle(files{"story": "second"}, ann, bob)
+}

@@ -52,6 +52,8 @@ type upload struct {
 	from []vault.Scope
 	// originals are the documents there that it is the file of.
 	originals []original
+	// seed fixes the ID of a new document.
+	seed [32]byte
 	// rival is a document that has the name of a new file.
 	rival *listed
 	// resource and version are what the file turns out to be, and wrote is set if that is new.
@@ -212,8 +214,10 @@ func (u *upload) needsContent() bool { return !u.isVersion() && (u.was == nil ||
 func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	if u.isVersion() {
 		return nil
+	} else if err := in.disk.step(OpSend, u.name); err != nil {
+		return err
 	}
-	w := vault.Write{Time: time.Unix(0, u.stamp.Modified), Bulk: bulk}
+	w := vault.Write{Time: time.Unix(0, u.stamp.Modified), Bulk: bulk, Seed: u.seed}
 	if u.was == nil || u.was.Stamp.Executable != u.stamp.Executable {
 		w.Mode = modeOf(u.stamp.Executable)
 	}
@@ -278,6 +282,9 @@ func modeOf(executable bool) fs.FileMode {
 
 // pushed records the outcome of an upload.
 func (f *folder) pushed(u *upload) {
+	if r := f.index.records[adding][u.key]; r != nil && u.seed != [32]byte{} {
+		f.index.forget(r)
+	}
 	switch {
 	case errors.Is(u.err, errSuperseded):
 		if u.err = f.dropSuperseded(u); u.err == nil {

@@ -64,6 +64,8 @@ const (
 	departed
 	// earlier is what a document's file has held before. It has no name, and outlasts an erasure.
 	earlier
+	// adding is a new file that is about to be sent, with the ID that its document will have.
+	adding
 	kinds
 )
 

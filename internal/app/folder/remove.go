@@ -13,6 +13,9 @@ type removal struct {
 
 // move renames a file to a free name, and returns its new stamp.
 func (f *folder) move(from, to string) (*stamp, error) {
+	if err := f.disk.step(OpMove, from); err != nil {
+		return nil, err
+	}
 	source, err := f.disk.open(path.Dir(from), false)
 	if err != nil {
 		return nil, err

@@ -67,6 +67,9 @@ func (in dir) replace(temp, base string, was stamp) error {
 // remove deletes a file that has not changed, checking once it is out of reach.
 // With force, it does so even if a program has it open.
 func (in dir) remove(base string, was stamp, force bool) error {
+	if err := in.disk.step(OpMove, in.join(base)); err != nil {
+		return err
+	}
 	temp := tempName()
 	if err := in.root.Rename(base, temp); err != nil {
 		return err

@@ -3,6 +3,7 @@ package folder
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -37,14 +38,20 @@ func TestTheSystemTellsWhichFilesAreOpenForWriting(t *testing.T) {
 		succeed(t, os.WriteFile(path("a"), []byte("text"), 0o600))
 		file, err := os.OpenFile(path("a"), flag, 0)
 		succeed(t, err)
-		d.writers = func() (set[inodeOn], error) { return listWriters(t.Context()) }
+		d.opened = func() (set[inodeOn], error) { return listOpen(t.Context()) }
 		// A child process that another test is starting has all our files open for a moment.
-		for began := time.Now(); d.top.inUse("a") != want; time.Sleep(time.Millisecond) {
-			if time.Since(began) > maxWait {
-				t.Fatalf("opened with %#x, it is in use: %v", flag, !want)
+		await := func(what string, ok func() bool) {
+			for began := time.Now(); !ok(); time.Sleep(time.Millisecond) {
+				if time.Since(began) > maxWait {
+					t.Fatalf("opened with %#x, %s", flag, what)
+				}
 			}
 		}
+		await("it is wrong about its writers", func() bool { open, known := d.top.hasWriter("a"); return open == want || !known })
+		// Only Linux counts a reader in this very process.
+		await("it is wrong about its use", func() bool { return d.top.inUse("a") == (want || runtime.GOOS == "linux") })
 		succeed(t, file.Close())
+		await("it stays in use", func() bool { return !d.top.inUse("a") })
 	}
 }
 
