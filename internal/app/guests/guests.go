@@ -90,7 +90,7 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	}
 	l, exists := s.linkTo(at, card.Person)
 	if exists {
-		err = s.newRound(ctx, l, new(sums)).run(original.Entry.Version)
+		err = s.refresh(ctx, l, original.Entry, req.Confirmed)
 	} else {
 		l, err = s.begin(ctx, original, card.Person)
 	}
@@ -103,9 +103,17 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	}
 	if exists {
 		grant, _ := input.ParseID[authority.RecordID]("grant ID", granted.Grant) // the peer has just made it
-		cuts, unfinished := s.revoke(l, grant)
-		if describe.Failed(unfinished) {
-			return schema.Shared{}, unfinished
+		var cuts []*authority.Record
+		var unfinished error
+		for _, each := range s.linksOf(at) { // Two admins may have shared it apart.
+			if each.Person != card.Person {
+				continue
+			}
+			made, err := s.revoke(each, grant)
+			if describe.Failed(err) {
+				return schema.Shared{}, err
+			}
+			cuts, unfinished = append(cuts, made...), cmp.Or(unfinished, err)
 		}
 		_, unconfirmed := s.Ledger.ConfirmRecords(ctx, l.group, req.Waiting, cuts...)
 		err = cmp.Or(err, unfinished, unconfirmed)
@@ -120,6 +128,18 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 		out.Share = shares[0]
 	}
 	return out, err
+}
+
+// refresh brings a share's copy into step. It fails if the current version needs consent that it lacks.
+func (s *Service) refresh(ctx context.Context, l link, current vault.Entry, confirmed bool) error {
+	if confirmed {
+		return s.newRound(ctx, l, new(sums)).run(current.Version)
+	} else if err := s.newRound(ctx, l, new(sums)).run(item.ID{}); err != nil {
+		return err
+	} else if held, is := s.held.Load(l.group); is {
+		return audience.Held(current.Path, schema.Disclosure{Warnings: held.(heldVersion).warnings})
+	}
+	return nil
 }
 
 // administered finds a document whose shares this device may change.

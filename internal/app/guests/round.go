@@ -19,8 +19,8 @@ import (
 // twins if they have the same bytes, so a round that is repeated, here or on another device, writes nothing.
 //
 //  1. Each version that was written in the copy goes into the original, on the twins of its parents.
-//     If the team has gone on meanwhile, the two are joined like any concurrent versions.
-//  2. The original's current text goes into the copy, unless it has metadata that nobody has agreed to.
+//     If the team has gone on meanwhile, the two are joined like any concurrent versions. Without those twins it becomes a conflict copy.
+//  2. The original's current text goes into the copy, unless it has metadata or is an earlier draft, and nobody has agreed to that.
 //     The copy of an ended share is deleted instead.
 //  3. A version of the copy whose twin is gone has been erased by the team, and is erased too.
 type round struct {
@@ -47,7 +47,7 @@ func (s *Service) newRound(ctx context.Context, l link, known *sums) *round {
 	return &round{Service: s, link: l, ctx: ctx, sums: known}
 }
 
-// run applies the rules. agreed is a version of the original whose metadata the user has seen, if any.
+// run applies the rules. agreed is a version of the original that the user has agreed to send, if any.
 func (r *round) run(agreed item.ID) error {
 	if err := r.load(); err != nil {
 		return err
@@ -60,7 +60,7 @@ func (r *round) run(agreed item.ID) error {
 	if err != nil {
 		return err
 	}
-	if !original.Deleted { // An edit would bring it back.
+	if !original.Deleted || original.Action == document.MovedAway { // An edit would undo a deletion, and only follows a move.
 		if err := r.takeIn(settled); err != nil { // 1
 			return err
 		}
@@ -178,7 +178,7 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 		return nil
 	} else if err := r.awaitCuts(); err != nil {
 		return err
-	} else if r.wasDeleted(r.link) && r.Vault.Trail(r.original()).Fate != vault.FateListed { // It has ended during the wait.
+	} else if r.Vault.Trail(r.original()).Ended() { // It has ended during the wait.
 		return nil
 	}
 	took := false
@@ -188,10 +188,10 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 		} else if v.Locked {
 			return vault.ErrNoKey
 		}
-		if took = true; !v.Deleted { // A guest cannot delete the team's document.
-			if err := r.take(v); err != nil {
-				return err
-			}
+		if took = true; v.Deleted { // A guest cannot delete the team's document.
+			continue
+		} else if taken, err := r.take(v); !taken {
+			return err
 		}
 	}
 	if !took {
@@ -203,19 +203,24 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 	return r.markTaken(r.link, idsOf(r.heads()))
 }
 
-// take writes one version of the copy into the original, unless it is there.
-func (r *round) take(v vault.Revision) error {
+// take gives the team one version of the copy, and reports whether there is a place for it.
+func (r *round) take(v vault.Revision) (bool, error) {
+	lacks, err := r.lacksBase(v)
+	if err != nil {
+		return false, err
+	}
 	parents, err := r.twinsOf(v.Parents)
 	if err != nil {
-		return err
+		return false, err
+	} else if lacks || len(parents) == 0 {
+		return r.keepBeside(v)
 	}
-	if len(parents) == 0 { // What it was built on has been erased.
-		oldest := slices.IndexFunc(r.ours, func(ours vault.Revision) bool { return !ours.SetAside && !ours.Locked })
-		if oldest < 0 {
-			return vault.ErrNoKey
-		}
-		parents = idsOf(r.ours[oldest : oldest+1])
-	}
+	err = r.writeOn(parents, v)
+	return err == nil, err
+}
+
+// writeOn writes a version of the copy into the original, unless it is there. It keeps its date, by which the later of two edits wins.
+func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	_, found, err := r.twin(v, func(ours vault.Revision) bool {
 		return !ours.SetAside && (slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents))
 	})
@@ -226,7 +231,7 @@ func (r *round) take(v vault.Revision) error {
 	if err != nil {
 		return err
 	}
-	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Action: document.Mirrored}, content)
+	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Time: v.Time, Action: document.Mirrored}, content)
 	if err == nil {
 		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: parents, Size: made.Size})
 	}
@@ -341,9 +346,15 @@ func (r *round) passOn(agreed item.ID) error {
 	return err
 }
 
-// holdBack reports whether a version has metadata that the copy's latest text lacks.
+// holdBack reports whether a version is an earlier draft, or has metadata that the copy's latest text lacks.
 func (r *round) holdBack(version vault.Entry) (bool, error) {
 	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version {
+		return true, nil
+	}
+	if earlier, err := r.isEarlier(version); err != nil {
+		return false, err
+	} else if earlier {
+		r.held.Store(r.group, heldVersion{version.Version, []schema.Warning{earlierDraft}})
 		return true, nil
 	}
 	found, err := r.examine(r.ctx, version)
@@ -406,8 +417,19 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 			orphans = append(orphans, v.Version)
 		}
 	}
+	if len(orphans) > 0 {
+		kept := r.keptBeside()
+		orphans = slices.DeleteFunc(orphans, func(version item.ID) bool { return kept[version] })
+	}
 	if len(orphans) == 0 {
 		return nil
+	}
+	// While the next text is held, the copy goes on as a deletion, or an older text would be current, or nothing would be left to follow.
+	heads := idsOf(r.heads())
+	if _, held := r.held.Load(r.group); held && slices.ContainsFunc(heads, func(head item.ID) bool { return slices.Contains(orphans, head) }) {
+		if _, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), heads); err != nil {
+			return err
+		}
 	}
 	_, err := r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
 	return err

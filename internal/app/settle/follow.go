@@ -18,7 +18,7 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	if err != nil || len(moved.LeftBehind) == 0 {
 		return err
 	}
-	if there, found := s.Vault.Successor(moved); !found || s.widens(in, there.Scope) {
+	if there, found := s.Vault.Successor(moved); !found || s.Widens(in, there.Scope) {
 		return nil
 	}
 	for _, version := range moved.LeftBehind {
@@ -32,8 +32,8 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	return nil
 }
 
-// widens reports whether someone may read to who may not read from. In doubt someone may.
-func (s Settler) widens(from, to vault.Scope) bool {
+// Widens reports whether someone may read to who may not read from. In doubt someone may.
+func (s Settler) Widens(from, to vault.Scope) bool {
 	wider := true
 	if from.Space == to.Space && to.ID != to.Space.Public() {
 		_ = s.Node.Graph(to.Space, func(g *authority.Graph) {

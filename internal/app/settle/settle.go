@@ -152,6 +152,11 @@ func (s Settler) ConflictCopy(in vault.Scope, origin item.ID) (vault.Entry, erro
 	return s.Vault.Stat(in, item.AnchorOf(in.Space, in.ID).Resource(copySeed(origin)), item.ID{})
 }
 
+// SaveCopy makes a conflict copy of a version that cannot be merged, beside a path of any scope.
+func (s Settler) SaveCopy(ctx context.Context, version vault.Entry, in vault.Scope, beside string) (vault.Entry, error) {
+	return s.joiner(ctx, version.Scope, version.Resource).saveCopy(&draft{Entry: version}, in, beside)
+}
+
 // saveCopy makes a losing version a document of its own, beside a path.
 func (j *joiner) saveCopy(loser *draft, in vault.Scope, beside string) (vault.Entry, error) {
 	origin, err := j.origin(loser)

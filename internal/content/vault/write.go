@@ -246,13 +246,13 @@ func (s *scope) holdsNoText(resource item.ResourceID, id item.ID) bool {
 }
 
 // stillHere refuses to write where a document was before it moved away. An editor that was open by then goes on
-// from its own versions, since its text is nowhere else. Those are left behind, like any edit that crossed the move.
+// from its own versions, since its text is nowhere else, and so does a guest. Those are left behind, like any edit that crossed the move.
 func (e *edit) stillHere(w Write) error {
 	isMove := func(parent item.ID) bool {
 		ver, err := e.s.version(w.Resource, parent)
 		return err != nil || ver.Action == document.MovedAway
 	}
-	if e.base == nil || w.Action == document.MovedAway || len(w.Edits) > 0 && len(w.Parents) > 0 && !slices.ContainsFunc(w.Parents, isMove) {
+	if e.base == nil || w.Action == document.MovedAway || (len(w.Edits) > 0 || w.Action == document.Mirrored) && len(w.Parents) > 0 && !slices.ContainsFunc(w.Parents, isMove) {
 		return nil
 	}
 	shown, err := e.s.view(e.base.item.Resource)

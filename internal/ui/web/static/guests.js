@@ -73,7 +73,7 @@ export function guestBanners(signal, doc) {
     [
       h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), share.level === 'write' ? ' can read and edit this document' : ' can read this document',
       share.until ? `, until ${new Date(share.until).toLocaleString()}.` : '.',
-      Boolean(share.held?.length) && ' Its latest version may give away more than its words, so it has not been sent.',
+      Boolean(share.held?.length) && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
     ],
     Boolean(share.held?.length) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until })),
     may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share)));

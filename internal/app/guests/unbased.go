@@ -1,0 +1,80 @@
+package guests
+
+import (
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// A guest's version can be merged only on the twins of its parents. An earlier version cannot stand in for one that has been erased,
+// or that this device cannot read: what the team has cut since would look like the guest's addition, and come back.
+
+// lacksBase reports whether a version of the copy was made from one that the original does not have.
+func (r *round) lacksBase(v vault.Revision) (bool, error) {
+	if v.AfterGap {
+		written, err := r.Vault.Stat(r.group, r.copyID(), v.Version)
+		if err != nil {
+			return false, err
+		} else if slices.ContainsFunc(written.Parents, func(parent item.ID) bool {
+			fate, _ := r.Node.Eraser.Fate(r.group.Space, r.group.ID, r.copyID(), parent)
+			return fate == replicate.Erased
+		}) {
+			return true, nil
+		}
+	}
+	for _, parent := range r.theirs {
+		if !slices.Contains(v.Parents, parent.Version) {
+			continue
+		} else if parent.Locked {
+			return false, vault.ErrNoKey
+		} else if parent.Deleted || parent.SetAside { // Its own parents stand in.
+			if lacks, err := r.lacksBase(parent); lacks || err != nil {
+				return lacks, err
+			}
+		} else if _, found, err := r.twin(parent, func(ours vault.Revision) bool { return !ours.SetAside }); !found || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// keepBeside makes a conflict copy of a version that lacks its base, unless a later one of the guest's has its words.
+// That goes where the original is now, if nobody new would read it there. It reports false if there is no such place.
+func (r *round) keepBeside(v vault.Revision) (kept bool, _ error) {
+	if slices.ContainsFunc(r.theirs, func(later vault.Revision) bool {
+		return slices.Contains(later.Parents, v.Version) && !later.Deleted && !later.SetAside && later.Action != document.Mirrored
+	}) {
+		return true, nil
+	}
+	trail := r.Vault.Trail(r.original())
+	if there := trail.Last().Scope; trail.Fate != vault.FateListed || there != r.team && r.settler().Widens(r.team, there) {
+		return false, nil
+	}
+	version, err := r.Vault.Stat(r.group, r.copyID(), v.Version)
+	if err == nil {
+		_, err = r.settler().SaveCopy(r.ctx, version, trail.Current.Scope, trail.Current.Path)
+	}
+	return err == nil, err
+}
+
+// keptBeside returns the guest's versions whose words the team has in a conflict copy.
+func (r *round) keptBeside() map[item.ID]bool {
+	kept, places := map[item.ID]bool{}, r.Vault.Trail(r.original()).Docs
+	for _, v := range slices.Backward(r.theirs) {
+		if v.Action == document.Mirrored {
+			delete(kept, v.Version)
+		} else if kept[v.Version] || slices.ContainsFunc(places, func(place vault.Doc) bool {
+			_, err := r.settler().ConflictCopy(place.Scope, v.Version)
+			return err == nil
+		}) {
+			kept[v.Version] = true
+			for _, parent := range v.Parents {
+				kept[parent] = true
+			}
+		}
+	}
+	return kept
+}

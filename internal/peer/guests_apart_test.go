@@ -1,0 +1,170 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+const sharedText = "One.\n\nTwo.\n\nThree.\n"
+
+// guestWritesApart has the guest write with no other peer running, and leaves his device stopped.
+func (s sharedStory) guestWritesApart(texts ...string) {
+	s.hosts[0].Stop()
+	s.editor.Stop()
+	s.reporter.Stop()
+	for _, text := range texts {
+		s.gus.Write(s.copy, text, client.Local)
+	}
+	s.gus.Stop()
+	s.hosts[0].Start()
+	s.editor.Start()
+	s.reporter.Start()
+}
+
+// awaitConflictCopy waits until the team has a text beside the story.
+func (s sharedStory) awaitConflictCopy(t *testing.T, text string) {
+	t.Helper()
+	until(t, "a conflict copy", func() bool {
+		docs, _ := s.editor.List(t.Context(), "paper", client.ListOptions{})
+		return slices.ContainsFunc(docs, func(doc client.Document) bool {
+			got, _ := s.editor.ReadAll(t.Context(), testnet.Doc("paper:"+doc.Path), "")
+			return strings.Contains(doc.Path, "conflict") && string(got) == text
+		})
+	})
+}
+
+func (s sharedStory) awaitHeld(t *testing.T) {
+	t.Helper()
+	until(t, "the version to be held", func() bool {
+		shares, err := s.editor.Shares(t.Context(), client.Doc{Scope: "paper"})
+		return err == nil && len(shares) == 1 && len(shares[0].Held) > 0
+	})
+}
+
+func (s sharedStory) wantNeverSent(t *testing.T, word string) {
+	t.Helper()
+	for _, v := range must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t) {
+		if text, _ := s.gus.ReadAll(t.Context(), testnet.Doc(s.copy), v.Version); strings.Contains(string(text), word) {
+			t.Errorf("the guest has %q", text)
+		}
+	}
+}
+
+func TestAGuestsEditOfAnErasedVersionBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	const cut, his = "One.\n\nThree.\n", sharedText + "\nFour.\n\nFive.\n"
+	erased := must(s.editor.Stat(t.Context(), testnet.Doc(storyDoc)))(t).Version
+	s.guestWritesApart(sharedText+"\nFour.\n", his)
+	s.editor.Write(storyDoc, cut, client.Saved)
+	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, erased)))(t)
+	s.gus.Start()
+	s.awaitConflictCopy(t, his)
+	s.gus.AwaitText(s.copy, cut)
+	s.reporter.AwaitText(storyDoc, cut)
+	for _, v := range must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t) {
+		if text, _ := s.editor.ReadAll(t.Context(), testnet.Doc(storyDoc), v.Version); strings.Contains(string(text), "Two") {
+			t.Errorf("the story's history has %q", text)
+		}
+	}
+}
+
+func TestAGuestsEarlierEditLosesToTheTeamsLaterOne(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	const his, theirs = "One.\n\nTwo, said Ines.\n\nThree.\n", "One.\n\nTwo, said a clerk.\n\nThree.\n"
+	s.guestWritesApart(his)
+	s.editor.Write(storyDoc, theirs, client.Saved)
+	s.gus.Start()
+	s.awaitConflictCopy(t, his)
+	s.reporter.AwaitText(storyDoc, theirs)
+}
+
+func TestAGuestsEditFollowsAMoveThatNoAdminSaw(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	must(s.editor.CreateGroup(t.Context(), "paper/done"))(t)
+	s.editor.Share(s.reporter, "paper/done", client.Write)
+	s.editor.Write("paper/done:welcome", "w", client.Saved)
+	s.reporter.AwaitText("paper/done:welcome", "w")
+	s.editor.Stop()
+	s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)
+	must(s.reporter.Move(t.Context(), testnet.Doc(storyDoc), testnet.Doc("paper/done:story.md"), client.WriteOptions{}))(t)
+	s.editor.Start()
+	s.reporter.AwaitText("paper/done:story.md", sharedText+"\nFour.\n")
+}
+
+func TestADraftFromBeforeTheShareReachesItsGuestOnlyWithConsent(t *testing.T) {
+	for name, bringBack := range map[string]func(*testing.T, sharedStory, []client.Version){
+		"the shared version is erased": func(t *testing.T, s sharedStory, log []client.Version) {
+			s.reporter.Stop()
+			must(s.editor.Erase(t.Context(), eraseOf(storyDoc, log[0].Version)))(t)
+		},
+		"it is restored": func(t *testing.T, s sharedStory, log []client.Version) {
+			must(s.editor.Restore(t.Context(), testnet.Doc(storyDoc), log[1].Version, client.WriteOptions{}))(t)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := shareStory(t, client.Read)
+			bringBack(t, s, must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t))
+			s.awaitHeld(t)
+			again := client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Read}
+			_, err := s.editor.ShareDocument(t.Context(), again)
+			wantCode(t, err, client.CodeHeld)
+			s.wantNeverSent(t, "Ines")
+			again.Confirmed = true
+			must(s.editor.ShareDocument(t.Context(), again))(t)
+			s.gus.AwaitText(s.copy, "Ines told us.\n")
+		})
+	}
+}
+
+func TestWorkOnADraftFromBeforeTheShareIsNotPassedOn(t *testing.T) {
+	c := newColleagues(t)
+	s := sharedStory{editor: c.ana, gus: testnet.Device(t, "gus", c.host)}
+	befriend(t, c.ana, s.gus)
+	c.apart(func() {
+		c.ana.Write("news:story.md", anasEdit, client.Saved)
+		shared := must(c.ana.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc("news:story.md"), Who: "gus", Level: client.Read}))(t)
+		must(s.gus.Join(t.Context(), shared.Link))(t)
+		s.copy = shared.Group + ":story.md"
+		s.gus.AwaitText(s.copy, anasEdit)
+		s.gus.Stop()
+	}, func() { // His side is the longer, and so is current.
+		c.ben.Write("news:story.md", draft+"More follows.\n", client.Local)
+		c.ben.Write("news:story.md", bensEdit, client.Local)
+	})
+	until(t, "his text to be held", func() bool {
+		shares, err := c.ana.Shares(t.Context(), client.Doc{Scope: "news"})
+		return err == nil && len(shares) == 1 && len(shares[0].Held) > 0
+	})
+	c.ana.Write("news:story.md", bothEdit, client.Saved)
+	s.gus.Start().AwaitText(s.copy, bothEdit)
+	s.wantNeverSent(t, "sold")
+}
+
+func TestNewTermsForAGuestReplaceThoseOfEveryShare(t *testing.T) {
+	n, story := twoPublishers(t), testnet.Doc("paper:story.md")
+	gus := testnet.Device(t, "gus", n.host)
+	n.editor.Write("paper:story.md", sharedText, client.Replicated)
+	n.reporter.AwaitText("paper:story.md", sharedText)
+	terms := client.ShareRequest{Doc: story, Who: gus.Self.Card, Level: client.Write}
+	n.whileAlone(func() {
+		unconfirmed := terms
+		unconfirmed.NoWait = true
+		must(n.reporter.ShareDocument(t.Context(), unconfirmed))(t)
+	})
+	must(n.editor.ShareDocument(t.Context(), terms))(t)
+	n.reporter.Start()
+	until(t, "word of both shares", func() bool { shares, _ := n.editor.Shares(t.Context(), story); return len(shares) == 2 })
+	terms.Level = client.Read
+	testnet.Eventually(t, "the new terms", func() error { _, err := n.editor.ShareDocument(t.Context(), terms); return err })
+	if shares := must(n.editor.Shares(t.Context(), story))(t); len(shares) != 1 || shares[0].Level != client.Read {
+		t.Errorf("the shares are %+v", shares)
+	}
+}

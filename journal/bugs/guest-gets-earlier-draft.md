@@ -1,0 +1,8 @@
+# A guest was sent a draft from before her share
+
+- **Found by** a model tester of the clients.
+- **How it showed.** Erasing the shared version, restoring an old one, or a colleague's offline rename made an earlier draft current, and the guest had it within seconds.
+- **Cause.** Whatever was current was passed on.
+- **Fix.** A version is held for consent if it repeats one from before the share, or was written with no knowledge of the share and not on the shared version. If the copy's text has to be erased meanwhile, the copy shows as deleted.
+- **Test.** `TestADraftFromBeforeTheShareReachesItsGuestOnlyWithConsent`, `TestWorkOnADraftFromBeforeTheShareIsNotPassedOn`.
+- **Cost.** Such a version needs one more `share`. A later edit on top of it counts as meant for the guest.
