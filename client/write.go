@@ -109,7 +109,8 @@ func (c *Client) Commit(ctx context.Context, doc Doc, pieces []Piece, opts Write
 // traffic that does not delay live edits. Of opts, only Wait, Timeout and Consent
 // apply, and the wait starts after the last file. If it fails midway, the
 // files before the failure stay; importing again is harmless. A file whose name
-// cannot be a path is left out, and the result then comes with an error.
+// cannot be a path is left out, and so is one that would undo a later change
+// from another device. The result then comes with an error.
 func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File, error], opts WriteOptions) (Imported, error) {
 	r, w := io.Pipe()
 	sent := make(chan error, 1)

@@ -275,3 +275,11 @@ func TestAMoveThatACrashLeftUnstoredCanBeRepeated(t *testing.T) {
 	c.awaitPaths(c.ben, "news", "story.md")
 	c.awaitPaths(c.ana, "archive", "drafts/one.md", "welcome")
 }
+
+func TestNothingIsRestoredWhereAnOpenMoveBegan(t *testing.T) {
+	c := newColleagues(t)
+	c.ana.Write("news:story.md", anasEdit, client.Saved)
+	c.openMove()
+	_, err := c.ana.Restore(t.Context(), testnet.Doc("news:story.md"), c.story.Version, local)
+	wantCode(t, err, client.CodeConflict)
+}

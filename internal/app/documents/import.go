@@ -20,8 +20,10 @@ import (
 	"harborline/schema"
 )
 
+const outdated = "its document has since been changed on another device. To replace that text, put this file by itself"
+
 // Import writes many files as bulk traffic, then waits for them all. A file
-// that equals its document's current version adds nothing, and one whose name cannot be a path is left out.
+// that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it would undo another device's change.
 func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
 	wait, err := progress.NewWait(opts)
 	if err != nil {
@@ -49,6 +51,11 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 		defer mu.Unlock()
 		versions, out.Documents = append(versions, entry.Version), append(out.Documents, describe.Written(entry))
 	}
+	leaveOut := func(path, reason string) {
+		mu.Lock()
+		defer mu.Unlock()
+		out.LeftOut = append(out.LeftOut, schema.LeftOut{Path: path, Reason: reason})
+	}
 	named := func(yield func(schema.File, error) bool) {
 		for file, err := range files {
 			err = cmp.Or(err, schema.CheckDocumentSize(file.Size), audience.CheckSize(in, file.Size))
@@ -56,14 +63,14 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 				err = s.Moves().Vacate(ctx, in, file.Path)
 			}
 			if bad := document.CheckPath(file.Path); err == nil && bad != nil {
-				out.LeftOut = append(out.LeftOut, schema.LeftOut{Path: file.Path, Reason: bad.Error()})
+				leaveOut(file.Path, bad.Error())
 			} else if !yield(file, err) {
 				return
 			}
 		}
 	}
 	passed := s.Disclosure.Guard().PassAll(ctx, in, opts.Consent, s.allBesideEarlier(in, named), &out.Removed)
-	if err := s.Vault.Import(ctx, in, s.readAhead(ctx, in, passed, done), done); err != nil {
+	if err := s.Vault.Import(ctx, in, s.readAhead(ctx, in, passed, done, leaveOut), done); err != nil {
 		if len(versions) == 0 {
 			return schema.Imported{}, err
 		}
@@ -86,13 +93,14 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 // readAhead turns files that come one after another into files that can be
 // sealed in parallel, by holding each in memory. A large file is instead
 // written as it arrives, so that memory does not follow its size.
-func (s *Service) readAhead(ctx context.Context, in vault.Scope, files iter.Seq2[schema.File, error], done func(vault.Entry)) iter.Seq2[vault.File, error] {
+func (s *Service) readAhead(ctx context.Context, in vault.Scope, files iter.Seq2[schema.File, error], done func(vault.Entry), leaveOut func(path, reason string)) iter.Seq2[vault.File, error] {
 	return func(yield func(vault.File, error) bool) {
 		for file, err := range files {
 			next, content := vault.File{Path: file.Path, Time: file.Time, Mode: plainMode}, file.Content
 			if file.Executable {
 				next.Mode = ExecutableMode
 			}
+			next.Outdated = func() { leaveOut(file.Path, outdated) }
 			next.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
 			switch {
 			case err != nil:

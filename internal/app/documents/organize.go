@@ -99,6 +99,9 @@ func (s *Service) Moves() moves.Service {
 // Restore makes an earlier version's text current again, by writing it anew on top of every concurrent version.
 func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
 	return s.alter(ctx, doc, opts, func(ctx context.Context, at locate.Document) (vault.Entry, error) {
+		if err := s.Moves().CheckFree(at.Resource); err != nil { // The text would follow the move, and replace the copy's.
+			return vault.Entry{}, err
+		}
 		old, err := s.Finder.VersionOf(s.Finder.OwnerOf(at, doc, version), version)
 		if err == nil {
 			err = s.Disclosure.PassAgain(ctx, old, opts.Consent)

@@ -97,7 +97,7 @@ type Service struct {
 	Progress *progress.Tracker
 }
 
-// CheckFree refuses to move a document that is on its way elsewhere already.
+// CheckFree refuses to move or restore a document that is on its way elsewhere already.
 func (s Service) CheckFree(original item.ResourceID) error {
 	if s.IsLeaving(original) {
 		return schema.Errorf(schema.CodeConflict, "it is being moved already, and stays here until its copy is saved").

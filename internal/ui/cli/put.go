@@ -139,18 +139,22 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 		opts, bar := p.options(), e.progress("Importing "+count(len(files.names), "file"), files.total)
 		defer bar.stop()
 		opts.Consent = consent
-		return c.Import(ctx, p.Doc.Scope, files.read(bar), opts)
+		imported, err := c.Import(ctx, p.Doc.Scope, files.read(bar), opts)
+		if len(imported.LeftOut) > 0 { // They are reported below.
+			err = opts.Explain(imported.State, imported.Trouble)
+		}
+		return imported, err
 	})
 	if !stands(err) {
 		return err
 	}
 	e.noteEffects(imported.Removed, nil)
-	if imported.LeftOut = files.leftOut; len(files.leftOut) > 0 {
-		for _, file := range files.leftOut {
+	if imported.LeftOut = append(files.leftOut, imported.LeftOut...); len(imported.LeftOut) > 0 {
+		for _, file := range imported.LeftOut {
 			e.note("Left out %q: %s", file.Path, file.Reason)
 		}
-		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest imported", count(len(files.leftOut), "name")).
-			WithHint("rename them or make them readable, and run this again")
+		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest imported", count(len(imported.LeftOut), "name")).
+			WithHint("rename those that need it or make them readable, and run this again")
 	}
 	result := struct {
 		client.Imported
