@@ -20,16 +20,21 @@ func (g *Graph) Speaks(id identity.DeviceID, on ScopeID, grants []RecordID) bool
 	if g.Entitled(id, on, level, grants, g.Heads()) {
 		return true
 	}
-	return g.DeviceLevel(id, on) >= level && g.Entitled(id, on, level, g.inherited(id, on, grants), g.Heads())
+	return g.DeviceLevel(id, on) >= level && g.Entitled(id, on, level, g.inherited(id, on, Write, grants), g.Heads())
+}
+
+// HasKept reports whether a device that named some grants has had a level on a scope ever since, by them or by their heirs.
+func (g *Graph) HasKept(id identity.DeviceID, on ScopeID, level Level, grants []RecordID) bool {
+	return g.DeviceLevel(id, on) >= level && g.Entitled(id, on, level, g.inherited(id, on, level, grants), g.Heads())
 }
 
 // inherited returns some grants, each replaced by its last heir.
-func (g *Graph) inherited(id identity.DeviceID, on ScopeID, grants []RecordID) []RecordID {
-	s, want, ok := g.goal(on, Write)
+func (g *Graph) inherited(id identity.DeviceID, on ScopeID, level Level, grants []RecordID) []RecordID {
+	s, want, ok := g.goal(on, level)
 	var named []*grant
 	for _, id := range grants {
 		x := lookup[grant](g, id)
-		if x == nil || !ok {
+		if x == nil || !ok || s == nil { // Reading the public scope takes no grant.
 			return grants
 		}
 		named = append(named, x)

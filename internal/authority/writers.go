@@ -18,7 +18,7 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 	var named []*grant
 	var cuts []*cut
 	seating := g.terms[0]
-	for _, id := range g.inherited(id, on, grants) {
+	for _, id := range g.inherited(id, on, Write, grants) {
 		if x := lookup[grant](g, id); x != nil {
 			named, cuts = append(named, x), slices.AppendSeq(cuts, g.killers(x))
 		} else if c := lookup[cut](g, id); c != nil && c.term != nil {

@@ -370,6 +370,7 @@ func (s *scope) fullStamp() (item.Stamp, error) {
 }
 
 func (s *scope) publishOrder(order item.Order, salvage []item.ID) (item.ID, error) {
+	order.Heritable = order.Extent == item.Listed || order.Extent == item.WholeDocument
 	it, err := s.publish(item.Erasure, nil, false, func(body *item.Body) (err error) {
 		if body.Stamp, err = s.fullStamp(); err != nil {
 			return err

@@ -38,6 +38,9 @@ type Order struct {
 	Spared []ID
 	// Kept are the parts that stay, and that only targets name. The spared versions may use them, and the parts that they name in turn.
 	Kept []ID
+	// Heritable lets the order outlast new terms that leave its signer the right. Release 0.4.0 called an order
+	// refused in that case and signed nothing to say so. Its orders lack this, and so stay refused.
+	Heritable bool
 }
 
 // Target is all that stays of an erased item: enough to place the versions that build on it.
@@ -52,9 +55,15 @@ const followsLast = 0xffff
 // hasKept is added to the extent of an order that has that list.
 const hasKept = 0x80
 
+// heritable is added to the extent of an order that is so.
+const heritable = 0x40
+
 // Encode returns the sealed part of an Erasure. A run of saves costs 34 bytes for each.
 func (o *Order) Encode() []byte {
 	b := flat.AppendKeys(flat.AppendKey([]byte{byte(o.Extent)}, o.Nonce), o.Spared)
+	if o.Heritable {
+		b[0] |= heritable
+	}
 	if len(o.Kept) > 0 {
 		b[0] |= hasKept
 		b = flat.AppendKeys(b, o.Kept)
@@ -76,6 +85,7 @@ var errBadOrder = fmt.Errorf("%w: an erasure's order cannot be read", ErrMalform
 func ParseOrder(sealed []byte) (Order, error) {
 	r := flat.NewReader(sealed)
 	o := Order{Extent: Extent(r.Uint8()), Nonce: r.Key(), Spared: flat.Keys[ID](&r)}
+	o.Extent, o.Heritable = o.Extent&^heritable, o.Extent&heritable != 0
 	if o.Extent&hasKept != 0 {
 		if o.Extent, o.Kept = o.Extent&^hasKept, flat.Keys[ID](&r); len(o.Kept) == 0 || o.Extent != Listed && o.Extent != Thinned {
 			return Order{}, errBadOrder

@@ -159,7 +159,16 @@ func (o *order) reaches(author identity.DeviceID) bool {
 
 // signerLive reports whether the order's signer still has the right that it used.
 func (o *order) signerLive() bool {
-	return o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) && o.reaches(o.entry.signer.device)
+	return (o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) || o.rightInherited()) && o.reaches(o.entry.signer.device)
+}
+
+// rightInherited reports whether the signer has had that right all along, under new terms. No heir makes an owner.
+func (o *order) rightInherited() bool {
+	sc, signer, level := o.entry.scope, o.entry.signer, authority.Write
+	if o.byAdmin() {
+		level = authority.Admin
+	}
+	return o.Heritable && o.Extent != item.WholeScope && sc.s.graph.HasKept(signer.device, sc.id, level, signer.grants)
 }
 
 func (o *order) reportedBy(who func(*entry) bool) bool {
