@@ -11,3 +11,6 @@
 **Test.** `TestAVersionThatIsDamagedEverywhereHidesNoLaterOne`.
 
 **Cost.** It needs a writer's device that has the damaged item. If the whole entry is gone from every peer, its parents are unknown, and the later versions stay out of reach.
+
+**Not done.** A writer could link past such an entry by guessing its parents. With none, an old text can become current. With the heads that it holds, a concurrent version can be hidden, and two writers can guess differently.
+In `lost_entry_blocks_later_ones` every host also takes its copy for one that was put back, and serves nobody. Only the owner's `verify` reports the loss. Why the hosts' does not has not been traced.

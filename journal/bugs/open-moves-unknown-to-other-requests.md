@@ -13,3 +13,5 @@ A crash can also come before a move is stored. The document then stays in both p
 **Test.** `TestAMoveThatACrashLeftUnstoredCanBeRepeated`, `TestThePathOfADocumentThatIsBeingMovedIsFree`, `TestErasingADocumentThatIsBeingMovedMissesNeitherPlace`, `TestAMoveEndsThoughItsFirstCopyWasErased`.
 
 **Cost.** None unless a move is open.
+
+`restore` at the old place wrote a version that followed the move, and so replaced the copy's text. It is now refused, as it is once the move has ended (`TestNothingIsRestoredWhereAnOpenMoveBegan`).
