@@ -20,6 +20,8 @@ type readBack struct {
 	reader *witness
 	// first is set if another version of its document has been destroyed.
 	first bool
+	// disks is that of its space.
+	disks diskCounts
 }
 
 func blobsOf(items []*content) []key {
@@ -46,6 +48,7 @@ func (w *witness) expect(blobs []key, required bool) {
 // whatever a permitted peer has. It returns the saved writes to read back.
 func (e *ending) judgeItems(s *space, truth *model.View, members, former []standing, digest *spaceDigest, found tally) (reads []readBack) {
 	byScope, shaken := map[model.ID][]*content{}, map[item.ResourceID]bool{}
+	disks := e.machine.countDisks(s, truth)
 	for _, scope := range truth.Scopes() {
 		byScope[scope] = nil // holding nothing of a scope is something to compare too
 	}
@@ -77,11 +80,13 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 			if held || saved {
 				due = append(due, c)
 			}
-			if saved && (e.run.alone() || len(holders) > 0) {
-				found.expect(held, NothingLost, "saved version %v by %v is on no connected permitted peer", short(c.ID), short(c.Author))
+			if saved && held {
+				found.pass(NothingLost)
+			} else if saved && (e.run.alone() || len(holders) > 0) {
+				found.failUnread(disks()[c], "saved version %v by %v is on no connected permitted peer", short(c.ID), short(c.Author))
 			}
 			if saved && len(readers) > 0 {
-				reads = append(reads, readBack{w, otherThanAuthor(readers, c), false})
+				reads = append(reads, readBack{w, otherThanAuthor(readers, c), false, disks})
 			}
 		}
 		digest.Scopes = append(digest.Scopes, sums)
@@ -197,7 +202,7 @@ func (e *ending) readBack(ctx context.Context) tally {
 		}
 		content, err := e.read(ctx, r)
 		if err != nil {
-			found.fail(NothingLost, "peer %v cannot read saved version %v: %v", short(r.reader.Device), short(r.Version), err)
+			found.failUnread(r.disks()[e.machine.items[keyOf(r.Version)]], "peer %v cannot read saved version %v: %v", short(r.reader.Device), short(r.Version), err)
 		} else if r.Sum != [32]byte{} {
 			found.expect(sha256.Sum256(content) == r.Sum, IntactContent, "peer %v reads other content than was written as %v", short(r.reader.Device), short(r.Version))
 		}

@@ -110,7 +110,11 @@ func (r *Report) tables() []table {
 	for _, id := range check.IDs() {
 		e := r.Evidence[id]
 		verdict := map[check.Verdict]string{check.Pass: string(check.Pass), check.Fail: failed, check.NotChecked: notChecked}[e.Verdict]
-		checks = append(checks, []string{string(id), verdict, fmt.Sprint(e.Examined), fmt.Sprint(e.Violations)})
+		violations := fmt.Sprint(e.Violations)
+		if e.Late > 0 {
+			violations += fmt.Sprintf(" (%d only late)", e.Late)
+		}
+		checks = append(checks, []string{string(id), verdict, fmt.Sprint(e.Examined), violations})
 	}
 
 	var tables []table
