@@ -112,15 +112,27 @@ func (s *scope) checkSuspects(epochs map[item.ID]bool) {
 			why, withheld := s.whyWithheld(head)
 			return !withheld || why != seal.Unexplained
 		})
-		if history {
-			if shown, err := s.show(doc); err == nil && shown.certain() && !shown.ended() {
-				due = slices.Concat(due, s.latestVersions(doc.Resource), s.latestVersions(MarginOf(s.Scope, doc.Resource)))
-			}
+		if history && s.goesOn(doc) {
+			due = slices.Concat(due, s.latestVersions(doc.Resource), s.latestVersions(MarginOf(s.Scope, doc.Resource)))
 		}
 		if s.findGaps(due, epochs) {
 			s.gaps.suspect(doc.Resource)
 		}
 	}
+}
+
+// goesOn reports whether a document is known not to be deleted or moved away, so that its history goes with it.
+func (s *scope) goesOn(doc replicate.Document) bool {
+	shown, err := s.show(doc)
+	return err == nil && shown.certain() && !shown.ended()
+}
+
+// dueVersions returns the versions of a document that this device asks for until they are listed. None of them is withheld.
+func (s *scope) dueVersions(resource item.ResourceID) []item.ID {
+	if doc, held := s.v.node.Reader.Document(s.Space, resource); !held || !s.hasHistory() || !s.goesOn(doc) {
+		return nil
+	}
+	return s.latestVersions(resource)
 }
 
 // suspects takes the suspects. A margin stands for its document.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"harborline/internal/content/document"
@@ -12,7 +14,7 @@ import (
 	"harborline/internal/sync/replicate"
 )
 
-// pick opens one version of a document, or the current one if id is zero.
+// pick opens one version of a document, or the current one if id is zero. It returns the scope even if the version does not open.
 func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *version, Entry, error) {
 	s, err := v.scope(in)
 	if err != nil {
@@ -21,7 +23,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	if id != (item.ID{}) {
 		ver, err := s.version(resource, id)
 		if err != nil {
-			return nil, nil, Entry{}, err
+			return s, nil, Entry{}, err
 		}
 		entry := ver.entry()
 		entry.Edits = ver.Edits
@@ -32,7 +34,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 		err = ErrSetAside
 	}
 	if err != nil {
-		return nil, nil, Entry{}, err
+		return s, nil, Entry{}, err
 	}
 	entry := shown.entry()
 	entry.Edits = shown.Edits
@@ -68,7 +70,9 @@ var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
 // Open reads a version, or the current one if version is zero.
 func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Reader, error) {
 	s, ver, entry, err := v.pick(in, resource, version)
-	if err != nil {
+	if errors.Is(err, ErrWithheld) && slices.Contains(s.dueVersions(resource), version) {
+		return nil, ErrNoKey
+	} else if err != nil {
 		return nil, err
 	}
 	switch {
@@ -233,11 +237,12 @@ func (v *Vault) Revisions(in Scope, resource item.ResourceID, version item.ID) [
 func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision) []Revision {
 	log := make([]Revision, len(history))
 	hidden := make([]bool, len(history))
+	due := sync.OnceValue(func() []item.ID { return s.dueVersions(resource) })
 	inParallel(len(history), 64, func(i int) {
 		h := history[i]
 		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
-			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound)
+			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !slices.Contains(due(), h.ID))
 		} else {
 			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
 			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0

@@ -1,0 +1,8 @@
+# A version whose key was due was left out of the history
+
+- **Found by** a model, reading the code.
+- **How it showed.** Someone who was given the history while no other reader was online saw a short `log`. `get --version` said that the version was from before they were let in.
+- **Cause.** Any version under a closed epoch with no listing counted as withheld, though the device was asking for its key.
+- **Fix.** The versions that the device asks for are marked `no key yet` in the log, and opening one fails with `no_key`.
+- **Test.** `TestAnEarlierVersionWhoseKeyIsDueIsNotLeftOut`.
+- **Cost.** None. Only a document's last 256 versions are asked for, so an older one is still left out until it is listed.
