@@ -31,6 +31,12 @@ func (r Register) Copies(doc Doc) []Copy {
 	return own
 }
 
+// AllCopies is Copies for whoever is to withdraw them. It fails if a failed read may have hidden one.
+func (r Register) AllCopies(doc Doc) (own []Copy, _ error) {
+	err := r.Vault.WithEveryRead(func() { own = r.Copies(doc) })
+	return own, err
+}
+
 // Former returns those that were a document's copies, until another's text took their place.
 func (r Register) Former(doc Doc) []Copy {
 	_, former := r.copies(doc)

@@ -16,7 +16,11 @@ import (
 // is stored, so it needs nothing of the device that ended an original, nor of its publisher. It is a [trails.Job].
 func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (originals []vault.Trail, failed error) {
 	register := s.Publications()
-	for _, standing := range register.Standings(space) {
+	var standings []publication.Standing
+	if err := s.Vault.WithEveryRead(func() { standings = register.Standings(space) }); err != nil {
+		return nil, errors.Join(err, trails.ErrTooEarly) // which has the space looked at again
+	}
+	for _, standing := range standings {
 		if originals = append(originals, standing.Trail); standing.Due {
 			failed = errors.Join(failed, s.tend(ctx, register, standing))
 		}

@@ -24,7 +24,11 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	if err != nil {
 		return schema.Written{}, err
 	}
-	copies := slices.DeleteFunc(s.Publications().Copies(at.Doc()), func(c publication.Copy) bool {
+	copies, err := s.Publications().AllCopies(at.Doc())
+	if err != nil {
+		return schema.Written{}, err
+	}
+	copies = slices.DeleteFunc(copies, func(c publication.Copy) bool {
 		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
 		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
 	})
@@ -147,9 +151,13 @@ func errNoPublicCopy(doc schema.Doc) error {
 // It goes first, so that a crash cannot leave the copy up. It returns nil if there is no copy.
 // Pass the result to confirmTakedown afterwards.
 func (s *Service) TakeDown(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
-	// A document that was moved away has passed its copy on.
-	if current, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{}); err != nil || current.Deleted {
-		return nil, nil //nolint:nilerr // the deletion reports it
+	// A document that was moved away has passed its copy on. The deletion reports one that is missing or waits for its key.
+	listed := false
+	if err := s.Vault.WithEveryRead(func() {
+		current, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{})
+		listed = err == nil && !current.Deleted
+	}); err != nil || !listed {
+		return nil, err
 	}
 	return s.takeDownCopy(ctx, at)
 }
@@ -163,7 +171,11 @@ func (s *Service) TakeDownForFolder(scope vault.Scope, resource item.ResourceID)
 }
 
 func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
-	return s.takeDownCopies(ctx, at.Doc(), s.Publications().Copies(at.Doc()))
+	copies, err := s.Publications().AllCopies(at.Doc())
+	if err != nil {
+		return nil, err
+	}
+	return s.takeDownCopies(ctx, at.Doc(), copies)
 }
 
 // takeDownCopies recalls a document, and withdraws those of some copies that this device may. It returns nil if none was up.

@@ -1,7 +1,9 @@
 package vault
 
 import (
+	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"harborline/internal/sync/item"
 )
@@ -13,6 +15,8 @@ import (
 type rereads struct {
 	mu    sync.Mutex
 	items map[reread]struct{}
+	// last is the latest such failure. Each has an address of its own.
+	last atomic.Pointer[error]
 }
 
 type reread struct {
@@ -20,8 +24,20 @@ type reread struct {
 	id    item.ID
 }
 
-func (s *scope) readFailed(id item.ID) {
+// WithEveryRead runs a search that passes over what it cannot read, and fails if any read failed in that way meanwhile.
+// The indexes read again what they lack at each use, so an earlier failure that still matters counts too.
+func (v *Vault) WithEveryRead(search func()) error {
+	before := v.rereads.last.Load()
+	search()
+	if failure := v.rereads.last.Load(); failure != before {
+		return fmt.Errorf("this device's store could not be read: %w", *failure)
+	}
+	return nil
+}
+
+func (s *scope) readFailed(id item.ID, failure error) {
 	x := &s.v.rereads
+	x.last.Store(&failure)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.items == nil {

@@ -236,7 +236,7 @@ func (s *scope) anyItem(id item.ID) (*item.Item, error) {
 			return nil, ErrNotFound
 		} else if err != nil {
 			if isPassing(err) {
-				s.readFailed(id)
+				s.readFailed(id, err)
 			}
 			return nil, err
 		}
