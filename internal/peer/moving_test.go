@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/moves"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
@@ -282,4 +283,30 @@ func TestNothingIsRestoredWhereAnOpenMoveBegan(t *testing.T) {
 	c.openMove()
 	_, err := c.ana.Restore(t.Context(), testnet.Doc("news:story.md"), c.story.Version, local)
 	wantCode(t, err, client.CodeConflict)
+}
+
+func TestTheNextStartFinishesAMoveThatWasOnlyPlannedAndCopied(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withArchive()
+	c.ana.Write("news:one.md", "one", client.Saved)
+	documents, archive := c.ana.Running.Documents, must(c.ana.Running.Names.Scope("archive"))(t)
+	copied, notReached := located(t, c.ana, "news:one.md"), located(t, c.ana, "news:story.md")
+	must(documents.Moves().Announce(ctx, moves.Plan{From: copied.Doc(), To: archive, Path: "one.md"}, moves.Plan{From: notReached.Doc(), To: archive, Path: "story.md"}))(t)
+	if _, _, err := documents.Vault.Copy(ctx, copied.Scope, copied.Resource, archive, "one.md"); err != nil {
+		t.Fatal(err)
+	}
+	c.awaitPaths(c.ben, "news", "one.md", "story.md")
+	c.ana.Stop()
+	c.ana.Start()
+	c.awaitPaths(c.ben, "news", "story.md")
+	c.awaitPaths(c.ana, "archive", "one.md", "welcome")
+}
+
+func TestErasingNamesACopyThatWasEditedSince(t *testing.T) {
+	c := newColleagues(t)
+	c.ana.Write("news:copy.md", draft, client.Saved)
+	c.ana.Write("news:copy.md", anasEdit, client.Saved)
+	if erased := must(c.ana.Erase(t.Context(), eraseOf("news:story.md", "")))(t); len(erased.Stays) != 1 || !strings.Contains(erased.Stays[0], "copy.md") {
+		t.Errorf("it names %q", erased.Stays)
+	}
 }

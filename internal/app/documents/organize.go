@@ -141,6 +141,11 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	if err != nil {
 		return vault.Entry{}, err
 	}
+	done, err := s.Moves().Announce(ctx, moves.Plan{From: at.Doc(), To: to, Path: path})
+	defer done()
+	if err != nil {
+		return vault.Entry{}, err
+	}
 	var copied vault.Entry
 	seen := []item.ID{version}
 	switch {

@@ -13,7 +13,7 @@ import (
 
 type contentSum [sha256.Size]byte
 
-// notePlainCopies tells of the scope's other documents whose last content, even if they are deleted, is that of one of some versions.
+// notePlainCopies tells of the scope's other documents whose first or last content, even if they are deleted, is that of one of some versions.
 // Those with the same path, and conflict copies, are told of elsewhere.
 func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision, path string) {
 	bySize := map[int64][]item.ID{}
@@ -40,16 +40,23 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 			return sums[version] == sum
 		})
 	}
+	beganAsCopy := func(other vault.Entry) bool {
+		return len(bySize) > 0 && len(other.Parents) > 0 && isCopy(j.first(locate.Document{Scope: at.Scope, Resource: other.Resource}))
+	}
 	for _, other := range listing.Entries {
-		if other.Resource != at.Resource && isCopy(other) {
+		switch {
+		case other.Resource == at.Resource:
+		case isCopy(other):
 			j.stays("the copy %q", other.Path)
+		case beganAsCopy(other):
+			j.stays("the copy %q, which has been edited since", other.Path)
 		}
 	}
 	for _, other := range deleted {
 		if other.Resource == at.Resource || other.Action == document.MovedAway || len(other.Parents) == 0 {
 			continue
 		}
-		if last, err := j.Vault.Stat(at.Scope, other.Resource, other.Parents[0]); err == nil && isCopy(last) {
+		if last, err := j.Vault.Stat(at.Scope, other.Resource, other.Parents[0]); err == nil && isCopy(last) || beganAsCopy(other) {
 			j.stays("the deleted copy %q", other.Path)
 		}
 	}

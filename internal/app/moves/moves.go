@@ -39,7 +39,7 @@ type Move struct {
 
 // Open are the moves under way, by their originals. They are stored many at a time, since a folder may have thousands.
 type Open struct {
-	table home.Table[item.ResourceID, Move]
+	table home.Table[item.ResourceID, record]
 	wake  await.Bell
 	// ending and storing keep two callers from doing the same.
 	ending  await.Locks[item.ResourceID]
@@ -48,16 +48,24 @@ type Open struct {
 	mu      sync.Mutex
 	moves   map[item.ResourceID]Move
 	changed bool
+	// planned are the plans of the requests under way, and left those of the last run.
+	planned, left map[item.ResourceID]Plan
 }
 
 // Load reads the moves that the last run left.
 func Load(h *home.Home) (*Open, error) {
-	table, err := home.LoadTable[item.ResourceID, Move](h, "moves.json")
+	table, err := home.LoadTable[item.ResourceID, record](h, "moves.json")
 	if err != nil {
 		return nil, err
 	}
-	o := &Open{table: table, wake: await.NewBell(), moves: map[item.ResourceID]Move{}}
-	maps.Copy(o.moves, table.Get())
+	o := &Open{table: table, wake: await.NewBell(), moves: map[item.ResourceID]Move{}, planned: map[item.ResourceID]Plan{}, left: map[item.ResourceID]Plan{}}
+	for original, r := range table.Get() {
+		if r.Move != nil {
+			o.moves[original] = *r.Move
+		} else if r.Plan != nil {
+			o.left[original] = *r.Plan
+		}
+	}
 	return o, nil
 }
 
@@ -113,6 +121,9 @@ func (s Service) Add(m Move) {
 
 // Run works until ctx ends.
 func (s Service) Run(ctx context.Context) {
+	var resuming sync.WaitGroup
+	defer resuming.Wait()
+	resuming.Go(func() { s.resume(ctx) }) // It may have to fetch content.
 	for await.Sleep(ctx, lookEvery) == nil {
 		open := s.Open.list()
 		for _, m := range open {
@@ -257,15 +268,15 @@ func (s Service) end(ctx context.Context, m Move) error {
 	return nil
 }
 
-// store makes the open moves durable, after the versions that began and ended them.
+// store makes the plans and the open moves durable, after the versions that began and ended them.
 func (s Service) store(ctx context.Context) error {
 	o := s.Open
 	o.storing.Lock()
 	defer o.storing.Unlock()
 	o.mu.Lock()
-	changed, moves := o.changed, map[item.ResourceID]Move(nil)
+	changed, moves := o.changed, map[item.ResourceID]record(nil)
 	if o.changed = false; changed {
-		moves = maps.Clone(o.moves)
+		moves = o.records()
 	}
 	o.mu.Unlock()
 	if !changed || len(moves)+len(o.table.Get()) == 0 {
@@ -273,7 +284,7 @@ func (s Service) store(ctx context.Context) error {
 	}
 	err := s.Settler.Node.Sync(ctx)
 	if err == nil {
-		err = o.table.Edit(func(stored map[item.ResourceID]Move) error {
+		err = o.table.Edit(func(stored map[item.ResourceID]record) error {
 			clear(stored)
 			maps.Copy(stored, moves)
 			return nil

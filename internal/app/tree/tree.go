@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/documents"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publishing"
@@ -111,6 +112,13 @@ func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Writ
 	if err != nil {
 		return schema.TreeWritten{}, err
 	}
+	if leaves && source.Documents == target.Documents { // No record may tie two identities.
+		done, err := source.Documents.Moves().Announce(ctx, source.plansFor(target)...)
+		defer done()
+		if err != nil {
+			return schema.TreeWritten{}, err
+		}
+	}
 	return source.each(ctx, target, opts, func(doc schema.Document) (schema.Written, error) {
 		one := schema.WriteOptions{Wait: schema.Pending, Timeout: opts.Timeout, Consent: opts.Consent}
 		if leaves && opts.Base != "" {
@@ -118,6 +126,15 @@ func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Writ
 		}
 		return s.MoveOne(ctx, ref(doc), schema.Doc{Scope: to.Scope, Path: source.pathIn(target, doc)}, one)
 	})
+}
+
+func (f folder) plansFor(target folder) (plans []moves.Plan) {
+	for _, doc := range f.docs {
+		if resource, err := item.ParseResourceID(doc.Resource); err == nil { // Its move reports one that is bad.
+			plans = append(plans, moves.Plan{From: vault.Doc{Scope: f.scope, Resource: resource}, To: target.scope, Path: f.pathIn(target, doc)})
+		}
+	}
+	return plans
 }
 
 func (f folder) pathIn(target folder, doc schema.Document) string {
