@@ -159,6 +159,17 @@ func (m *model) retires(cut, enrolment int) bool {
 
 // mayCut is rule 3.
 func (m *model) mayCut(c *record, grant int) bool {
+	return m.hasRight(c, grant) ||
+		c.kind == authority.KindRevoke && c.via != none && m.records[c.via].level == authority.Hold && (m.records[grant].until || m.givenADate(grant, c.past))
+}
+
+// idle reports whether a revoke rests only on the date that a grant was given, and that grant is live in its past.
+func (m *model) idle(c *record, grant int) bool {
+	return !c.byHosts() && !m.hasRight(c, grant) && !m.records[grant].until && m.live(c.past).has(grant)
+}
+
+// hasRight is rule 3 without what a host may do by a date.
+func (m *model) hasRight(c *record, grant int) bool {
 	g := m.records[grant]
 	for up := g.via; up != none; up = m.records[up].via {
 		if up == c.via {
@@ -166,17 +177,16 @@ func (m *model) mayCut(c *record, grant int) bool {
 		}
 	}
 	return m.byOwner(c) || g.person == personOf(c.signer) ||
-		(g.level == authority.Read || g.level == authority.Write) && m.adminOver(c.via, g.scope) ||
-		c.kind == authority.KindRevoke && c.via != none && m.records[c.via].level == authority.Hold && (g.until || m.givenADate(grant, c.past))
+		(g.level == authority.Read || g.level == authority.Write) && m.adminOver(c.via, g.scope)
 }
 
-// givenADate reports whether a grant is dead in a past, and a later one there gives its audience an end date by a right to cut it.
+// givenADate reports whether a later grant in a past gives a grant's audience an end date by a right to cut it.
 func (m *model) givenADate(grant int, past set) bool {
 	g := m.records[grant]
 	return m.grants(past).any(func(i int) bool {
 		later := m.records[i]
 		return later.until && later.past.has(grant) && later.person == g.person && later.target == g.target && later.scope == g.scope && m.mayCut(later, grant)
-	}) && !m.live(past).has(grant)
+	})
 }
 
 // fenced is rule 4.
@@ -201,7 +211,7 @@ func (m *model) touchesItself(cut, grant int) bool {
 	c, g := m.records[cut], m.records[grant]
 	switch c.kind {
 	case authority.KindRevoke:
-		return c.target == grant && !m.unfounded(cut) && !m.fenced(c, g)
+		return c.target == grant && !m.unfounded(cut) && !m.idle(c, grant) && !m.fenced(c, g)
 	case authority.KindRemove:
 		overridden := g.list.has(cut) || g.overridesPast && g.past.has(cut)
 		return g.person == c.person && m.within(g.scope, c.scope) && m.mayCut(c, grant) && !overridden && !m.fenced(c, g)

@@ -54,7 +54,7 @@ func (c *cut) reaches(x *grant) bool {
 func (g *Graph) aimsAt(c *cut, x *grant) bool {
 	switch {
 	case c.record.kind == KindRevoke:
-		return !c.record.ByHosts() || c.backers != nil // Rule 15.
+		return !c.idle && (!c.record.ByHosts() || c.backers != nil) // Rules 3 and 15.
 	case c.record.kind == KindRemove:
 		return c.reaches(x) && !x.record.list().contains(c.record.id) &&
 			(!x.record.OverridesPast() || c.at > x.at || !g.pastOf(x.at).has(c.at))

@@ -178,6 +178,7 @@ type cut struct {
 	term    *term    // succession
 	target  *grant   // revoke
 	earlier *cut     // revoke: the one before it that touches target
+	idle    bool     // revoke by a host: its target has no date, and was live in its past
 	backers []*grant // revoke by the hosts; nil if it is unfounded
 	scope   *scope   // remove
 	touched bitset   // which of the person's grants a remove touches; 0 for a revoke's target

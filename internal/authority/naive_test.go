@@ -179,7 +179,12 @@ func (n *naive) expires(revoke *Record) bool {
 		return above == nil || n.author(r) == target.Person() || slices.Contains(n.ancestors(target), above) ||
 			n.adminOver(above, target.Scope()) && (target.Level() == Read || target.Level() == Write)
 	}
-	return via != nil && via.Level() == Hold && (target.Until() != 0 || n.dead(target, known) && known.any(dates))
+	return via != nil && via.Level() == Hold && (target.Until() != 0 || known.any(dates))
+}
+
+// idle reports whether a revoke is a host's of a grant that has only been given a date, and is live in its past.
+func (n *naive) idle(revoke, grant *Record) bool {
+	return !revoke.ByHosts() && !n.mayCut(revoke, grant) && grant.Until() == 0 && !n.dead(grant, n.past(revoke))
 }
 
 // wellFormed judges a record whose past is held, and that Parse accepted.
@@ -267,7 +272,7 @@ func (n *naive) touches(cut, grant *Record) bool {
 	}
 	switch cut.Kind() {
 	case KindRevoke:
-		touches = cut.Target() == grant.ID() && !n.unfounded(cut) && !n.fenced(cut, grant)
+		touches = cut.Target() == grant.ID() && !n.unfounded(cut) && !n.idle(cut, grant) && !n.fenced(cut, grant)
 	case KindRemove:
 		touches = cut.Person() == grant.Person() && n.within(grant.Scope(), cut.Scope()) && n.mayCut(cut, grant) &&
 			!slices.Contains(grant.Overrides(), cut.ID()) && (!grant.OverridesPast() || n.past(grant)[cut.ID()] == nil) && !n.fenced(cut, grant)

@@ -81,3 +81,24 @@ func TestAVoidRivalUnseatsNobodyAndSeatsNobody(t *testing.T) {
 	equal(t, "charters", len(g.Charters()), 1)
 	equal(t, "the heir's enders", len(g.Enders(heir)), 0)
 }
+
+func TestAHostsRevokeStaysWellFormedAndDoesNothingIfTheCutBeforeItIsVoid(t *testing.T) {
+	s := tell(t, newsroom)
+	first := s.grantOnTerms("olga", "temp", Terms{Level: Write, CanShare: true})
+	friend := s.grantOnTerms("temp", "friend", Terms{Level: Read})
+	dated, cuts := s.replace("olga", "temp", Terms{Level: Write, CanShare: true, Until: spring})
+	expiry := must(s.g.Expire(dev("host"), dated))
+	for ; expiry.Target() != first; expiry = must(s.g.Expire(dev("host"), dated)) {
+		s.add(expiry)
+	}
+	s.add(expiry)
+	equal(t, "the invitee after the date", s.g.Live(friend), false)
+
+	revised, err := s.g.Revised(func(id RecordID) bool {
+		return slices.ContainsFunc(cuts, func(cut *Record) bool { return cut.ID() == id })
+	}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	equal(t, "the grant that has no date", revised.Live(first), true)
+}

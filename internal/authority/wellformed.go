@@ -1,5 +1,7 @@
 package authority
 
+import "slices"
+
 // Being well formed depends only on a record and its past, so every peer reaches
 // the same verdict, and none changes it later. Nothing in this file asks
 // whether a grant or device is still live.
@@ -168,6 +170,13 @@ func (x *grant) canIssue(on *scope, level Level, toScope bool) bool {
 	return (shares || x.administers(on)) && level > Hold && level <= x.level && x.depth < MaxAncestors
 }
 
+// givenADate reports whether v has a later grant than x with an end date, to the same audience on the same scope, from someone who may cut x (rule 3).
+func (g *Graph) givenADate(x *grant, v view) bool {
+	return slices.ContainsFunc(x.tally.grants, func(y *grant) bool {
+		return y.record.Until() != 0 && v.has(y.at) && g.pastOf(y.at).has(x.at) && y.issuer().mayCut(x)
+	})
+}
+
 // resolveCut checks a cut without changing the graph.
 func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 	for i := range r.list().len() {
@@ -192,9 +201,15 @@ func (g *Graph) resolveCut(r *Record, l links) (c *cut, err error) {
 		return c, nil
 	}
 	if r.kind == KindRevoke {
-		if c.target = formAt[grant](g, l.target); c.target == nil || !g.mayRevoke(c.actor, c.target, func() view { return g.knownTo(r) }) {
+		known := func() view { return g.knownTo(r) }
+		if c.target = formAt[grant](g, l.target); c.target != nil && g.mayRevoke(c.actor, c.target, known) {
+			return c, nil
+		}
+		// Whether a grant is dead turns on which cuts are void, and whether a record is well formed must not.
+		if c.target == nil || c.via == nil || c.via.level != Hold || !g.givenADate(c.target, known()) {
 			return nil, malformed("the signer may not revoke that grant")
 		}
+		c.idle = true
 		return c, nil
 	}
 	if c.scope, err = g.namedScope(l.scope); err != nil {
