@@ -473,3 +473,43 @@ func TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart(t *testing.T) {
 		})
 	}
 }
+
+func TestARedactionOutlastsALaterEditThoughSomeoneElseErasedTheOldText(t *testing.T) {
+	c := newColleagues(t)
+	c.apart(func() {
+		c.cat.Write("news:story.md", anasEdit, client.Saved)
+		c.ana.AwaitText("news:story.md", anasEdit)
+		must(c.ana.Erase(t.Context(), eraseOf("news:story.md", c.story.Version)))(t)
+	}, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })
+	until(t, "the two sides to be joined", func() bool {
+		log, _ := c.cat.Log(t.Context(), testnet.Doc("news:story.md"))
+		return slices.ContainsFunc(log, func(v client.Version) bool { return len(v.Parents) > 1 })
+	})
+	c.cat.AwaitText("news:story.md", anasEdit)
+}
+
+func TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt(t *testing.T) {
+	for want, seen := range map[string]bool{draft: false, anasEdit: true} {
+		t.Run(fmt.Sprint(seen), func(t *testing.T) {
+			c := newColleagues(t)
+			c.ana.Write("news:story.md", anasEdit, client.Saved)
+			c.ben.AwaitText("news:story.md", anasEdit)
+			erasure := client.EraseRequest{Doc: client.Doc{Scope: "news", Resource: c.story.Resource}, Version: c.stat(c.ana, "news:story.md").Version}
+			rename := func() {
+				must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:next.md"), local))(t)
+				must(c.ben.Move(t.Context(), testnet.Doc("news:next.md"), testnet.Doc("news:final.md"), local))(t)
+			}
+			if seen {
+				rename()
+				c.ana.AwaitText("news:final.md", anasEdit)
+				must(c.ana.Erase(t.Context(), erasure))(t)
+				at := located(t, c.ana, "news:final.md")
+				must(0, c.ana.Running.Documents.Settler().Unrevive(t.Context(), at.Scope, at.Resource))(t) // as it does in the background
+				c.ana.AwaitText("news:final.md", want)
+			} else {
+				c.apart(func() { must(c.ana.Erase(t.Context(), erasure))(t) }, rename)
+			}
+			c.cat.AwaitText("news:final.md", want)
+		})
+	}
+}

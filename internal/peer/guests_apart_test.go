@@ -168,3 +168,25 @@ func TestNewTermsForAGuestReplaceThoseOfEveryShare(t *testing.T) {
 		t.Errorf("the shares are %+v", shares)
 	}
 }
+
+func TestAGuestsEditDoesNotReleaseADraftThatIsHeld(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	// A draft with the name, from before a second share, that merges with his edit.
+	must(s.editor.Unshare(t.Context(), client.UnshareRequest{Doc: testnet.Doc(storyDoc), Who: "gus"}))(t)
+	named := s.editor.Write(storyDoc, "Ines told us.\n\n"+sharedText, client.Saved)
+	s.editor.Write(storyDoc, sharedText, client.Saved)
+	shared := must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Write}))(t)
+	must(s.gus.Join(t.Context(), shared.Link))(t)
+	s.copy = shared.Group + ":story.md"
+	s.gus.AwaitText(s.copy, sharedText)
+
+	must(s.editor.Restore(t.Context(), testnet.Doc(storyDoc), named.Version, client.WriteOptions{}))(t)
+	s.awaitHeld(t)
+	s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)
+	s.editor.AwaitText(storyDoc, "Ines told us.\n\n"+sharedText+"\nFour.\n")
+	must(0, s.editor.Running.Guests.Tend(t.Context(), located(t, s.editor, storyDoc)))(t) // as it does in the background
+	s.editor.Write(storyDoc, "Final.\n", client.Saved)
+	s.gus.AwaitText(s.copy, "Final.\n")
+	s.wantNeverSent(t, "Ines")
+}

@@ -259,6 +259,7 @@ func TestAMoveThatCrossedTheErasureOfItsVersionLeavesTheRedaction(t *testing.T) 
 		must(c.ana.Erase(t.Context(), eraseOf("news:story.md", c.story.Version)))(t)
 	}, func() {
 		must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+		must(c.ben.Move(t.Context(), testnet.Doc("news/desk:story.md"), testnet.Doc("news/desk:renamed.md"), local))(t)
 	})
 	c.awaitPaths(c.ben, "news/desk", "welcome")
 	c.ben.AwaitText("news:story.md", anasEdit)

@@ -351,7 +351,9 @@ func (r *round) holdBack(version vault.Entry) (bool, error) {
 	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version {
 		return true, nil
 	}
-	if earlier, err := r.isEarlier(version); err != nil {
+	if err := r.loadOurs(); err != nil { // It may be newer than the round.
+		return false, err
+	} else if earlier, err := r.isEarlier(version.Version, map[item.ID]bool{}); err != nil {
 		return false, err
 	} else if earlier {
 		r.held.Store(r.group, heldVersion{version.Version, []schema.Warning{earlierDraft}})

@@ -241,13 +241,25 @@ func (s Service) erasedByAnother(doc vault.Doc) bool {
 	})
 }
 
+// lastRenaming returns the copy or, if it has only been renamed since, the version that did so last.
+func (s Service) lastRenaming(m Move) item.ID {
+	last := m.Copy
+	log, _ := s.Settler.Vault.Log(m.To.Scope, m.To.Resource) // The deletion reports a failure.
+	for _, r := range log {
+		if r.Action == document.Renamed && slices.Equal(r.Parents, []item.ID{last}) {
+			last = r.Version
+		}
+	}
+	return last
+}
+
 // end can be repeated after a crash. If the original, or the version that was copied, was erased meanwhile, it deletes the copy. It does
 // not erase that, since the eraser may have seen the document in both places, and meant to keep one.
 func (s Service) end(ctx context.Context, m Move) error {
 	v, from := s.Settler.Vault, m.From
 	if s.erasedByAnother(from) || !s.Settler.Node.Eraser.WasErased(from.Scope.Space, from.Scope.ID, from.Resource) &&
 		slices.ContainsFunc(m.Seen, func(version item.ID) bool { return s.wasErased(from, version) }) {
-		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy})
+		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{s.lastRenaming(m)})
 		return err
 	}
 	if now, err := v.Stat(from.Scope, from.Resource, item.ID{}); err != nil {

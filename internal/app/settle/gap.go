@@ -30,7 +30,8 @@ func (j *joiner) branch(side, other []item.ID) branch {
 	return b
 }
 
-// lostBase reports whether the version from which a and b went apart is gone, and whether only b has work by someone who removed it.
+// lostBase reports whether the version from which a and b went apart is gone, and whether b is the side of whoever removed it:
+// the only one that they had seen or, failing that, the only one with their work.
 func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 	ofA := j.branch(a, b)
 	if len(ofA.afterGaps) == 0 {
@@ -38,6 +39,10 @@ func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 	}
 	ofB := j.branch(b, a)
 	removers := j.Node.Eraser.SharedGhost(j.scope.Space, j.scope.ID, j.resource, ofA.afterGaps, ofB.afterGaps)
+	unseenA := j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, ofA.afterGaps...)
+	if unseenB := j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, ofB.afterGaps...); len(removers) > 0 && unseenA != unseenB {
+		return true, unseenA
+	}
 	byA := false
 	for device := range removers {
 		byA, byB = byA || ofA.authors[device], byB || ofB.authors[device]

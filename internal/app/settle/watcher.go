@@ -118,7 +118,7 @@ func (w *Watcher) takeDue() (due map[subject]*watched, more bool) {
 func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	if about.resource == (item.ResourceID{}) {
 		for _, doc := range w.Node.Reader.Documents(about.scope.Space, about.scope.ID) {
-			if len(doc.Heads) > 1 {
+			if _, _, revived := w.revived(about.scope, doc.Resource); revived || len(doc.Heads) > 1 {
 				w.visit(ctx, subject{about.scope, doc.Resource}, state)
 			}
 		}
@@ -145,7 +145,8 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wait time.Duration, _ error) {
 	in, resource := about.scope, about.resource
 	heads := w.Heads(in, resource)
-	if len(heads) < 2 && !state.contested || !w.mayWrite(w.Device, in) {
+	_, _, revived := w.revived(in, resource)
+	if len(heads) < 2 && !state.contested && !revived || !w.mayWrite(w.Device, in) {
 		return 0, nil
 	}
 	shown, err := w.Vault.Stat(in, resource, item.ID{})
@@ -160,6 +161,11 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		return 0, nil
 	case !w.current(in):
 		return turn, nil
+	case revived:
+		if wait := w.Delay(in, resource, heads) - time.Since(state.changed); wait > 0 {
+			return wait, nil
+		}
+		return 0, w.Unrevive(ctx, in, resource)
 	case len(heads) < 2:
 		return 0, w.Fold(ctx, in, resource)
 	case shown.Action == document.MovedAway:

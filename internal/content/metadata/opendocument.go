@@ -51,6 +51,7 @@ func readOpenDocument(p part, members []member) []member {
 		}
 		members[i].content = p.in(m.Name).readAs(read, m.content)
 	}
+	p.withoutUnusedPageHeaders(members)
 	return p.withoutUnusedAssets(members)
 }
 
@@ -67,6 +68,10 @@ func openDocumentSetting(p part, e *element) {
 		e.remove(Detail)
 		e.field = name
 	}
+}
+
+func (e *element) isHeaderOrFooter() bool {
+	return e.is("header", "header-left", "header-first", "footer", "footer-left", "footer-first")
 }
 
 func (e *element) isNamed(name string) bool { return e != nil && e.attr("name") == name }
@@ -97,7 +102,7 @@ func openDocumentElement(p part, e *element) {
 	case e.is("annotation") && !e.parent.is("semantics"), e.is("tracked-changes"), e.is("notes") && !e.parent.is("master-page"):
 		e.remove(Hidden)
 		return
-	case e.is("header", "header-left", "header-first", "footer", "footer-left", "footer-first") && e.attr("display") == "false":
+	case e.isHeaderOrFooter() && e.attr("display") == "false":
 		e.remove(Hidden)
 		return
 	case e.is("annotation-end", "change", "change-start", "change-end"):

@@ -27,6 +27,10 @@ func remnantExamples() []example {
 		return archive(append([]string{"mimetype", "text", "content.xml", "<c>" + content + "</c>"}, parts...)...)
 	}
 	deleted := func(run string) string { return "<w:del><w:r>" + run + "</w:r></w:del>" }
+	styled := func(header, content string) string {
+		return open(content, "styles.xml", `<s><style:master-page style:name="Standard"/><style:master-page style:name="Letter"><style:header><text:p>`+
+			header+"</text:p></style:header></style:master-page></s>")
+	}
 	section := func(pages, more string) string {
 		return `<w:sectPr><w:headerReference w:type="` + pages + `" r:id="r0"/>` + more + "</w:sectPr>"
 	}
@@ -70,6 +74,8 @@ func remnantExamples() []example {
 		{"a row that is tracked", open(`<style:table-row-properties loext:text-changes-only="false"/>`), "hidden", "hidden"},
 		{"a header that is switched off", open(`<style:header style:display="false"><text:p>Ada</text:p></style:header>`), "hidden", ""},
 		{"a left footer that is switched off", open(`<style:footer-left style:display="false"><text:p>Ada</text:p></style:footer-left>`), "hidden", ""},
+		{"the header of a page style that no page uses", styled("Ada", ""), "hidden", ""},
+		{"the header of a page style in use", styled("Ben", `<style:style style:master-page-name="Letter"/>`), "", ""},
 		{"a header on show", open(`<style:header><text:p>Ben</text:p></style:header>`), "", ""},
 		{"a sheet's unused first header", word("xl/worksheets/sheet1.xml", `<headerFooter differentOddEven="1"><firstHeader>Ada</firstHeader></headerFooter>`), "hidden", ""},
 		{"a sheet's unused even footer", word("xl/worksheets/sheet1.xml", `<headerFooter differentFirst="1"><evenFooter>Ada</evenFooter></headerFooter>`), "hidden", ""},

@@ -193,6 +193,28 @@ func (p part) withoutUnusedHeaders(members []member) {
 	}), members[i].content)
 }
 
+// withoutUnusedPageHeaders drops the headers and footers of an OpenDocument's page styles that nothing names. Pages that name none have the first.
+func (p part) withoutUnusedPageHeaders(members []member) {
+	all, used := contents(members), map[string]bool{"Standard": true, "Default": true}
+	first := true
+	for _, name := range []string{"/content.xml", "/styles.xml"} {
+		if !scan(all[name], func(e *element) {
+			if used[e.attr("master-page-name")] = true; e.is("master-page") {
+				used[e.attr("next-style-name")], used[e.attr("name")], first = true, used[e.attr("name")] || first, false
+			}
+		}) {
+			return
+		}
+	}
+	if i := slices.IndexFunc(members, func(m member) bool { return m.Name == "styles.xml" }); i >= 0 {
+		members[i].content = p.in(members[i].Name).readAs(xmlReader(func(_ part, e *element) {
+			if e.isHeaderOrFooter() && e.parent.is("master-page") && !used[e.parent.attr("name")] {
+				e.remove(Hidden)
+			}
+		}), members[i].content)
+	}
+}
+
 // openDocumentAsset matches the members that serve only if the text refers to them, and captures the name that it would use.
 var openDocumentAsset = regexp.MustCompile(`^((?i:Pictures|media)/.+|Obj[^/]+)`)
 

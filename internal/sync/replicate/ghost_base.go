@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"slices"
+
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -36,4 +38,37 @@ func (er *Eraser) SharedGhost(space authority.SpaceID, scope authority.ScopeID, 
 		}
 	}
 	return removers
+}
+
+// Unspared reports whether one of some versions builds on an erased one, and no eraser of that had seen it.
+func (er *Eraser) Unspared(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, versions ...item.ID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil || sc.s.documents[resource] == nil {
+		return false
+	}
+	d := sc.s.documents[resource]
+	return slices.ContainsFunc(versions, func(id item.ID) bool {
+		e := d.find(id)
+		return e != nil && slices.ContainsFunc(d.parentsOf(e), func(parent item.ID) bool {
+			erased, spared := false, false
+			if d.isGhost(parent) {
+				for _, o := range d.ghost(parent).by {
+					erased, spared = erased || o.Extent == item.Listed, spared || slices.Contains(o.Spared, id)
+				}
+			}
+			return erased && !spared
+		})
+	})
+}
+
+// Any reports whether anything in a scope has been erased or thinned.
+func (er *Eraser) Any(space authority.SpaceID, scope authority.ScopeID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	return sc != nil && sc.hasOrders()
 }
