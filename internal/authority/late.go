@@ -99,7 +99,10 @@ func (g *Graph) Reissue(signer *identity.Device, grants []RecordID) (records []*
 			continue
 		}
 		terms := x.terms()
-		if terms.Until = g.lastDay(x); done[terms] {
+		if x.level != Hold { // A host's grant has no end date, whatever else its holder was given.
+			terms.Until = g.lastDay(x)
+		}
+		if done[terms] {
 			continue
 		}
 		switch d, err := g.draftGrant(signer, terms); {

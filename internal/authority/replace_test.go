@@ -153,3 +153,12 @@ func TestAnInviterWhoWasGivenHistoryPassesItOn(t *testing.T) {
 	s.grantOnTerms("temp", "friend", Terms{Level: Read})
 	equal(t, "the invitee's terms", s.liveTerms(t, "friend"), Terms{Level: Read})
 }
+
+func TestAHostsGrantIsReissuedWithNoDateThoughItsHolderWasGivenOne(t *testing.T) {
+	s := tell(t, newsroom)
+	hold := s.grantOnTerms("olga", "spare", Terms{Level: Hold})
+	s.grantOnTerms("olga", "spare", Terms{Level: Read, Until: spring})
+	s.add(must(s.g.Revoke(dev("olga"), hold, false)))
+	records, _, err := s.g.Reissue(dev("olga"), []RecordID{hold})
+	equal(t, "its end date", must(records, err)[0].Until(), 0)
+}
