@@ -169,7 +169,11 @@ func (f *folder) release(k key, sent bool) {
 	if r := f.index.records[held][k]; r != nil && sent {
 		f.index.forget(r)
 	} else if r != nil {
-		f.index.depart(r)
+		if f.index.depart(r); r.Hold.Back != nil { // What was made from it may not have been read yet.
+			aside := *r
+			aside.Name = conflictName(r.Name, r.Sum)
+			f.holdGone(&aside)
+		}
 	}
 }
 

@@ -140,8 +140,10 @@ func TestAHoldForARedactionFollowsTheFile(t *testing.T) {
 				settle(want, ann, bob)
 
 				// It is known again when it comes out of the trash.
-				ann.save(files{"third": named})
-				ann.awaitProblem(client.ProblemHeld, "third")
+				for name, text := range (files{"third": named, "fourth": named + " Thrice."}) {
+					ann.save(files{name: text})
+					ann.awaitProblem(client.ProblemHeld, name)
+				}
 			})
 		}
 	}
@@ -243,4 +245,19 @@ func TestACheckoutThatBringsAnOlderMarkerIsAnEdit(t *testing.T) {
 
 	git("checkout", "--force", "HEAD")
 	settle(files{"story": "They met."}, bob)
+}
+
+func TestAHoldForARedactionOutlastsTheReturnOfTheCurrentText(t *testing.T) {
+	const named, redacted = "Robin told us about the port.", "A clerk told us about the port."
+	_, ann, bob := pair(t, files{"story": named})
+	bob.save(files{"story": redacted})
+	settle(files{"story": redacted}, ann, bob)
+	ann.save(files{"story": named})
+	ann.awaitProblem(client.ProblemHeld, "story")
+	ann.remove("story")
+	settle(files{"story": redacted}, ann, bob)
+	ann.replace("story", redacted+" Twice.")
+	settle(files{"story": redacted + " Twice."}, ann, bob)
+	ann.save(files{"other": named + " Twice."})
+	ann.awaitProblem(client.ProblemHeld, "other")
 }
