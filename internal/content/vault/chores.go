@@ -30,8 +30,6 @@ type owed struct {
 	bequeath, announce bool
 	// topUp asks for the inventory to be brought up to date, and unlisted for a look at what it lacks for this device.
 	topUp, unlisted bool
-	// forewarn asks for the edits that are still on their way to be marked.
-	forewarn bool
 	// trim are the documents whose salvage may have blobs that nothing uses.
 	trim []item.ResourceID
 }
@@ -99,9 +97,6 @@ func (v *Vault) step() bool {
 		return true
 	}
 
-	if work.forewarn {
-		v.report("mark edits that are on their way", s.forewarnOfEdits())
-	}
 	for _, r := range work.requests {
 		v.report("answer a request for keys", s.answer(r))
 	}

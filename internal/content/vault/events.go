@@ -45,8 +45,8 @@ type Event struct {
 	Err      error
 }
 
-// Handle takes one event of the Node. Slow work is left to Run, apart from the
-// export of unsaved work, which must end before the Node erases the scope.
+// Handle takes one event of the Node. Slow work is left to Run, apart from what the Node waits for:
+// the export of unsaved work before it erases a scope, and the marks that go ahead of a backlog.
 func (v *Vault) Handle(e replicate.Event) {
 	id := Scope{e.Space, e.Scope}
 	switch e.Kind {
@@ -222,6 +222,7 @@ func (v *Vault) spaceFound(space authority.SpaceID) {
 	for _, s := range scopes {
 		if len(v.node.Writes.Unsaved(space, s.ID)) > 0 {
 			s.paths.placed.Store(true)
+			s.forewarnOfEdits()
 		}
 	}
 }
@@ -237,8 +238,8 @@ func (v *Vault) recordsAdded(space authority.SpaceID, records []*authority.Recor
 			v.drop(s.Scope)
 		} else if !s.public {
 			s.admitted(records)
-			s.horizonsAdded(records)
 			s.accessChanged()
+			s.horizonsAdded(records)
 			s.resume()
 		}
 	}

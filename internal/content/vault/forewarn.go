@@ -29,8 +29,12 @@ func (s *scope) forewarn(ver *version) {
 	s.v.report("say that a document is deleted", err)
 }
 
-// forewarnOfEdits follows someone else's horizon. It marks this device's latest edits that are still on their way.
-func (s *scope) forewarnOfEdits() error {
+// forewarnOfEdits follows someone else's horizon, and a start. It marks this device's latest edits that are still
+// on their way. The Node holds those back until the event has been handled, so this cannot be left to Run.
+func (s *scope) forewarnOfEdits() {
+	if !s.hasHorizon() {
+		return
+	}
 	var marks []seal.Listing
 	t, replaced := newStocktake(s, s.latestHorizons()), map[item.ID]bool{}
 	for _, id := range slices.Backward(s.v.node.Writes.Unsaved(s.Space, s.ID)) {
@@ -38,19 +42,17 @@ func (s *scope) forewarnOfEdits() error {
 		if !behind {
 			continue
 		}
-		if len(it.Parents) > 0 && !replaced[id] {
-			marks = append(marks, seal.Withhold(id, it.Resource, seal.Coming))
+		if mark := seal.Withhold(id, it.Resource, seal.Coming); len(it.Parents) > 0 && !replaced[id] && !t.listed(mark, t.forAll) {
+			marks = append(marks, mark)
 		}
 		for _, parent := range it.Parents {
 			replaced[parent] = true
 		}
 	}
 	for listings := range slices.Chunk(marks, seal.MaxListings) {
-		if _, err := t.publishPage(seal.Inventory{Listings: listings}, false); err != nil {
-			return err
-		}
+		_, err := t.publishPage(seal.Inventory{Listings: listings}, false)
+		s.v.report("mark edits that are on their way", err)
 	}
-	return nil
 }
 
 // isUnderWay reports whether a version is this device's own, and not on every host yet.

@@ -157,8 +157,9 @@ func (s *scope) horizonsAdded(records []*authority.Record) {
 	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Scope() == s.ID }) &&
 		len(s.v.node.Writes.Unsaved(s.Space, s.ID)) > 0 {
 		s.owesTopUp.Store(true)
-		others := slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Signer() != s.v.me })
-		s.later(func(o *owed) { o.forewarn = o.forewarn || others })
+		if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Signer() != s.v.me }) {
+			s.forewarnOfEdits()
+		}
 	}
 }
 

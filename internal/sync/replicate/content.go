@@ -83,7 +83,7 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 	for len(q.lanes[lane]) > 0 {
 		o, verdict := q.lanes[lane][0], gate.Drop
 		switch {
-		case lane == largeLane && c.pushBack.holds(o):
+		case lane == largeLane && c.pushBack.holds(o), c.space.outbox.awaitsWarning(lane, o.entry):
 			return nil
 		case q.lacksFirstPiece(o) && o.entry == nil:
 		case q.lacksFirstPiece(o):

@@ -126,12 +126,16 @@ func (k *keyRequests) offerOwnEnvelopes(sc *scope) {
 
 // sendUnsavedNotes puts them ahead of the first unsaved version. One may say that a document's deletion follows.
 func (k *keyRequests) sendUnsavedNotes() {
-	c := k.channel
-	if k.notesSent {
-		return
+	if !k.notesSent {
+		k.notesSent = true
+		k.channel.queue.addStored(storedLane, k.unsavedNotes(), 0)
 	}
-	k.notesSent = true
-	c.queue.addStored(storedLane, slices.DeleteFunc(slices.Clone(c.space.outbox.list), func(e *entry) bool {
-		return e.kind != item.Note || e.saved() || e.erased || !c.shares(e.scope.main)
-	}), 0)
+}
+
+// unsavedNotes returns this device's notes that the other end may lack, each after the epoch that it needs.
+func (k *keyRequests) unsavedNotes() []*entry {
+	c := k.channel
+	return slices.DeleteFunc(slices.Clone(c.space.outbox.list), func(e *entry) bool {
+		return e.kind != item.Note && e.kind != item.Epoch || e.saved() || e.erased || !c.shares(e.scope.main)
+	})
 }

@@ -17,6 +17,8 @@ type outbox struct {
 	// hedges are recent live writes, oldest first.
 	hedges []hedge
 	marks  stateMarks
+	// unwarned counts the reports of horizons that the observer has yet to handle.
+	unwarned int
 }
 
 type hedge struct {

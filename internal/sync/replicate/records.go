@@ -275,7 +275,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: s.storeRecord(r)})
 	}
 	s.late.follow(s.graph.Len() - len(added))
-	n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
+	s.reportRecords(added)
 	if from != nil {
 		s.reassess(fromPeer)
 	} else {

@@ -294,7 +294,7 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 // resume works out what follows from the graph and the items that were on disk.
 func (ld *loader) resume() {
 	s := ld.space
-	s.n.emit(Event{Kind: RecordsAdded, Space: s.id})
+	s.reportRecords(nil)
 	s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
 	stranded := map[authority.ScopeID]bool{}
 	for _, list := range s.stranded {
