@@ -70,11 +70,11 @@ func TestOnlyTheSameFileOnShowNowExcusesADownloadFromANarrowerScope(t *testing.T
 		rita.AwaitText(doc, text)
 	}
 	for _, padding := range []int{0, 5000} {
-		for name, want := range map[string]client.Code{"same": "", "deleted": client.CodeHeld, "erased": client.CodeHeld, "redacted": client.CodeHeld, "cut": client.CodeHeld} {
+		for name, want := range map[string]client.Code{"same": "", "deleted": client.CodeHeld, "erased": client.CodeHeld, "redacted": client.CodeHeld, "cut": client.CodeHeld, "cut in both": client.CodeHeld} {
 			path := fmt.Sprint(name, padding)
 			redacted := path + strings.Repeat(" A payment to the harbour.", padding)
 			text, wide := redacted+" The clerk is called Ines.", "paper:"+path
-			download(wide, cmp.Or(map[string]string{"cut": redacted}[name], text))
+			download(wide, cmp.Or(map[string]string{"cut": redacted, "cut in both": redacted}[name], text))
 			rita.Write("paper/desk:"+path, text, client.Local)
 			switch name {
 			case "deleted":
@@ -84,7 +84,9 @@ func TestOnlyTheSameFileOnShowNowExcusesADownloadFromANarrowerScope(t *testing.T
 			case "redacted":
 				rita.Write(wide, redacted, client.Local)
 			}
-			rita.AwaitText("paper/desk:"+path, text)
+			if rita.AwaitText("paper/desk:"+path, text); name == "cut in both" {
+				download("paper/desk:"+path, redacted)
+			}
 			if _, err := rita.Put(ctx, testnet.Doc(wide+"-again"), strings.NewReader(text), local); client.CodeOf(err) != want {
 				t.Errorf("%s: got %v, want %q", path, err, want)
 			}

@@ -20,6 +20,8 @@ type Handout struct {
 	Scope    authority.ScopeID `json:"scope"`
 	Resource item.ResourceID   `json:"resource,omitzero"`
 	Version  item.ID           `json:"version"`
+	// Several is set if other versions of the document, with the same start, have been read too.
+	Several bool `json:"several,omitempty"`
 	// Head is the SHA-256 of its start.
 	Head []byte `json:"head"`
 	// Turn orders handouts.
@@ -95,7 +97,11 @@ func (h *Handouts) add(out Handout) (keep func(bool), all bool) {
 	if !slices.ContainsFunc(had, func(old Handout) bool { return old.Version == out.Version }) {
 		keep = h.keep
 	}
-	others := slices.DeleteFunc(had, func(old Handout) bool { return old.Scope == out.Scope && old.Resource == out.Resource })
+	others := slices.DeleteFunc(had, func(old Handout) bool {
+		same := old.Scope == out.Scope && old.Resource == out.Resource
+		out.Several = out.Several || same && (old.Several || old.Version != out.Version)
+		return same
+	})
 	if h.byHead[string(out.Head)] = append(others, out); h.turn%maxHandouts == 0 {
 		h.reset(h.latest())
 	}
@@ -164,7 +170,7 @@ func (h *Handouts) find(start []byte) (from []origin) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, out := range h.byHead[string(sum)] {
-		from = append(from, origin{vault.Doc{Scope: vault.Scope{Space: out.Space, ID: out.Scope}, Resource: out.Resource}, out.Version})
+		from = append(from, origin{vault.Doc{Scope: vault.Scope{Space: out.Space, ID: out.Scope}, Resource: out.Resource}, out.Version, out.Several})
 	}
 	return from
 }

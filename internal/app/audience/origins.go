@@ -50,6 +50,8 @@ func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {
 type origin struct {
 	vault.Doc
 	version item.ID
+	// several is set if the file may as well be another version.
+	several bool
 }
 
 // Origins returns the scopes that a file with this start was read from, or is synced with, and that lack some of the target's readers.
@@ -86,7 +88,7 @@ func (g Guard) shows(doc vault.Doc, file origin, start []byte) bool {
 	if len(start) < headSize { // which is then all of it
 		return bytes.Equal(shown, sumOfHead(start))
 	}
-	return shown != nil && bytes.Equal(shown, g.sumOf(file))
+	return shown != nil && !file.several && bytes.Equal(shown, g.sumOf(file))
 }
 
 // sumOf returns nil for what cannot be read.
