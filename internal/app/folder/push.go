@@ -43,6 +43,8 @@ type upload struct {
 	madeFrom item.ID
 	// undoes is set if it has gone back to an earlier version.
 	undoes *undoing
+	// undid is what its record is to say of that.
+	undid *undone
 	// reversals are the earlier versions that it is, or was made from, and back is one that it is held for.
 	reversals []*reversal
 	back      *reversal
@@ -322,7 +324,7 @@ func (f *folder) pushed(u *upload) {
 		return
 	}
 	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh}
-	if r.Undid = f.undid(u); u.was != nil {
+	if r.Undid = cmp.Or(u.undid, u.undidBefore()); u.was != nil {
 		r.Anchor = u.was.Anchor
 	}
 	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {

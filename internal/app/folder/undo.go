@@ -44,6 +44,8 @@ type undone struct {
 	Written    int64
 	// Old is set if the file came with an earlier date than the one that it replaced, which no save gives it.
 	Old bool
+	// File is the file as it was sent. Once that has been written again, this counts no more.
+	File stamp
 }
 
 // findUndoing returns nil unless a file has the bytes of a version from before its record's.
@@ -90,9 +92,9 @@ func (f *folder) deletedAs(u *upload) *record {
 // undoneBy returns what sending an upload would undo, or nil.
 func (f *folder) undoneBy(u *upload) *undone {
 	if u.undoes != nil {
-		return &undone{Version: u.was.Version, Generation: u.was.Generation, Written: u.was.Stamp.Changed, Old: u.isBackdated()}
+		return &undone{Version: u.was.Version, Generation: u.was.Generation, Written: u.was.Stamp.Changed, Old: u.isBackdated(), File: u.stamp}
 	} else if r := f.deletedAs(u); r != nil {
-		return &undone{Generation: r.Generation, Written: r.Stamp.Changed} // An old date shows nothing: the trash keeps it.
+		return &undone{Generation: r.Generation, Written: r.Stamp.Changed, File: u.stamp} // An old date shows nothing: the trash keeps it.
 	}
 	return nil
 }
@@ -111,12 +113,10 @@ func (f *folder) judgeUndoing(u *upload) {
 	}
 }
 
-// undid returns what an upload's record is to say for rule 3. It says so until the file is written again.
-func (f *folder) undid(u *upload) *undone {
-	if u.was != nil && u.was.Stamp == u.stamp && u.was.Sum == u.sum {
+// undidBefore returns what an upload's record says for rule 3, unless the file has been written again.
+func (u *upload) undidBefore() *undone {
+	if u.was != nil && u.was.Undid != nil && u.was.Undid.File == u.stamp {
 		return u.was.Undid
-	} else if u.wrote != nil && !f.allowed.has(u.key) {
-		return f.undoneBy(u)
 	}
 	return nil
 }
@@ -135,8 +135,12 @@ func (f *folder) putBackUndone() error {
 		}
 		if r.Generation <= f.restore.generation {
 			oldest = min(oldest, now.Changed)
-		} else if r.Undid != nil && r.Undid.Generation > f.restore.generation && now == r.Stamp && f.level >= authority.Write {
-			undid = append(undid, r)
+		} else if r.Undid != nil && r.Undid.Generation > f.restore.generation && now == r.Undid.File && f.level >= authority.Write {
+			// A crash may have come before its record, and before or after its version.
+			u := &upload{was: r}
+			if f.findSent(u); u.was.Version != r.Undid.Version {
+				undid = append(undid, u.was)
+			}
 		}
 	}
 	for _, r := range undid {

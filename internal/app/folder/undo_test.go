@@ -261,3 +261,26 @@ func TestAHoldForARedactionOutlastsTheReturnOfTheCurrentText(t *testing.T) {
 	ann.save(files{"other": named + " Twice."})
 	ann.awaitProblem(client.ProblemHeld, "other")
 }
+
+func TestALateMarkerTakesBackWhatACrashLeftUnrecorded(t *testing.T) {
+	for _, name := range []string{"own", "dropped"} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"own": "Kim told us.", "dropped": "Call Kim."})
+			old, want := ann.backUp(), files{"own": "A porter told us."}
+			ann.save(want)
+			ann.remove("dropped")
+			settle(want, ann, bob)
+			ann.crashOnceThat(func() bool {
+				doc, err := ann.Stat(t.Context(), client.Doc{Scope: "news", Path: name})
+				sent := err == nil && !doc.Deleted && doc.Size == int64(len(old.files[name]))
+				if sent {
+					bob.AwaitText("news:"+name, old.files[name])
+				}
+				return sent
+			}, func() { ann.replace(name, old.files[name]) })
+			old.putBack(ann, false, folder.MarkerName)
+			ann.Start()
+			settle(want, ann, bob)
+		})
+	}
+}
