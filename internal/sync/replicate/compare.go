@@ -153,6 +153,9 @@ func (s *space) compareHosts() {
 	}
 }
 
+// timeout is how long one may make no progress before it starts again.
+func (cs *comparisons) timeout() time.Duration { return compareTimeout + cs.channel.link.n.slack() }
+
 func (cs *comparisons) underWay() bool {
 	return slices.ContainsFunc(cs.sets, func(v comparison) bool { return !v.until.IsZero() })
 }
@@ -168,7 +171,7 @@ func (cs *comparisons) progressed(flags protocol.ItemFlags) {
 	}
 	for i := range cs.sets {
 		if v := &cs.sets[i]; !v.until.IsZero() && (!v.probed || flags&protocol.Bulk != 0) {
-			v.until = cs.channel.link.n.now.Add(compareTimeout)
+			v.until = cs.channel.link.n.now.Add(cs.timeout())
 		}
 	}
 }
@@ -246,7 +249,7 @@ func (cs *comparisons) tick() {
 			v.settled() && c.backlog.owes(), !cs.mayStart(set):
 			s.wakeIn(cs.pollDelay())
 		default:
-			v.due, v.until, v.probed = time.Time{}, s.wakeIn(compareTimeout), true
+			v.due, v.until, v.probed = time.Time{}, s.wakeIn(cs.timeout()), true
 			v.seekBulk()
 			v.begunAt, room = cs.doubts, room-1
 			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Doubts: protocol.Doubts{Sender: v.begunAt}, Data: set.digest.Probe()})
@@ -326,7 +329,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		v.due, v.begunAt, doubts.Sender = time.Time{}, cs.doubts, cs.doubts
 		v.seekBulk()
 	}
-	v.until, v.probed = s.wakeIn(compareTimeout), false
+	v.until, v.probed = s.wakeIn(cs.timeout()), false
 	v.lacks.newFrom = cmp.Or(v.lacks.newFrom, set.scope.seq+1)
 	if !v.lacks.add(set.scope, lacks) {
 		return errOverBudget

@@ -52,7 +52,7 @@ func (dl *dialer) remote(peer identity.DeviceID) *remote {
 // retryAt returns when to dial a peer that has failed. Attempts back off to a ceiling, or longer for a peer that stays away.
 // Peers that have reached it take turns, so that a node which is cut off does not dial the more for knowing more of them.
 func (dl *dialer) retryAt(r *remote, ceiling time.Duration) time.Time {
-	wait := minBackoff << min(r.failures, 16)
+	wait := minBackoff<<min(r.failures, 16) + dl.node.slack()
 	if wait < ceiling {
 		return r.at.Add(time.Duration(r.spread * float64(wait)))
 	}

@@ -59,7 +59,7 @@ func (lv *liveness) distance() time.Duration { return cmp.Or(lv.leastTrip, lv.ro
 
 // deadTime is how long a link may be silent after a ping before it is closed.
 func (lv *liveness) deadTime() time.Duration {
-	return min(max(deadAfter, 4*lv.distance()), abandonedAfter)
+	return min(max(deadAfter, 4*lv.distance(), 2*lv.link.n.slack()), abandonedAfter)
 }
 
 // allowance is how much longer than usual a far peer may take to become usable.
@@ -68,7 +68,7 @@ func (lv *liveness) allowance() time.Duration { return max(0, 3*lv.distance()-gr
 // hedgeTime is how long to wait for something before asking elsewhere: least, or two round trips.
 // Where everyone is slow, asking twice would only make them slower.
 func (lv *liveness) hedgeTime(least time.Duration) time.Duration {
-	return min(max(least, 2*lv.roundTrip), lv.deadTime())
+	return min(max(least, 2*lv.roundTrip, lv.link.n.slack()/2), lv.deadTime())
 }
 
 // justAnswered reports whether a recent ping has had its answer.
@@ -93,7 +93,7 @@ func (lv *liveness) ping(wait time.Duration) {
 		lv.pingWanted = true
 		l.pumpNow.Ring()
 	}
-	lv.pongBy = earlier(lv.pongBy, l.n.now.Add(min(lv.answerTime(wait), lv.deadTime()/2, maxPingWait)))
+	lv.pongBy = earlier(lv.pongBy, l.n.now.Add(min(max(lv.answerTime(wait), l.n.slack()), lv.deadTime()/2, maxPingWait)))
 	l.lookAt(lv.pongBy)
 }
 
@@ -123,7 +123,9 @@ func (lv *liveness) onPong(heard time.Time) {
 		return
 	}
 	lv.echoAt = n.now
-	lv.observeRoundTrip(trip)
+	if lv.observeRoundTrip(trip); l.dialed {
+		n.watch.slowness.observe(n.now, trip-lv.distance())
+	}
 	if lv.setDelayed(trip); lv.delayed {
 		lv.measure()
 	}

@@ -44,7 +44,7 @@ type health uint8
 
 const (
 	down health = iota
-	// hopeful is a first attempt that is still within its grace.
+	// hopeful is a first attempt that is still within its grace, or a link that is no later than the others have been.
 	hopeful
 	up
 )
@@ -141,7 +141,7 @@ func (rt *routes) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time
 	if c == nil {
 		r := rt.connect(peer, ceiling)
 		if r.link == nil {
-			return nil, rt.hope(r.dialing && r.failures == 0, r.at)
+			return nil, rt.hope(r.dialing && r.failures == 0, r.at.Add(rt.patience()))
 		}
 		c = r.link.open(s)
 	}
@@ -149,11 +149,14 @@ func (rt *routes) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time
 	if c.serves() {
 		return c, up
 	}
-	return c, rt.hope(c.link.well() && c.theirs&unwilling == 0, c.opened.Add(c.link.liveness.allowance()))
+	if lv := &c.link.liveness; lv.stalled {
+		return c, rt.hope(c.theirs&unwilling == 0, lv.pingedAt.Add(n.slack()))
+	}
+	return c, rt.hope(c.link.well() && c.theirs&unwilling == 0, c.opened.Add(c.link.liveness.allowance()+rt.patience()))
 }
 
-func (rt *routes) hope(possible bool, since time.Time) health {
-	if until := since.Add(rt.patience()); possible && rt.space.n.now.Before(until) {
+func (rt *routes) hope(possible bool, until time.Time) health {
+	if possible && rt.space.n.now.Before(until) {
 		rt.chooseAt(until)
 		rt.hopeful = true
 		return hopeful
@@ -164,9 +167,9 @@ func (rt *routes) hope(possible bool, since time.Time) health {
 // patience is how long a host may take to answer. One that has answered shows what to expect.
 func (rt *routes) patience() time.Duration {
 	if i := slices.IndexFunc(rt.space.channels, func(c *channel) bool { return c.host && c.serves() }); i >= 0 {
-		return min(grace, rt.space.channels[i].link.liveness.answerTime(minPingWait))
+		return min(grace, rt.space.channels[i].link.liveness.answerTime(minPingWait)) + rt.space.n.slack()
 	}
-	return grace
+	return grace + rt.space.n.slack()
 }
 
 // join is reach, with the mode set too.

@@ -28,6 +28,9 @@ const (
 	maxPingWait = 4500 * time.Millisecond
 	// deadAfter closes a connection that is still silent so long after a ping, or four round trips if that is longer.
 	deadAfter = 4 * time.Second
+	// Answers that are later than usualLateness make a node more patient with all its peers. That fades by half in slownessHalfLife.
+	usualLateness    = 250 * time.Millisecond
+	slownessHalfLife = 10 * time.Second
 	// The side that dialled says something every beatAfter, and abandonedAfter closes a connection that does not.
 	beatAfter      = 15 * time.Second
 	abandonedAfter = 45 * time.Second

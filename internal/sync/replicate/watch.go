@@ -12,6 +12,7 @@ type linkWatch struct {
 	at, routineAt time.Time
 	// testedAt is when they were last all pinged.
 	testedAt time.Time
+	slowness slowness
 }
 
 // testAll has a device test all its links, at most once in a while.
@@ -30,6 +31,9 @@ func (lw *linkWatch) tick() {
 	n := lw.node
 	routine := !n.now.Before(lw.routineAt)
 	if routine {
+		if late := n.now.Sub(lw.routineAt); late < sleepGap-tickEvery {
+			lw.slowness.observe(n.now, late)
+		}
 		lw.routineAt = n.now.Add(tickEvery)
 		n.dialer.forgetRemotes()
 		lw.inspectOverload()

@@ -77,7 +77,9 @@ type reading struct {
 	growth, queue time.Duration
 	// jitter is by how much an echo's lateness usually differed from the one before.
 	jitter time.Duration
-	probe  bool
+	// disorder is by how much a mark usually seemed to leave after one that was written later. One queue for all makes none.
+	disorder time.Duration
+	probe    bool
 	// held is set if more would have been sent but for the pace.
 	held bool
 	// shared is set if it is from so many paths that a queue on all of them is likely to be the uplink's.
@@ -110,7 +112,7 @@ func (b *burst) read() (r reading, ok bool) {
 	}
 	growth := last.queue - first.queue
 	return reading{start: b.start, proved: float64(b.proved) / (b.leftAt.Sub(b.start) + spareQueue).Seconds(), untried: last.untried, bytes: last.offset - first.offset, took: last.at.Sub(first.at) + growth, growth: growth, queue: last.queue,
-		jitter: jitter(points), probe: b.probe, held: b.held, shared: paths(b.points) >= minPaths && paths(late) >= 2 && (first.untried || !last.untried)}, true
+		jitter: jitter(points), disorder: disorder(points), probe: b.probe, held: b.held, shared: paths(b.points) >= minPaths && paths(late) >= 2 && (first.untried || !last.untried)}, true
 }
 
 // before counts the points that are below an offset.
@@ -146,6 +148,23 @@ func jitter(points []point) time.Duration {
 	}
 	slices.Sort(steps)
 	return steps[len(steps)/2]
+}
+
+func disorder(points []point) time.Duration {
+	var overtaken []time.Duration
+	var first time.Time
+	for _, p := range slices.Backward(points) {
+		if !p.echoed {
+			continue
+		}
+		left := p.at.Add(p.queue)
+		if first.IsZero() || left.Before(first) {
+			first = left
+		}
+		overtaken = append(overtaken, left.Sub(first))
+	}
+	slices.Sort(overtaken)
+	return overtaken[len(overtaken)/2]
 }
 
 func leastLate(points []point) (best *point) {

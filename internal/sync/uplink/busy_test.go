@@ -42,3 +42,22 @@ func TestAStallOfEveryReaderLeavesTheCapacityAlone(t *testing.T) {
 		}
 	}
 }
+
+// Readers that are short of CPU each have a queue of their own, however slowly the host sends.
+func TestReadersThatGrowBusyDoNotRatchetTheCapacityDown(t *testing.T) {
+	for seed := range uint64(8) {
+		b := newBench(100)
+		b.rand = rand.New(rand.NewPCG(seed, 2))
+		readers := b.readers(200, Large)
+		for _, r := range readers {
+			r.send(1 << 30)
+		}
+		b.run(10 * time.Second)
+		b.noise = 600 * time.Millisecond
+		for second := range 40 {
+			if b.run(time.Second); b.gauge.capacity() < 0.7*b.rate {
+				t.Fatalf("with seed %d, after %d s the estimate is %.2f of the uplink", seed, second, b.gauge.capacity()/b.rate)
+			}
+		}
+	}
+}

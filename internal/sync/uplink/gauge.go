@@ -20,8 +20,8 @@ type gauge struct {
 	agreed, passed, calm            int
 	restartedAt, sampledAt, probeAt time.Time
 	fall                            fall
-	// jitter is a running average of the readings'.
-	jitter time.Duration
+	// jitter and disorder are running averages of the readings'.
+	jitter, disorder time.Duration
 }
 
 // fall is a run of samples far below the capacity, which no reading has spoken against. Busy receivers give such samples
@@ -81,7 +81,7 @@ func (g *gauge) begin(now time.Time, capacity float64) {
 }
 
 func (g *gauge) restart(now time.Time, capacity float64) {
-	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now, jitter: g.jitter}
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
 	for i := range g.samples {
 		g.samples[i] = capacity
 	}
@@ -90,6 +90,7 @@ func (g *gauge) restart(now time.Time, capacity float64) {
 // take learns from a reading. A queue of up to foreign is not this peer's.
 func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 	g.jitter += (r.jitter - g.jitter) / 4
+	g.disorder += (r.disorder - g.disorder) / 4
 	rate, offeredFor := float64(r.bytes)/max(r.took, time.Microsecond).Seconds(), r.took-r.growth
 	// Only a reading that is long whatever its echoes do is heard on a small queue, or only the late ones would be.
 	paced := r.held && offeredFor >= shortestReading
@@ -109,6 +110,7 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 		// TCP mixes the writes of an unpaced burst, which then end together and show no rate.
 		g.begin(now, g.estimate)
 	case !g.full || r.start.Before(g.restartedAt):
+	case g.disorder >= overrunGrowth && rate < g.estimate: // The queues are the receivers' own, and a lower pace would not shorten them.
 	case overrun || queued && r.probe && !passed:
 		g.add(now, rate)
 	case passed:
