@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"harborline/internal/app/events"
@@ -26,11 +27,15 @@ func (p *Peer) observeNode(e replicate.Event) {
 	case replicate.RecordsAdded:
 		p.catalog.Forget(e.Space)
 		p.upkeep.Mark(e.Space)
+		if p.role == mesh.RoleCommunity && !slices.Contains(p.home.Settings.Get().Hosted, e.Space) {
+			p.hostedChanged.Ring()
+		}
 		if p.Self.IsAlias {
 			p.pokeAliases() // They may keep its space off this device.
 		}
 		p.watchers.Publish(events.Happening{Kind: schema.EventAccess, Scope: vault.Scope{Space: e.Space}, Records: events.Notable(e.Records)})
 	case replicate.ScopeLost:
+		p.hostedChanged.Ring()
 		p.catalog.Forget(e.Space)
 		p.watchers.Publish(events.Happening{Kind: schema.EventScopeLost, Scope: scope})
 	case replicate.StateChanged:

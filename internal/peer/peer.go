@@ -111,6 +111,8 @@ type Peer struct {
 	cover   cover
 
 	restart await.Bell
+	// hostedChanged is rung when a community peer may have taken a space on, or lost one.
+	hostedChanged await.Bell
 	// closers are run in reverse once the tasks have ended.
 	closers []func() error
 	closed  func() error

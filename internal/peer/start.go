@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"harborline/internal/app/comments"
 	"harborline/internal/app/events"
@@ -43,6 +44,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.life, p.counters, p.upkeep = lifetime.Begin(ctx, p.log), metrics.New(), upkeep.NewQueue()
 	p.watchers = cmp.Or(p.everyday().watchers, new(events.Watchers))
 	p.Aliases, p.restart = &Aliases{everyday: p, wake: await.NewBell()}, await.NewBell()
+	p.hostedChanged = await.NewBell()
 	p.closed = sync.OnceValue(p.shutDown)
 	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.Aliases.startAll, p.beginVisit, ctx.Err} {
 		if err := step(); err != nil {
@@ -70,7 +72,12 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 		p.life.Go(p.Documents.Moves().Run)
 		p.life.Go(p.runUpkeep)
 	} else {
-		p.life.LogFailure("noting the hosted spaces", operator.NoteHosted(p.home.Settings, p.node))
+		p.noteHosted()
+		p.life.Go(func(ctx context.Context) {
+			for p.hostedChanged.Wait(ctx, time.Hour) {
+				p.noteHosted()
+			}
+		})
 		p.life.Go(p.Monitor.Run)
 		p.life.Go(p.keeper.Run)
 	}
@@ -78,6 +85,10 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 		p.log.Info("peer started", "community", p.role == mesh.RoleCommunity, "spaces", len(p.node.Spaces()))
 	}
 	return p, nil
+}
+
+func (p *Peer) noteHosted() {
+	p.life.LogFailure("noting the hosted spaces", operator.NoteHosted(p.home.Settings, p.node))
 }
 
 // open opens the layers from the disk up to the network, and connects the parts to them.

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -112,4 +113,25 @@ func TestASpaceThatIsLeftWithTooFewHostsIsShortOfACopy(t *testing.T) {
 	if short := peers[0].Running.Monitor.Own().ShortOfCopies; short != 1 {
 		t.Errorf("%d spaces are short of a copy", short)
 	}
+}
+
+func TestAHostThatHasLostItsStoreIsNotSafeToSwitchOff(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 2)
+	ana, host := testnet.Device(t, "Ana", peers...), peers[0]
+	space := newSpace(t, ana, "desk", host).Space
+	ana.Write("desk:a", "text", client.Saved)
+	until(t, "the host to note the space", func() bool { return len(host.Running.Operator.Home.Settings.Get().Hosted) == 1 })
+	ana.Stop()
+	host.Stop()
+	if err := os.RemoveAll(peer.StoreDir(host.Config.Home)); err != nil {
+		t.Fatal(err)
+	}
+	if left := must(host.Start().SetDrain(ctx, client.DrainRequest{}))(t); left.Safe || len(left.Stuck) != 1 || left.Stuck[0].Space != space {
+		t.Errorf("with no store: %+v", left)
+	}
+	ana.Start()
+	until(t, "the space to be back", func() bool {
+		return slices.ContainsFunc(must(host.Drain(ctx))(t).Stuck, func(s client.StuckSpace) bool { return strings.Contains(s.Reason, "only an owner") })
+	})
 }

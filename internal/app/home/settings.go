@@ -40,7 +40,7 @@ type Settings struct {
 	RecoveryFile string `json:"recovery_file,omitempty"`
 	// KnownDevices are the person's other devices that the user has confirmed on this one.
 	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
-	// Hosted are the spaces that a community peer had taken on when its policy last changed.
+	// Hosted are the spaces that a community peer has taken on. It outlasts the store.
 	Hosted []authority.SpaceID `json:"hosted,omitempty"`
 	schema.Settings
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/repair"
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
@@ -37,6 +39,13 @@ type answer struct {
 // askSparesEvery is how often they are asked, however often the progress is looked at.
 const askSparesEvery = 5 * time.Second
 
+const (
+	lostReason = "this peer hosted it and has lost its copy, so it cannot tell whether it is still a host: " +
+		"wait for the space's other hosts or an owner to reach it, or ask an owner whether `harborline host list` names it"
+	noHeirReason = "this peer was dismissed, and none of the hosts that it knows is in reach to take over its copy: " +
+		"if they have all been replaced, ask an owner to run `harborline host add` for this peer, and then `host remove`"
+)
+
 // Set starts or cancels the drain, and says how far it has got.
 func (d *Drain) Set(ctx context.Context, req schema.DrainRequest) (schema.Drain, error) {
 	if !d.Settings.Get().Community {
@@ -56,13 +65,22 @@ func (d *Drain) Set(ctx context.Context, req schema.DrainRequest) (schema.Drain,
 func (d *Drain) Progress(ctx context.Context) schema.Drain {
 	out := schema.Drain{Draining: HostingOffer(d.Settings.Get().Policy, 0).Hosting == mesh.HostNobody, Stuck: []schema.StuckSpace{}}
 	directory := d.Mesh.Directory()
+	lost := map[authority.SpaceID]bool{}
+	for _, space := range d.Settings.Get().Hosted {
+		lost[space] = true
+	}
 	for _, status := range d.Node.Status() {
 		holds, stuck := status.HandingOver || status.Needed, schema.StuckSpace{Space: status.Space.String()}
 		var next *recruitment
-		_ = d.Node.Graph(status.Space, func(g *authority.Graph) { // without its records, a space needs nothing
+		_ = d.Node.Graph(status.Space, func(g *authority.Graph) { // A space without its records stays among the lost.
+			if status.Membership != authority.Stranger {
+				delete(lost, status.Space)
+			}
 			if g.IsHost(d.Device) || g.IsLearner(d.Device) {
 				holds, stuck.Owners = true, describe.IDs(g.Owners())
 				stuck.Reason, next = d.obstacle(g, status, directory)
+			} else if holds && !slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Host && p.Connected }) {
+				stuck.Owners, stuck.Reason = describe.IDs(g.Owners()), noHeirReason
 			}
 		})
 		if next != nil && !d.anyWilling(ctx, status.Space, *next) {
@@ -74,6 +92,9 @@ func (d *Drain) Progress(ctx context.Context) schema.Drain {
 		if stuck.Reason != "" {
 			out.Stuck = append(out.Stuck, stuck)
 		}
+	}
+	for _, space := range codec.SortIDs(slices.Collect(maps.Keys(lost))) {
+		out.Spaces, out.Stuck = out.Spaces+1, append(out.Stuck, schema.StuckSpace{Space: space.String(), Reason: lostReason})
 	}
 	mail := d.Mesh.MailLeft()
 	out.Mailboxes, out.StuckMailboxes = mail.Boxes, mail.Stuck

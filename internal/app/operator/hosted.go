@@ -10,7 +10,8 @@ import (
 )
 
 // NoteHosted writes down which spaces a community peer has taken on. A narrower policy is for new spaces only,
-// so the peer must know these again once its store has been lost. It is due at each start, and before each change of policy.
+// so the peer must know these again once its store has been lost. It is due at each start, before each change of policy,
+// and whenever a space comes or goes: a drain must not take a lost store for an empty one.
 func NoteHosted(settings *home.File[home.Settings], node *replicate.Node) error {
 	old := settings.Get()
 	if !old.Community {

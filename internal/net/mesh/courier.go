@@ -31,9 +31,14 @@ func (s *stored) keptBy(peer *listing) bool {
 	return slices.Contains(s.holders, peer.holder()) && !slices.Contains(s.unkept, peer.holder())
 }
 
-// lacking returns the parcels that a peer is not known to have.
+// lacking returns the parcels that a peer is not known to have. Lists come before the card,
+// since a peer that has it takes no list of a device that it retires.
 func (b *mailbox) lacking(peer *listing) []*stored {
-	return slices.DeleteFunc(b.parcels(), func(s *stored) bool { return slices.Contains(s.holders, peer.holder()) })
+	parcels := b.parcels()
+	if b.card != nil {
+		parcels = slices.Concat(b.lists, []*stored{b.card}, b.notices)
+	}
+	return slices.DeleteFunc(parcels, func(s *stored) bool { return slices.Contains(s.holders, peer.holder()) })
 }
 
 // route gives a mailbox to the courier of each home peer that lacks some of it. The lock is held.
@@ -70,26 +75,37 @@ func (o *postOffice) carry(ctx context.Context, key identity.DeviceID) {
 		if len(batch) == 0 {
 			return
 		}
-		r, err := o.mesh.pool.to(peer.seed())(ctx, &request{Put: parcelsOf(batch)})
-		// A peer that has no room took what it could, and is not pressed until it restarts.
-		if err != nil && !errors.Is(err, errFull) && !errors.Is(err, errPolicy) {
-			if await.Sleep(ctx, pause.next()) != nil {
-				return
-			}
-			continue
+		if o.deliver(ctx, peer, batch, leaving) == nil {
+			pause.reset()
+		} else if await.Sleep(ctx, pause.next()) != nil {
+			return
 		}
-		pause.reset()
-		o.mu.Lock()
-		if o.leaving && !leaving { // The answer is from before.
-			batch = nil
-		}
-		for _, s := range batch {
-			if s.heldBy(peer); errors.Is(err, errFull) || r != nil && r.Leaving {
-				s.unkept = append(s.unkept, peer.holder())
-			}
-		}
-		o.mu.Unlock()
 	}
+}
+
+// deliver sends one batch, and notes what the peer has kept. A peer that refuses some of it is not pressed until it restarts.
+func (o *postOffice) deliver(ctx context.Context, peer *listing, batch []*stored, leaving bool) error {
+	r, err := o.mesh.pool.to(peer.seed())(ctx, &request{Put: parcelsOf(batch)})
+	if errors.Is(err, errPolicy) && len(batch) > 1 { // The answer does not say which it was, or what became of the rest.
+		if err := o.deliver(ctx, peer, batch[:len(batch)/2], leaving); err != nil {
+			return err
+		}
+		return o.deliver(ctx, peer, batch[len(batch)/2:], leaving)
+	}
+	if err != nil && !errors.Is(err, errFull) && !errors.Is(err, errPolicy) {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.leaving && !leaving { // The answer is from before.
+		return nil
+	}
+	for _, s := range batch {
+		if s.heldBy(peer); err != nil || r.Leaving {
+			s.unkept = append(s.unkept, peer.holder())
+		}
+	}
+	return nil
 }
 
 // nextBatch returns what to send next, and whether this peer is leaving. If there is nothing, it ends the courier.

@@ -384,3 +384,34 @@ func TestMailOutlivesAllItsHomePeersIfTheyWaitUntilNoneIsLeft(t *testing.T) {
 		return slices.ContainsFunc(ranked[homeCount:], func(p *peer) bool { return p.MailLeft().Stuck > 0 })
 	})
 }
+
+func TestALeavingPeerDoesNotCountMailThatWasRefused(t *testing.T) {
+	t.Parallel()
+	for name, heirKnows := range map[string]bool{"the heir has the retirement": true, "the heir has nothing": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, lost := newWorld(t, 0, steady), newDevice()
+			leaving := w.host(func(c *Config) { c.Policy = func() Policy { return Policy{Hosting: HostNobody, Room: -1} } })
+			leaving.stop()
+			heir := w.host(func(*Config) {})
+			card := parcelOfCard(identity.Card{Person: lost.Person(), Retirements: []identity.Retirement{must(lost.Retire(lost.Chain()))(t)}})
+			list := must(sealList(lost, listReaders(lost, lost.Card()), 1, 1, entries{"k": {}}))(t)
+			if heirKnows {
+				ok(t, heir.office.put([]parcel{card}, nil))
+			}
+			heir.stop()
+			ok(t, leaving.start().office.put([]parcel{list, card}, nil))
+			heir.start()
+			eventually(t, "the heir to have answered", func() bool {
+				o, to := leaving.office, leaving.directory.view().find(heir.id())
+				leaving.MailLeft()
+				o.mu.Lock()
+				defer o.mu.Unlock()
+				return to != nil && len(o.boxes[lost.Person()].lacking(to)) == 0
+			})
+			if left, held := leaving.MailLeft(), heir.holds(lost.Person(), listParcel); (left.Stuck == 1) != heirKnows || (held == 0) != heirKnows {
+				t.Errorf("left: %+v, and the heir has %d lists", left, held)
+			}
+		})
+	}
+}
