@@ -46,9 +46,18 @@ func (c *Client) KeepOff(ctx context.Context, req KeepOffRequest) (KeptOff, erro
 }
 
 // ReplaceKey gives this device a new key, certified by the recovery key, and
-// returns once the peer has restarted with it. The old key is not retired.
+// returns once the peer has restarted with it. The old key is not retired. Spaces that were kept off the device come back.
 func (c *Client) ReplaceKey(ctx context.Context, recovery string) (Device, error) {
-	device, err := post[Device](ctx, c, "/v1/devices/replace-key", RecoveryRequest{Recovery: recovery})
+	return c.newKey(ctx, "/v1/devices/replace-key", recovery)
+}
+
+// TakeOwnKey is [Client.ReplaceKey], but spaces that were kept off the device stay off.
+func (c *Client) TakeOwnKey(ctx context.Context, recovery string) (Device, error) {
+	return c.newKey(ctx, "/v1/devices/own-key", recovery)
+}
+
+func (c *Client) newKey(ctx context.Context, path, recovery string) (Device, error) {
+	device, err := post[Device](ctx, c, path, RecoveryRequest{Recovery: recovery})
 	for err == nil {
 		if id, _ := c.Identity(ctx); id.Device == device.Device { // it fails while the peer restarts
 			break

@@ -99,7 +99,7 @@ type Retirement struct {
 	Device string `json:"device"`
 	// Also are the devices that it linked, which go with it.
 	Also []Device `json:"also"`
-	// NewKey is set if this device is among them. Call [Client.ReplaceKey] first.
+	// NewKey is set if this device is among them. Call [Client.TakeOwnKey] first.
 	NewKey bool `json:"new_key,omitempty"`
 	// Spaces are those where the retirement was not yet final.
 	Spaces []SpaceRetirement `json:"spaces"`

@@ -52,6 +52,8 @@ type Invitation struct {
 	// Scope is SPACE/GROUP..., as far as this device knows it.
 	Scope string `json:"scope"`
 	Level Level  `json:"level,omitempty"`
+	// Until is when the access that it gives ends, if it does.
+	Until time.Time `json:"until,omitzero"`
 	// SharedHosts marks a new source's space that has a host which also holds your other spaces, or has seen your everyday key:
 	// you named it, or the network has no other.
 	SharedHosts bool `json:"shared_hosts,omitempty"`

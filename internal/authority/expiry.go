@@ -33,9 +33,7 @@ func (g *Graph) mayRevoke(a actor, x *grant, known func() view) bool {
 // datedSince reports whether the records in v kill x, and have a later grant with an end date, to the same audience
 // on the same scope, from someone who may cut x (rule 3).
 func (g *Graph) datedSince(x *grant, v view) bool {
-	return g.deadIn(x, v) && slices.ContainsFunc(x.tally.grants, func(y *grant) bool {
-		return y.record.Until() != 0 && v.has(y.at) && g.pastOf(y.at).has(x.at) && y.issuer().mayCut(x)
-	})
+	return g.deadIn(x, v) && g.givenADate(x, v)
 }
 
 // endDate returns the earliest of the end dates of x and its ancestors.
@@ -71,17 +69,28 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	return d.Sign(signer)
 }
 
-// Overstays reports whether a device's person has a live grant whose last day has come
-// by a date, and no other that outlasts the date and opens the same scope.
+// Overstays reports whether a device's person, or a group that they are in, has a live grant whose
+// last day has come by a date, and they have no other that outlasts the date and opens the same scope.
 func (g *Graph) Overstays(device identity.DeviceID, date EndDate) bool {
 	due := func(x *grant) bool { last := g.lastDay(x); return last != 0 && last <= date }
+	lasts := func(x *grant) bool { return x.live() && !due(x) && x.level >= Read }
 	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
-		grants := e.person.grants
-		return !e.person.owner() && slices.ContainsFunc(grants, func(x *grant) bool {
-			return x.live() && due(x) && !slices.ContainsFunc(grants, func(y *grant) bool {
-				return y.live() && !due(y) && (y.administers(x.scope) || y.scope == x.scope && y.level >= Read && x.level < Admin)
+		p := e.person
+		opens := func(s *scope) bool {
+			return slices.ContainsFunc(p.grants, func(y *grant) bool { return lasts(y) && y.scope == s })
+		}
+		ends := func(x *grant) bool {
+			if !x.live() || !due(x) || slices.ContainsFunc(p.grants, func(y *grant) bool { return lasts(y) && y.administers(x.scope) }) {
+				return false
+			}
+			return x.level == Admin || !opens(x.scope) &&
+				!slices.ContainsFunc(x.scope.feeders, func(t *tally) bool { return opens(t.from) && slices.ContainsFunc(t.grants, lasts) })
+		}
+		return !p.owner() && (slices.ContainsFunc(p.grants, ends) || slices.ContainsFunc(g.scopes, func(s *scope) bool {
+			return slices.ContainsFunc(s.feeders, func(t *tally) bool {
+				return slices.ContainsFunc(t.grants, ends) && g.personLevel(p, t.from.id, liveOnly) >= Read
 			})
-		})
+		}))
 	})
 }
 

@@ -39,3 +39,13 @@ func TestAReissuedGrantGivesNoMoreThanItsAncestorsAllowed(t *testing.T) {
 	equal(t, "its end date", again.Until(), 1e9)
 	equal(t, "that it comes without history", again.NoHistory(), true)
 }
+
+func TestAGroupsMembersOverstayItsLastDay(t *testing.T) {
+	s := tell(t, newsroom)
+	s.add(must(s.g.Grant(dev("olga"), Terms{To: Audience{Scope: s.scope("legal")}, Scope: s.scope("/"), Level: Read, Until: 1e9})))
+	equal(t, "a member, before", s.g.Overstays(dev("bob").ID(), 1e9-1), false)
+	equal(t, "a member, after", s.g.Overstays(dev("bob").ID(), 1e9), true)
+	equal(t, "someone else", s.g.Overstays(dev("cat").ID(), 1e9), false)
+	s.add(must(s.g.Grant(dev("olga"), Terms{To: Audience{Scope: s.scope("desk")}, Scope: s.scope("/"), Level: Read})))
+	equal(t, "a member whom another group lets in", s.g.Overstays(dev("bob").ID(), 1e9), false)
+}

@@ -18,6 +18,8 @@ import (
 	"harborline/schema"
 )
 
+var errTooManyKeys = errors.New("the alias has too many keys")
+
 // Recover is [devices.Service.Recover], and then the same for each alias.
 func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (schema.Recovered, error) {
 	if err := as.everyday.addPeers(ctx, req.Peers); err != nil {
@@ -79,7 +81,7 @@ func (as *Aliases) reseat(kept keptAlias, root *identity.Recovery) error {
 	if err := errors.Join(as.keep(kept), as.run(kept)); err != nil || as.peerOf(kept.Person) != nil {
 		return err
 	}
-	return errors.New("the alias has too many keys")
+	return errTooManyKeys
 }
 
 // retireEverywhere is [devices.Service.Retire], and then the same for the keys of aliases that the device had.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"harborline/internal/app/alias"
@@ -54,6 +55,58 @@ func (as *Aliases) KeepOff(ctx context.Context, req schema.KeepOffRequest) (out 
 		err = q.awaitEmptied(ctx, space)
 	}
 	return out, describe.DoneHere(err)
+}
+
+// TakeOwnKey is [devices.Service.ReplaceKey] for a device that is about to retire the one that linked it.
+// What was kept off its old key is kept off the new one.
+func (as *Aliases) TakeOwnKey(ctx context.Context, req schema.RecoveryRequest) (schema.Device, error) {
+	p := as.everyday
+	return p.Devices.ReplaceKeyAfter(ctx, req, func(recovery *identity.Recovery, successor *identity.Device) error {
+		for _, space := range p.node.Spaces() {
+			if !p.Devices.IsKeptOff(space, p.device.Chain()) {
+				continue
+			}
+			if err := p.Devices.ExcludeAhead(space, recovery, successor); err != nil {
+				return err
+			}
+		}
+		as.mu.Lock()
+		defer as.mu.Unlock()
+		for _, kept := range as.table.Get() {
+			if q := as.peerOf(kept.Person); q != nil && as.wasKeptOff(kept, q) {
+				if err := as.keepOffSuccessor(kept, q, recovery, successor); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// keepOffSuccessor gives this device's next key an excluded key of an alias, so that no device owes it another.
+func (as *Aliases) keepOffSuccessor(kept keptAlias, q *Peer, recovery *identity.Recovery, successor *identity.Device) error {
+	root, err := kept.Open(recovery)
+	if err != nil {
+		return err
+	}
+	key, err := alias.Issue(alias.Under(root), successor.Chain())
+	if err != nil {
+		return err
+	}
+	device, err := key.Open(successor)
+	if err != nil {
+		return err
+	}
+	if kept.Keys = kept.Keys.With(key); kept.Keys.Holder(key.Chain) != successor.ID() {
+		return errTooManyKeys
+	}
+	if err := q.Devices.ExcludeAhead(kept.Space, root, device); err != nil {
+		return err
+	}
+	if err := as.keep(kept); err != nil {
+		return err
+	}
+	return errors.Join(q.handOver(device), as.run(kept)) // The key that it ran is about to be retired.
 }
 
 // inAlias turns an exclusion of a device into one of the alias's keys that it holds. holder says whose a key of the alias is.

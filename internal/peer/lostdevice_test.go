@@ -138,6 +138,41 @@ func TestRenewingBringsBackASourcesSpace(t *testing.T) {
 	}
 }
 
+func TestSpacesStayOffADeviceThatRetiresTheOneThatLinkedIt(t *testing.T) {
+	t.Parallel()
+	ctx, hosts, key := t.Context(), testnet.Community(t, 3), identity.NewRecovery()
+	first := deviceOf(t, key, hosts)
+	paper := newSpace(t, first, "paper").Space
+	must(first.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	first.Write("paper:note", "note", client.Replicated)
+	first.Write("tips:note", "note", client.Replicated)
+	desk := independentOf(t, first, key)
+	desk.AwaitText("tips:note", "note")
+	travel := testnet.New(t, peer.InitOptions{})
+	travel.Config.Home += "-linked"
+	request := must(peer.RequestLink(travel.Config.Home))(t)
+	must(peer.FinishLink(travel.Config.Home, must(first.LinkDevice(ctx, client.LinkDeviceRequest{Request: request.String()}))(t).Answer, ""))(t)
+	travel.Client = client.New(travel.Config.Home)
+	travel.Start()
+	for _, space := range []string{"paper", "tips"} {
+		travel.AwaitText(space+":note", "note")
+		keepOff(t, travel, travel, space, key)
+	}
+	first.Stop()
+
+	must(travel.Running.Aliases.TakeOwnKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
+	travel.Stop()
+	retireLost(t, travel.Start(), first, key) // It waits for the hosts of both spaces.
+	wantLockedOut(t, hosts[0], first, paper)
+	wantLockedOut(t, hosts[0], travel, paper)
+	until(t, "the other device to know that the new key is kept off", func() bool { return desk.Running.HasExcludedKeyOf(travel.Self.Device) })
+	for _, space := range []string{"paper", "tips"} {
+		if _, err := travel.ReadAll(ctx, testnet.Doc(space+":note"), ""); err == nil {
+			t.Errorf("%s is back", space)
+		}
+	}
+}
+
 func TestOneDeviceAfterAnotherIsRetiredFromASourcesSpace(t *testing.T) {
 	t.Parallel()
 	first, second, third, key := reporterWithSource(t)

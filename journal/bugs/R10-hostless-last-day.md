@@ -10,4 +10,4 @@
 
 **Test.** `TestWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay`.
 
-**Cost.** Until someone signs the revoke, such a person gets nothing from that device in any scope of the space, and `can` still says yes. A dated grant to a group is not covered.
+**Cost.** Until someone signs the revoke, such a person gets nothing from that device in any scope of the space, and `can` still says yes. The same holds for the members of a group whose grant is due (`TestAGroupsMembersOverstayItsLastDay`).

@@ -11,3 +11,5 @@
 **Test.** `TestASourcesSpaceStaysOffADeviceWhenAnotherIsRetired`.
 
 **Cost.** A key that went with a retired device is replaced only while the hosts are in reach.
+
+**A second way.** A device that retires the one that linked it takes a new key, which no exclusion named, so every space came back. `TakeOwnKey` now has the recovery key exclude the new key in each such space before anyone hears of that key, and gives it an excluded key of each such alias. `device renew` still brings the spaces back. The test is `TestSpacesStayOffADeviceThatRetiresTheOneThatLinkedIt`.

@@ -87,6 +87,19 @@ func (s *Service) Exclude(ctx context.Context, x Exclusion, w schema.Waiting) (s
 	return s.Ledger.ConfirmRecords(ctx, catalog.RootOf(x.Space), w, append(cuts, s.Ledger.PendingIn(x.Space)...)...)
 }
 
+// ExcludeAhead durably keeps a space off a key that is not in use yet. The key is enrolled too,
+// so that it is a former member from the start, and can bring the hosts these records and later retirements.
+func (s *Service) ExcludeAhead(space authority.SpaceID, recovery *identity.Recovery, key *identity.Device) error {
+	return s.Ledger.ChangeDurably(s.Life.Ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
+		enrolment, err := g.Admit(key.Card())
+		if err != nil {
+			return nil, err
+		}
+		cut, err := g.Exclude(recovery, key.Chain())
+		return append(enrolment, cut), err
+	})
+}
+
 // checkNothingUnsaved refuses to cut this device while it has work that it would then export, and so keep.
 func (s *Service) checkNothingUnsaved(space authority.SpaceID) error {
 	if status, _ := s.Node.SpaceStatus(space); status.Unsaved > 0 {

@@ -123,8 +123,13 @@ func (s *Service) recoverName() error {
 }
 
 // ReplaceKey certifies a new key for this device, hands it every space and key
-// that the old one has, and rings Restart.
+// that the old one has, and rings Restart. The new key also gets the spaces that were kept off the old one.
 func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (schema.Device, error) {
+	return s.ReplaceKeyAfter(ctx, req, func(*identity.Recovery, *identity.Device) error { return nil })
+}
+
+// ReplaceKeyAfter is ReplaceKey, with a step that comes before anyone else hears of the new key.
+func (s *Service) ReplaceKeyAfter(ctx context.Context, req schema.RecoveryRequest, prepare func(*identity.Recovery, *identity.Device) error) (schema.Device, error) {
 	if err := s.Self.CheckManagesDevices(); err != nil {
 		return schema.Device{}, err
 	}
@@ -133,6 +138,9 @@ func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (s
 		return schema.Device{}, err
 	}
 	successor := identity.NewDevice(recovery)
+	if err := prepare(recovery, successor); err != nil {
+		return schema.Device{}, err
+	}
 	if err := cmp.Or(ConfirmDevices(s.Home, append(s.Device.Chain().Devices(), successor.ID())...), s.ExtendCard(successor.Card())); err != nil {
 		return schema.Device{}, err
 	}

@@ -202,7 +202,7 @@ func (s *Service) editInvitation(id ID, change func(*Invitation)) (edited Invita
 func (s *Service) describeInvitation(id ID, i Invitation) schema.Invitation {
 	out := schema.Invitation{
 		ID: string(id), State: i.State, Expires: i.Expires, Received: i.Received, Source: i.Source,
-		Space: describe.ID(i.Space), Level: i.Level, Person: describe.ID(i.Person), Name: i.Name,
+		Space: describe.ID(i.Space), Level: i.Level, Until: i.Until, Person: describe.ID(i.Person), Name: i.Name,
 	}
 	if out.Space != "" {
 		out.Scope = cmp.Or(s.Catalog.ScopePath(i.scope()), i.Scope.String())

@@ -29,8 +29,11 @@ func deviceRoutes() []route {
 		change("/v1/devices/keep-off", "Take one space from one device", func(p *peer.Peer, ctx context.Context, req client.KeepOffRequest) (client.KeptOff, error) {
 			return p.Aliases.KeepOff(ctx, req)
 		}),
-		post("/v1/devices/replace-key", "Give this device a key of its own, and restart", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Device, error) {
+		post("/v1/devices/replace-key", "Give this device a new key, which gets every space, and restart", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Device, error) {
 			return p.Devices.ReplaceKey(ctx, req)
+		}),
+		post("/v1/devices/own-key", "Give this device a key of its own, keep off it what was kept off, and restart", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Device, error) {
+			return p.Aliases.TakeOwnKey(ctx, req)
 		}),
 		post("/v1/recover", "Find spaces, contacts and keys with the recovery file", func(p *peer.Peer, ctx context.Context, req client.RecoveryRequest) (client.Recovered, error) {
 			return p.Aliases.Recover(ctx, req)

@@ -49,7 +49,7 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		if review.NewKey {
 			ctx, cancel := context.WithTimeout(ctx, restartTimeout)
 			defer cancel()
-			if _, err := c.ReplaceKey(ctx, recovery); err != nil {
+			if _, err := c.TakeOwnKey(ctx, recovery); err != nil {
 				return client.Retirement{}, err
 			}
 		}

@@ -22,9 +22,11 @@ func (s *Server) deviceOperations() Operations {
 			return c.ConfirmDevice(ctx, r.Device)
 		}),
 		"device/keep-off": call(c.KeepOff),
-		"device/renew":    command(func(ctx context.Context, r client.RecoveryRequest) error { return s.replaceKey(ctx, r.Recovery) }),
-		"recover":         call(c.Recover),
-		"passphrase":      command(s.setPassphrase),
+		"device/renew": command(func(ctx context.Context, r client.RecoveryRequest) error {
+			return newKey(ctx, c.ReplaceKey, r.Recovery)
+		}),
+		"recover":    call(c.Recover),
+		"passphrase": command(s.setPassphrase),
 
 		"directory":  call(listDirectory),
 		"folder/add": call(c.AddFolderWith),
@@ -54,7 +56,7 @@ type retireRequest struct {
 func (s *Server) retire(ctx context.Context, req retireRequest) (client.Retirement, error) {
 	done, err := s.peer.RetireDevice(ctx, req.RetireRequest)
 	if req.NewKey && client.CodeOf(err) == client.CodeConflict { // An earlier try may have taken the key already.
-		if err := s.replaceKey(ctx, req.Recovery); err != nil {
+		if err := newKey(ctx, s.peer.TakeOwnKey, req.Recovery); err != nil {
 			return client.Retirement{}, err
 		}
 		done, err = s.peer.RetireDevice(ctx, req.RetireRequest)
@@ -65,10 +67,10 @@ func (s *Server) retire(ctx context.Context, req retireRequest) (client.Retireme
 	return done, err
 }
 
-func (s *Server) replaceKey(ctx context.Context, recovery string) error {
+func newKey(ctx context.Context, take func(context.Context, string) (client.Device, error), recovery string) error {
 	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
 	defer cancel()
-	_, err := s.peer.ReplaceKey(ctx, recovery)
+	_, err := take(ctx, recovery)
 	return err
 }
 
