@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
@@ -43,17 +44,40 @@ func (d office) replaceOthers(count int, drained bool) {
 }
 
 // checkLineage requires a host to show a former member nothing but the hosts' appointments, and the devices of those appointed.
+// One that a person signed comes only with a host's vote that names it.
 func (p *peer) checkLineage(to *peer, m *protocol.Lineage) {
+	var shown []authority.RecordID
+	for _, raw := range m.List {
+		id, err := authority.IDOf(raw)
+		p.w.must(err)
+		shown = append(shown, id)
+	}
+	attested := false
+	for _, v := range m.Votes {
+		named := slices.Concat(v.Withheld, v.Void)
+		if slices.ContainsFunc(v.Heads, func(id authority.RecordID) bool { return slices.Contains(shown, id) }) {
+			attested = true
+		} else {
+			named = append(named, v.Heads...)
+		}
+		for _, g := range p.graphs {
+			if slices.ContainsFunc(named, func(id authority.RecordID) bool { return g.Has(id) && !g.Covers(g.Removal(to.id), id) }) {
+				p.w.t.Fatalf("%s showed %s a vote on records from after its removal", p, to)
+			}
+		}
+	}
 	for _, raw := range m.List {
 		r, err := authority.ParseTrusted(raw)
 		p.w.must(err)
 		g := p.graphs[r.Space()]
-		shows := r.Kind() == authority.KindGrant && r.ByHosts() && !r.Learner() || r.Kind() == authority.KindDevice && p.w.byID[r.Chain().Device()].community
+		shows := r.Kind() == authority.KindGrant && (r.ByHosts() || attested && r.Level() == authority.Hold) && !r.Learner() || r.Kind() == authority.KindDevice && p.w.byID[r.Chain().Device()].community
 		if !shows || !g.IsHost(p.id) || g.Membership(to.id) != authority.Former {
 			p.w.t.Fatalf("%s showed %s a %v record as its lineage", p, to, r.Kind())
 		}
 	}
-	to.successors[p] = true
+	if len(m.List) > 0 {
+		to.successors[p] = true
+	}
 }
 
 // handsOverTo reports whether this is a former member, to which a true host has shown its lineage.
@@ -195,5 +219,53 @@ func TestADismissedHostHandsOverAnErasureThatOnlyItHas(t *testing.T) {
 	w.within(2*time.Minute, "it has handed over", func() bool { return d.statusAt(away).Bytes == 0 })
 	if len(orders) != 1 || d.peers[1].stored[orders[0]] == 0 {
 		t.Errorf("the hosts lack the order, of %d", len(orders))
+	}
+}
+
+// moveByHand has the owner replace each host in turn, and switches off those that are running.
+func (m move) moveByHand() {
+	for i, p := range m.old {
+		m.w.must(m.grant(m.owner, m.next[i], m.root, authority.Hold))
+		m.w.run(10 * time.Second)
+		m.w.must(m.remove(m.owner, p, m.root))
+		m.passTime(20*time.Second, m.old)
+	}
+}
+
+func TestARemovedMemberErasesThoughTheOwnerReplacedEveryHostByHand(t *testing.T) {
+	w, m := newMove(t, 1)
+	away := w.person("away")
+	w.must(m.grant(m.owner, away, m.root, authority.Read))
+	m.converge(20 * time.Second)
+	away.node.Commit()
+	away.crash()
+	w.must(m.remove(m.owner, away, m.root))
+	w.run(10 * time.Second)
+	m.moveByHand()
+	m.owner.crash()
+	away.start()
+	w.must(away.node.Join(m.id, []identity.DeviceID{m.next[0].id, m.next[1].id, m.next[2].id}))
+	away.settle()
+	w.within(time.Minute, "it has erased the space", func() bool {
+		st, _ := away.node.SpaceStatus(m.id)
+		return st.Membership == authority.Former && st.Bytes == 0
+	})
+}
+
+func TestAHostThatWasDownWhileTheOwnerReplacedEveryHostHandsOver(t *testing.T) {
+	for _, dismissed := range []int{0, 2} { // Before most of its successors are appointed, and after.
+		w, m := newMove(t, 1)
+		away := m.old[dismissed]
+		away.node.Commit()
+		away.crash()
+		m.moveByHand()
+		m.owner.crash()
+		away.start()
+		w.must(away.node.Join(m.id, []identity.DeviceID{m.next[0].id, m.next[1].id, m.next[2].id}))
+		away.settle()
+		w.within(time.Minute, "it is no longer needed", func() bool {
+			st, _ := away.node.SpaceStatus(m.id)
+			return st.Membership == authority.Former && !st.Needed
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/identity"
@@ -8,39 +9,62 @@ import (
 
 // A former member is told of no record after its removal, so the hosts that it knows may all have gone.
 // The grants by which hosts appointed each other carry their approvals, and can be checked without their past.
-// So they show it who hosts the space now, and nothing else that has happened.
+// One that a person signed could be a thief's, so it needs the word of the hosts that held it.
+// These show it who hosts the space now, and nothing else that has happened.
 
-// Lineage returns what shows a device that has only the past of some heads that another was made a host since:
-// the hosts' appointments up to that one's, each followed by its device records. It is nil if there is none to show.
-func (g *Graph) Lineage(heads []RecordID, host identity.DeviceID) (shown []*Record) {
-	var records []*Record
-	for _, a := range g.appointments {
-		if !a.makesHost() || g.Covers(heads, a.record.id) {
+// Appointment is a grant that makes a host, and then that host's device records.
+type Appointment []*Record
+
+// Lineage returns what shows a device that has only the past of some heads that another was made a host since: the appointments
+// up to that one's. Of those that a person signed, it has the attested ones. It is nil if there is none to show.
+func (g *Graph) Lineage(heads []RecordID, host identity.DeviceID, attested func(Appointment) bool) (shown []Appointment) {
+	var grants []*grant
+	for _, p := range g.holders {
+		grants = append(grants, p.grants...)
+	}
+	slices.SortFunc(grants, func(a, b *grant) int { return cmp.Compare(a.at, b.at) })
+	var all []Appointment
+	for _, x := range grants {
+		if !g.appoints(x) || g.Covers(heads, x.record.id) {
 			continue
 		}
-		records = append(records, a.record)
-		reached := false
-		for _, e := range a.to.devices {
-			records, reached = append(records, g.At(int(e.records[0]))), reached || e.chain.Device() == host
+		a, reached := Appointment{x.record}, false
+		for _, e := range x.to.devices {
+			a, reached = append(a, g.At(int(e.records[0]))), reached || e.chain.Device() == host
 		}
-		if reached {
-			shown = records
+		if !x.record.ByHosts() && !attested(a) {
+			continue
+		}
+		if all = append(all, a); reached {
+			shown = all
 		}
 	}
 	return shown
 }
 
-// InLineage reports whether a record is of a sort that Lineage returns.
-func (g *Graph) InLineage(id RecordID) bool {
+func (g *Graph) appoints(x *grant) bool {
+	return x.makesHost() && !g.IsVoid(x.record.id) && (!x.record.ByHosts() || g.appointed[x].backers != nil)
+}
+
+// InLineage reports whether a record is of a sort that Lineage returns, with or without the appointments that need attesting.
+func (g *Graph) InLineage(id RecordID, attested bool) bool {
 	r := g.Record(id)
-	return r != nil && slices.ContainsFunc(g.appointments, func(a *appointment) bool {
-		return a.makesHost() && (a.record == r || r.kind == KindDevice && r.Chain().Person() == a.to.id)
+	return r != nil && slices.ContainsFunc(g.holders, func(p *person) bool {
+		return slices.ContainsFunc(p.grants, func(x *grant) bool {
+			return g.appoints(x) && (attested || x.record.ByHosts()) && (x.record == r || r.kind == KindDevice && r.Chain().Person() == p.id)
+		})
+	})
+}
+
+// IsAmong reports whether whoever has some heads is sure to hold the grant, by what the appointment itself shows.
+func (a Appointment) IsAmong(heads []RecordID) bool {
+	return slices.ContainsFunc(a, func(r *Record) bool {
+		return slices.Contains(heads, r.id) && (r == a[0] || slices.Contains(r.Past(), a[0].id))
 	})
 }
 
 // Successors follows a lineage. The zero value has seen none of it.
 type Successors struct {
-	people  map[identity.PersonID]bool
 	devices map[identity.DeviceID]identity.PersonID
 }
 
@@ -50,32 +74,41 @@ func (s *Successors) Has(device identity.DeviceID) bool {
 	return found
 }
 
-// Follow takes the next verified record of a lineage, and passes over one that shows nothing. An appointment must
-// be new to g, and be approved by as many of g's hosts and their successors as make a majority under g's policy.
-func (s *Successors) Follow(g *Graph, r *Record) {
-	policy := g.Policy()
-	if r.Space() != g.space || !policy.InForce() {
+// Follow takes the next verified appointment of a lineage, and passes over one that shows nothing. It must be new to g, and be backed
+// by as many of g's hosts and their successors as make a majority: by their approvals, or if a person signed it, by their being among its attesters.
+func (s *Successors) Follow(g *Graph, a Appointment, attesters []identity.DeviceID) {
+	if len(a) == 0 || !s.backs(g, a[0], attesters) {
 		return
 	}
-	if r.kind == KindDevice && s.people[r.Chain().Person()] && !g.Retired(r.Chain()) {
-		s.devices[r.Chain().Device()] = r.Chain().Person()
-	}
-	if !r.ByHosts() || r.kind != KindGrant || r.Learner() || r.Relay() || g.Has(r.id) {
-		return
-	}
-	approving := map[identity.PersonID]bool{}
-	for _, device := range r.ApprovingHosts() {
-		if person, found := s.devices[device]; found {
-			approving[person] = true
-		} else if person, _ = g.PersonOf(device); g.IsHost(device) {
-			approving[person] = true
+	for _, r := range a[1:] {
+		if r.Space() == g.space && r.kind == KindDevice && r.Chain().Person() == a[0].Person() && !g.Retired(r.Chain()) {
+			if s.devices == nil {
+				s.devices = map[identity.DeviceID]identity.PersonID{}
+			}
+			s.devices[r.Chain().Device()] = r.Chain().Person()
 		}
 	}
-	if len(approving) < MinApprovals || 2*len(approving) <= min(len(g.Hosts()), policy.Hosts) {
-		return
+}
+
+func (s *Successors) backs(g *Graph, r *Record, backers []identity.DeviceID) bool {
+	if r.Space() != g.space || r.kind != KindGrant || r.level != Hold || r.Learner() || r.Relay() || g.Has(r.id) {
+		return false
 	}
-	if s.people == nil {
-		*s = Successors{map[identity.PersonID]bool{}, map[identity.DeviceID]identity.PersonID{}}
+	hosts, fewest := len(g.Hosts()), 1
+	if r.ByHosts() {
+		policy := g.Policy()
+		if !policy.InForce() {
+			return false
+		}
+		backers, hosts, fewest = r.ApprovingHosts(), min(hosts, policy.Hosts), MinApprovals
 	}
-	s.people[r.Person()] = true
+	people := map[identity.PersonID]bool{}
+	for _, device := range backers {
+		if person, found := s.devices[device]; found {
+			people[person] = true
+		} else if person, _ = g.PersonOf(device); g.IsHost(device) {
+			people[person] = true
+		}
+	}
+	return len(people) >= fewest && 2*len(people) > hosts
 }

@@ -40,6 +40,7 @@ func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
 		devices = append(devices, dev(name).ID())
 	}
 	all = append(all, g.Space().Root(), maxEndDate, true, false, devices, []*Record(nil))
+	all = append(all, func(Appointment) bool { return false }) // Which attested ones come before another is a matter of arrival.
 	draft, signer := (&author{t: t, history: h, g: g}).draft()
 	if r, err := draft.Sign(signer); err == nil && h.n.wellFormed(r) {
 		all = append(all, r, []*Record{r})

@@ -10,4 +10,4 @@
 
 **Test.** `TestAHostThatReturnsAfterManyReplacementsHandsOverItsLastCopy`, `TestALineageShowsTheLaterHostsAndNothingElse` and `TestOneHostCannotMakeALineage`.
 
-**Cost.** A new message. A former member learns which hosts the hosts have appointed since, and the hashes of the heads that those grants cite. If an owner's appointments break the lineage, the old host stays needed until an owner adds it again.
+**Cost.** A new message. A former member learns which hosts the hosts have appointed since, and the hashes of the heads that those grants cite. An owner's appointments are covered by [H9](H9-hosts-named-by-hand.md).

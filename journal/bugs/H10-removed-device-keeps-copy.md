@@ -10,4 +10,4 @@
 
 **Test.** `TestAMemberErasesThoughEveryHostWasReplacedAfterItsRemoval`.
 
-**Cost.** As for H1. It still keeps its copy if an owner replaced the hosts by hand.
+**Cost.** As for H1. An owner's appointments are covered by [H9](H9-hosts-named-by-hand.md).

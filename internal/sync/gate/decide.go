@@ -110,10 +110,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		}
 		return allow(v.mayKnow(to, ids...))
 	case *protocol.Lineage:
-		return allow(v.membership(to) == authority.Former && !slices.ContainsFunc(m.List, func(raw []byte) bool {
-			id, err := authority.IDOf(raw)
-			return err != nil || !v.Graph.InLineage(id)
-		}))
+		return allow(v.membership(to) == authority.Former && v.showsOnlyHosts(to, m))
 	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dated:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
@@ -274,4 +271,19 @@ func (v View) shelf(to identity.DeviceID, s protocol.Set) Verdict {
 		return Drop
 	}
 	return v.Content(to, s.Scope)
+}
+
+// showsOnlyHosts reports whether a lineage has nothing but an appointment, votes that attest it, and votes on what the receiver may know.
+func (v View) showsOnlyHosts(to identity.DeviceID, m *protocol.Lineage) bool {
+	var shown authority.Appointment
+	for _, raw := range m.List {
+		id, err := authority.IDOf(raw)
+		if err != nil || !v.Graph.InLineage(id, len(m.Votes) > 0) {
+			return false
+		}
+		shown = append(shown, v.Graph.Record(id))
+	}
+	return !slices.ContainsFunc(m.Votes, func(vote *votes.Vote) bool {
+		return !v.mayKnow(to, slices.Concat(vote.Withheld, vote.Void)...) || !vote.Attests(shown) && !v.mayKnow(to, vote.Heads...)
+	})
 }

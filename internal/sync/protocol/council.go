@@ -1,5 +1,7 @@
 package protocol
 
+import "harborline/internal/sync/votes"
+
 // Motion asks a fellow host to approve a change of hosts. Raw is an authority.Motion.
 type Motion struct{ Raw []byte }
 
@@ -12,9 +14,16 @@ func (*Approval) tag() tag { return tagApproval }
 func (m *Motion) encode(b []byte) ([]byte, [][]byte)   { return b, [][]byte{m.Raw} }
 func (m *Approval) encode(b []byte) ([]byte, [][]byte) { return append(b, m.Signature[:]...), nil }
 
-// Lineage shows a former member how the sender came to be a host. It has what authority.Graph.Lineage returns, or the next part of that.
-type Lineage RawRecords
+// Lineage shows a former member how the sender came to be a host.
+type Lineage struct {
+	// List is the next authority.Appointment, or is empty.
+	List [][]byte
+	// Votes attest it. With no appointment, they are on records that the receiver may know. As decoded, none is verified.
+	Votes []*votes.Vote
+}
 
 func (*Lineage) tag() tag { return tagLineage }
 
-func (m *Lineage) encode(b []byte) ([]byte, [][]byte) { return (*RawRecords)(m).encode(b) }
+func (m *Lineage) encode(b []byte) ([]byte, [][]byte) {
+	return (&RawRecords{List: m.List}).encode(appendVotes(b, m.Votes))
+}

@@ -119,7 +119,7 @@ func (d *decoder) message(t tag) Message {
 	case tagVoids:
 		return &Voids{IDs: d.recordIDs(MaxRecords)}
 	case tagLineage:
-		return (*Lineage)(d.records())
+		return &Lineage{Votes: d.voteList(), List: d.records().List}
 	case tagMotion:
 		return &Motion{Raw: d.Rest()}
 	case tagApproval:

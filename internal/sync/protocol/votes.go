@@ -37,11 +37,15 @@ func (m *WantVotes) encode(b []byte) ([]byte, [][]byte) {
 }
 
 func (m *Votes) encode(b []byte) ([]byte, [][]byte) {
-	b = binary.BigEndian.AppendUint16(flat.AppendBool(b, m.Answer), uint16(len(m.List)))
-	for _, v := range m.List {
+	return appendVotes(flat.AppendBool(b, m.Answer), m.List), nil
+}
+
+func appendVotes(b []byte, list []*votes.Vote) []byte {
+	b = binary.BigEndian.AppendUint16(b, uint16(len(list)))
+	for _, v := range list {
 		b = v.AppendTo(b)
 	}
-	return b, nil
+	return b
 }
 
 func (d *decoder) wantVotes() *WantVotes {
@@ -53,11 +57,12 @@ func (d *decoder) wantVotes() *WantVotes {
 	return m
 }
 
-func (d *decoder) votes() *Votes {
-	m := &Votes{Answer: d.Bool()}
+func (d *decoder) votes() *Votes { return &Votes{Answer: d.Bool(), List: d.voteList()} }
+
+func (d *decoder) voteList() (list []*votes.Vote) {
 	for range d.Count(votes.MinSize) {
-		m.List = append(m.List, votes.Read(&d.Reader))
+		list = append(list, votes.Read(&d.Reader))
 	}
-	d.limit("votes", len(m.List), MaxVotes)
-	return m
+	d.limit("votes", len(list), MaxVotes)
+	return list
 }

@@ -299,6 +299,9 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 	if ps.space.membership == authority.Former && slices.Contains(p.change.Removed, ps.space.n.self) { // Its vote is needed until those who stay have counted it.
 		return false
 	}
+	if ps.space.membership == authority.Former && len(p.change.Added) > 0 && ps.space.voting.prove(p.id, voters) { // The voters may all have gone.
+		return true
+	}
 	if voters.Has(ps.space.n.self) && ps.mayVote() && ps.recordsDurable() {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
