@@ -9,7 +9,7 @@ import (
 // An item names one route to its author's right, and the author may have had others. New terms are a new grant and then
 // a cut of the old one, and a learner's grant is cut while its host's lives. So a dead grant passes what was done
 // under it to an heir: a grant or a route of the same right, which each cut that ended it had seen and left alive.
-// A grant that follows the cut is no heir, so a person who is let back in revives nothing.
+// A grant that follows the cut is no heir, so a person who is let back in revives nothing. Nor is one that had ended before the dead one was made.
 
 // Speaks reports whether a device that named some grants has been a writer of a scope ever since, or is a host.
 func (g *Graph) Speaks(id identity.DeviceID, on ScopeID, grants []RecordID) bool {
@@ -68,9 +68,10 @@ func (g *Graph) inheritedRoute(named []*grant, p *person, s *scope, want Level) 
 		return last
 	}
 	ends := g.firstKillers(named...)
-	other := routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return g.liveInAll(y, ends) && heir(y).live() })
+	stood := func(y *grant) bool { return g.liveInAll(y, ends) && !g.endedBefore(y, named...) }
+	other := routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return stood(y) && heir(y).live() })
 	if other == nil && slices.Equal(last, named) {
-		other = routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return g.liveInAll(y, ends) })
+		other = routeAmong(p, s, want, map[*scope]bool{}, stood)
 	}
 	if other == nil {
 		return last
@@ -100,6 +101,11 @@ func (g *Graph) liveInAll(y *grant, ends []view) bool {
 	return !slices.ContainsFunc(ends, func(past view) bool { return !past.has(y.at) || g.deadIn(y, past) })
 }
 
+// endedBefore reports whether y is dead in the past of one of some grants.
+func (g *Graph) endedBefore(y *grant, grants ...*grant) bool {
+	return !y.live() && slices.ContainsFunc(grants, func(x *grant) bool { return g.deadIn(y, g.pastOf(x.at)) })
+}
+
 // lastHeir follows x from heir to heir among the grants that serve, to a live one if it can.
 func (g *Graph) lastHeir(x *grant, tried map[*grant]bool, serves func(*grant) bool) *grant {
 	if x.live() {
@@ -111,7 +117,7 @@ func (g *Graph) lastHeir(x *grant, tried map[*grant]bool, serves func(*grant) bo
 		others = x.to.grants
 	}
 	for _, y := range slices.Backward(others) {
-		if tried[y] || !serves(y) || !g.liveInAll(y, ends) {
+		if tried[y] || !serves(y) || !g.liveInAll(y, ends) || g.endedBefore(y, x) {
 			continue
 		}
 		if last = g.lastHeir(y, tried, serves); last.live() {
