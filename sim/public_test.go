@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/public"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -152,4 +154,61 @@ func TestRestartedHostNeverShowsWhatWasReplacedMeanwhile(t *testing.T) {
 		return public.Open(host.node.Window(), story.entry.Resource) != nil
 	})
 	visit(host).gets(t, story)
+}
+
+// servedBy reports whether an outsider can read a public document from a host.
+func (wr *write) servedBy(host *peer) bool {
+	_, err := visit(host).read(wr.entry.Resource)
+	return err == nil
+}
+
+func TestFullHostsServeStoriesUntilTheyLackAPublicChange(t *testing.T) {
+	withdraw := func(t *testing.T, w *world, author *peer, story *write) {
+		_, err := author.vault.Remove(t.Context(), story.entry.Scope, story.entry.Resource)
+		w.must(err)
+		author.settle()
+	}
+	for _, change := range []string{"a withdrawal", "a redaction", "a withdrawal that reaches one host", "a withdrawal made offline"} {
+		t.Run(change, func(t *testing.T) {
+			w, n := newNewsroom(t, 3)
+			story := n.save(n.owner, n.id.Public(), "story")
+			n.converge(10 * time.Second)
+			for _, host := range n.hosts {
+				host.node.SetQuota(0, 100_000)
+				host.filled = true
+			}
+			_, err := n.tryWrite(n.owner, n.root, "interview", 200_000)
+			w.must(err)
+			for _, pause := range []time.Duration{5 * time.Second, 30 * time.Second, 2 * time.Minute} {
+				w.run(pause)
+				for _, host := range n.hosts {
+					if host.node.Freshness(n.id, n.root).State != freshness.Full && pause > time.Minute {
+						t.Fatalf("%s is not full", host)
+					}
+					visit(host).gets(t, story)
+				}
+			}
+			switch change {
+			case "a withdrawal":
+				withdraw(t, w, n.owner, story)
+			case "a withdrawal that reaches one host":
+				w.net.link(n.owner, n.hosts[1], false)
+				w.net.link(n.owner, n.hosts[2], false)
+				withdraw(t, w, n.owner, story)
+			case "a redaction":
+				n.write(n.owner, n.id.Public(), "story")
+			default:
+				w.net.split(n.owner)
+				w.run(2 * time.Minute)
+				withdraw(t, w, n.owner, story)
+				w.run(time.Minute)
+				w.net.heal()
+			}
+			for _, pause := range []time.Duration{30 * time.Second, 2 * time.Minute} {
+				if w.run(pause); slices.ContainsFunc(n.hosts, story.servedBy) {
+					t.Fatalf("the old text is served after a pause of %v", pause)
+				}
+			}
+		})
+	}
 }

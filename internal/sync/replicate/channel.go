@@ -62,6 +62,7 @@ type channel struct {
 	backlog    backlog
 	queue      sendQueue
 	hints      hinter
+	publicNews publicNews
 	lag        lagging
 	pushBack   pushBack
 	shed       shedder
@@ -78,7 +79,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
 	c.lag.channel, c.pushBack.channel, c.shed.channel, c.feed.channel = c, c, c, c
 	c.promises.channel, c.votes.channel = c, c
-	c.forwarding.channel = c
+	c.forwarding.channel, c.publicNews.channel = c, c
 	put(&l.channels, number, c)
 	c.wake()
 	return c
@@ -282,6 +283,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 		s.n.disk.remember(emptiedMark(s.id, c.link.peer))
 	}
 	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
+	if (st^was)&protocol.NoRoom != 0 {
+		c.publicNews.restart()
+	}
 	if gained(protocol.Light) || gained(protocol.NoRoom) {
 		c.backlog.forgetBlobs()
 	}

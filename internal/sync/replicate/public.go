@@ -76,6 +76,11 @@ func (s *space) publicView(resource item.ResourceID) gate.View {
 	}
 	// Having the records is not enough: a withdrawal is an item.
 	state := s.standing.told.state
+	if state == freshness.Full { // Only what it lacks of this scope counts, and [publicNews] tells it of that.
+		situation := s.standing.situation(d.scope)
+		situation.NoRoom = false
+		state = s.fresh.Report(situation, d.scope.fresh, false).State
+	}
 	return gate.View{
 		Graph: s.graph, Hosting: s.host, Latest: ids(d.heads[:min(len(d.heads), maxPublicHeads)]),
 		Lease: lease{s}, Paused: s.fresh.Paused() || state.InProgress() || state == freshness.Full,

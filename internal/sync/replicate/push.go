@@ -85,6 +85,7 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	}
 	piecesFor := s.streams.finish(relayed, from == nil)
 	for _, c := range s.channels {
+		c.publicNews.add(m.Item)
 		way := c.wayOf(m, from)
 		if way != unshared && e != nil {
 			c.compare.bookRoutine(e.set())

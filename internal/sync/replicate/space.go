@@ -216,6 +216,7 @@ func (s *space) tick() {
 		c.admission.tick()
 		c.compare.tick()
 		c.hints.tick()
+		c.publicNews.tick()
 		c.shed.tick()
 	}
 	s.tickAges()
