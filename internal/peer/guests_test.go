@@ -164,10 +164,15 @@ func TestWhoCouldReadADocumentIncludesItsPastGuests(t *testing.T) {
 	t.Parallel()
 	ctx, from, s := t.Context(), time.Now().Add(-time.Hour), shareStory(t, client.Read)
 	must(s.editor.Unshare(ctx, client.UnshareRequest{Doc: testnet.Doc(storyDoc), Who: "gus"}))(t)
-	for target, want := range map[string]bool{storyDoc: true, "paper:secret-plan.md": false, "paper": false} {
+	for target, want := range map[string]bool{storyDoc: true, "paper:secret-plan.md": false, "paper": true} {
 		past := must(s.editor.PastReaders(ctx, client.PastReadersRequest{Scope: target, From: from, Until: time.Now().Add(time.Hour)}))(t)
 		if listed := slices.ContainsFunc(past.Access, func(a client.Access) bool { return a.Person == s.gus.Self.Person }); listed != want || !past.Certain {
 			t.Errorf("the readers of %s were %+v", target, past)
+		}
+		for _, a := range past.Access {
+			if a.Guest != (a.Person == s.gus.Self.Person) {
+				t.Errorf("among the readers of %s, a guest is not told from the team: %+v", target, a)
+			}
 		}
 	}
 	future := time.Now().AddDate(0, 0, 2)

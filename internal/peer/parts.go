@@ -184,7 +184,8 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	clerk := &accesslog.Clerk{Device: p.device.ID(), Node: p.node, Vault: p.vault, Life: p.life, Catalog: p.catalog}
 	*p.AccessLog = accesslog.Service{
-		Node: p.node, Vault: p.vault, Catalog: p.catalog, Names: p.Names, Clerk: clerk, GuestGroups: p.Guests.Groups, ForSource: p.Self.IsAlias,
+		Node: p.node, Vault: p.vault, Catalog: p.catalog, Names: p.Names, Clerk: clerk, ForSource: p.Self.IsAlias,
+		GuestGroups: p.Guests.Groups, GuestGroupsIn: p.Guests.GroupsIn,
 		History: func(doc schema.Doc) ([]schema.Version, error) { return p.Documents.LogPage(doc, "", 0) },
 	}
 	*p.ledger = records.Ledger{

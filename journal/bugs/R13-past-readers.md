@@ -11,3 +11,11 @@
 **Test.** `TestPastReadersIncludeThoseWhoseRemovalWasPendingOrVoid`.
 
 **Cost.** One more note for a cut that takes over a second to confirm. Earlier cuts have no such time.
+
+## The web app left out guests
+
+**Cause.** Its page asks about a whole space or group, and guests were counted only in the answer about one document.
+
+**Fix.** The answer about a scope also lists those who were guests of its documents then, marked as guests.
+
+**Tests.** `TestWhoCouldReadADocumentIncludesItsPastGuests` and `TestThoseWhoCouldReadOnADayIncludeGuests`.

@@ -34,6 +34,8 @@ type Service struct {
 	History func(schema.Doc) ([]schema.Version, error)
 	// GuestGroups lists the groups in which guests have, or had, a copy of a document.
 	GuestGroups func(schema.Doc) ([]authority.ScopeID, error)
+	// GuestGroupsIn does so for all the documents of a scope.
+	GuestGroupsIn func(vault.Scope) []authority.ScopeID
 }
 
 // question is a space's history, as of a question about one of its scopes.
@@ -218,7 +220,7 @@ func unix(seconds int64) time.Time {
 	return time.Unix(seconds, 0)
 }
 
-// Readers lists everyone who could read a scope or a document at some time in a period.
+// Readers lists everyone who could read a scope or a document at some time in a period. The guests of its documents come last.
 func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (schema.PastReaders, error) {
 	if req.From.IsZero() || req.Until.Before(req.From) {
 		return schema.PastReaders{}, schema.Errorf(schema.CodeInvalid, "the period needs a start, and an end that is not before it")
@@ -228,17 +230,34 @@ func (s *Service) Readers(ctx context.Context, req schema.PastReadersRequest) (s
 	}
 	q, err := s.ask(ctx, req.Scope)
 	var groups []authority.ScopeID
-	if scope, path, isDocument := strings.Cut(req.Scope, ":"); err == nil && isDocument {
+	scope, path, isDocument := strings.Cut(req.Scope, ":")
+	if err == nil && isDocument {
 		doc := schema.Doc{Scope: scope, Path: path}
 		if err = s.checkExisted(doc, req.Until); err == nil {
 			groups, err = s.GuestGroups(doc)
 		}
+	} else if err == nil {
+		groups = s.GuestGroupsIn(q.scope)
 	}
 	if err != nil {
 		return schema.PastReaders{}, err
 	}
-	who, certain, err := q.line.readers(append([]authority.ScopeID{q.scope.ID}, groups...), req.From.Unix(), max(req.Until.Unix(), req.From.Unix()+1))
-	return schema.PastReaders{Access: describe.Access(who, q.names), Certain: certain, Freshness: q.fresh}, err
+	from, until := req.From.Unix(), max(req.Until.Unix(), req.From.Unix()+1)
+	team, certain, err := q.line.readers([]authority.ScopeID{q.scope.ID}, from, until)
+	past := schema.PastReaders{Access: describe.Access(team, q.names), Certain: certain, Freshness: q.fresh}
+	if err != nil || len(groups) == 0 {
+		return past, err
+	}
+	all, _, err := q.line.readers(append([]authority.ScopeID{q.scope.ID}, groups...), from, until)
+	for _, a := range describe.Access(all, q.names) {
+		if i := slices.IndexFunc(past.Access, func(member schema.Access) bool { return member.Person == a.Person }); i < 0 {
+			a.Guest, a.Through = true, "as a guest, only what was shared with them: "+a.Through
+			past.Access = append(past.Access, a)
+		} else if isDocument { // A share may give a member more than the scope does.
+			past.Access[i] = a
+		}
+	}
+	return past, err
 }
 
 // checkExisted refuses to answer for a document that came into its scope later. Other people may have read it before.

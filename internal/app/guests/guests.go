@@ -306,6 +306,14 @@ func (s *Service) GroupsOf(at locate.Document) (groups []authority.ScopeID) {
 	return groups
 }
 
+// GroupsIn returns the groups of the shares of a scope's documents, ended ones too.
+func (s *Service) GroupsIn(team vault.Scope) (groups []authority.ScopeID) {
+	for _, l := range s.linksIn(team) {
+		groups = append(groups, l.group.ID)
+	}
+	return groups
+}
+
 // describe has an entry for each live grant on a share's group, the guest's first. An admin may have added others.
 func (s *Service) describe(l link) (shares []schema.Share) {
 	grants := s.grantsOf(l)

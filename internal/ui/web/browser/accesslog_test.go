@@ -4,6 +4,7 @@ package browser
 
 import (
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/identity"
@@ -43,4 +44,22 @@ func TestTheAccessLogTellsWhoElseLostAccessAndDatesEveryDeparture(t *testing.T) 
 		return departures.length === 2 && !departures.some(text => /after|before|unknown/.test(text));
 	}`)
 	b.inspectWidths("access-log")
+}
+
+func TestThoseWhoCouldReadOnADayIncludeGuests(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	editor, lawyer := testnet.Device(t, "Editor", host), testnet.Device(t, "Lawyer", host)
+	must(editor.CreateSpace(ctx, client.SpaceRequest{Name: "Courier", Hosts: []string{host.Self.Card}}))(t)
+	editor.Write("Courier:story.md", "One.\n", client.Saved)
+	must(editor.AddContact(ctx, "Lawyer", lawyer.Self.Card))(t)
+	must(editor.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc("Courier:story.md"), Who: "Lawyer", Level: client.Read}))(t)
+
+	b := open(t, editor)
+	b.click("Courier")
+	b.click("Access log")
+	b.see("Who could read here on this day?")
+	b.until(`day => { const el = document.querySelector('[name=day]'); el.value = day; return el.dispatchEvent(new Event('change')) }`, time.Now().Format(time.DateOnly))
+	b.seeIn("[aria-live] .rows", "Lawyer")
+	b.seeIn("[aria-live] .rows", "Guest: only what was shared with them")
 }

@@ -10,7 +10,7 @@ import { explain, levels } from './words.js';
 
 /**
  * @typedef {{time?: string, after?: string, before?: string, text: string}} Change
- * @typedef {{access: {person: string, name?: string, level: 'read' | 'write' | 'admin'}[], certain: boolean}} Readers
+ * @typedef {{access: {person: string, name?: string, level: 'read' | 'write' | 'admin', guest?: boolean}[], certain: boolean}} Readers
  */
 
 /** The most changes that the page shows. `harborline access-log` prints them all. */
@@ -31,7 +31,7 @@ const readersOn = async (scope, day) => (day ? call('past-readers', { scope, fro
 /** @param {Readers} readers */
 const readerList = ({ certain, access }) => [
   !certain && banner('note', 'Some changes have no recorded time, so this list may have people who had no access that day.'),
-  h('ul.rows', access.map((a) => h('li.row', h('span.what', h('strong', named(a.name || a.person.slice(0, 8))), h('small', levels[a.level]))))),
+  h('ul.rows', access.map((a) => h('li.row', h('span.what', h('strong', named(a.name || a.person.slice(0, 8))), h('small', a.guest ? 'Guest: only what was shared with them' : levels[a.level]))))),
 ];
 
 scopeTabs.push({
