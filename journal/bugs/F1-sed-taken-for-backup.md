@@ -7,8 +7,8 @@
 **Cause.** A file with the bytes of an earlier version began a restore if two other files were rewritten within two seconds.
 
 **Fix.** Rewriting alone no longer begins a restore. That takes the marker, an old date, or a deleted file that comes back with the rest. Otherwise the change is judged by what it would do (`folder/undo.go`): it is sent, unless it brings back words that another device took out, and then it is held.
-Checking out an older commit in which the marker was committed is a backup byte for byte, but git's index has the times of the marker that git wrote, and such a marker shows no restore (`folder/checkout.go`).
-A backup passes for a checkout only if it has new dates, its marker is the committed one, and `git status` runs before the folder has been still for three seconds. It is then judged as one without a marker.
+Checking out an older commit in which the marker was committed is a backup byte for byte, and is still taken for one. Telling them apart by the marker's times in git's index was tried and undone:
+a model tester showed that `git status`, which a shell's prompt runs, records the same times, and a real backup then undid a redaction for everyone.
 
 **Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`, `TestACheckoutThatBringsAnOlderMarkerIsAnEdit`.
 

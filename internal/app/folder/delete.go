@@ -3,7 +3,6 @@ package folder
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"path"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 // for a run of deletions to end, since that may be the whole folder going.
 func (f *folder) pushDeletions() error {
 	var b batcher[*task]
-	maps.DeleteFunc(f.leaving, func(k key, _ time.Time) bool { _, gone := f.missing[k]; return !gone })
 	for k, since := range f.missing {
 		switch r, at := cmp.Or(f.index.at(k), f.index.records[held][k]), f.restAt(since); {
 		case r == nil:
@@ -24,8 +22,6 @@ func (f *folder) pushDeletions() error {
 		case f.moving.has(k) || !f.caughtUp:
 		case time.Now().Before(at) && !r.Doubted:
 			f.wakeAt(at)
-		case time.Now().Before(f.leaving[k]):
-			f.wakeAt(f.leaving[k])
 		default:
 			b.offer(rank{edit, r.Name}, 0, &task{name: r.Name})
 		}
@@ -42,14 +38,12 @@ func (f *folder) pushDeletions() error {
 	if original, err := f.isOriginal(); !original {
 		return err
 	}
-	hidden, awaited := f.hiddenFiles(), f.awaitArrivals(due)
+	hidden := f.hiddenFiles()
 	for _, t := range due {
 		k := f.Naming.key(t.name)
 		if !absent(t.err) {
 			delete(f.missing, k)
 			f.hint(t.name)
-			continue
-		} else if awaited.has(k) {
 			continue
 		}
 		hold := f.index.records[held][k]
@@ -106,23 +100,13 @@ func (f *folder) hiddenFiles() hidden {
 }
 
 // pushDeletion deletes a document only if the file was its current version.
-// Otherwise the file comes back, with the changes that the user has not seen. If it has moved, those follow it.
+// Otherwise the file comes back, with the changes that the user has not seen.
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
-	var seen item.ID
-	switch {
-	case doc == nil || r.Doubted || r.Cut != sum{} || f.level < authority.Write:
-	case f.hasSeen(r, doc):
-		seen = doc.version
-	case f.successorOf(r) != vault.Doc{}:
-		if _, err := f.vault().Stat(f.scope, r.Resource, r.Version); err == nil { // It may have been erased.
-			seen = r.Version
-		}
-	}
-	if seen != (item.ID{}) {
+	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
 		if err := f.disk.step(OpSend, r.Name); err != nil {
 			return err
-		} else if err := f.end(r, seen); err != nil {
+		} else if err := f.end(r, doc.version); err != nil {
 			return err
 		}
 		f.written = append(f.written, r.Resource)
@@ -135,9 +119,9 @@ func (f *folder) pushDeletion(r *record) error {
 
 // end deletes a document, or moves it if another folder has taken its file over.
 func (f *folder) end(r *record, seen item.ID) error {
-	if successor := f.successorOf(r); successor != (vault.Doc{}) {
+	if h := f.handovers[r.Resource]; h.successor != (vault.Doc{}) && time.Since(h.began) <= maxHandover {
 		delete(f.handovers, r.Resource)
-		withdrawn, err := f.moveTo(r.Resource, seen, successor)
+		withdrawn, err := f.moveTo(r.Resource, seen, h.successor)
 		if withdrawn {
 			f.withdrawn[r.Name] = time.Now()
 		}

@@ -79,8 +79,6 @@ type view struct {
 	backlog []key
 	// missing has the time since which each known file has been absent.
 	missing map[key]time.Time
-	// leaving has those that are on their way through another folder, and when to look again.
-	leaving map[key]time.Time
 	// stirred is when a known file last went missing, or was rewritten with nothing new.
 	stirred time.Time
 	// rewritten has such files, and gaveWay those that a restore had made old.
@@ -290,7 +288,7 @@ func (f *folder) isInformed() bool {
 
 func (f *folder) emptyView() *view {
 	return &view{
-		changes: map[key]*change{}, missing: map[key]time.Time{}, leaving: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
+		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
 		rewritten: map[key]rewrite{}, gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(),

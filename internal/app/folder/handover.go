@@ -27,26 +27,13 @@ type original struct {
 	resource item.ResourceID
 }
 
-// mayMoveTo reports whether a file that is dragged into another folder is a move, as it is if that has fewer readers.
+// announce tells the folders that a new document's file came from, if it now has fewer readers.
 // A move names its other end, so there is none between two identities: it would tie an alias to its person.
 // Nor is there one out of a scope that could not take the document back.
-func (f *folder) mayMoveTo(other *folder) bool {
-	return other.device() == f.device() && f.CheckNew(f.scope) == nil && f.Guard.Gain(other.scope, f.scope).Any()
-}
-
-// successorOf returns the document that a file is known to have become in another folder, or zero.
-func (f *folder) successorOf(r *record) vault.Doc {
-	if h := f.handovers[r.Resource]; time.Since(h.began) <= maxHandover {
-		return h.successor
-	}
-	return vault.Doc{}
-}
-
-// announce tells the folders that a new document's file came from.
 func (f *folder) announce(u *upload) {
 	for _, from := range u.originals {
 		for _, other := range f.siblings() {
-			if other.scope == from.scope && other.mayMoveTo(f) {
+			if other.scope == from.scope && other.device() == f.device() && f.CheckNew(other.scope) == nil && f.Guard.Gain(f.scope, from.scope).Any() {
 				successor := vault.Doc{Scope: f.scope, Resource: u.resource}
 				other.inbox.post(func(m *mail) {
 					m.calls = append(m.calls, func() { other.handOver(from.resource, func(h *handover) { h.successor = successor }) })
@@ -88,11 +75,7 @@ func (f *folder) endMoved() error {
 // moveTo reports whether the move takes a public copy down.
 func (f *folder) moveTo(resource item.ResourceID, seen item.ID, successor vault.Doc) (bool, error) {
 	_, err := f.vault().Supersede(f.ctx, f.scope, resource, []item.ID{seen}, successor.Resource)
-	if err != nil {
-		return false, err
-	}
-	_ = f.settler().Follow(f.ctx, f.scope, resource, func(vault.Entry) bool { return true }) // what does not follow stays for review
-	return f.OnMove(vault.Doc{Scope: f.scope, Resource: resource}, successor), nil
+	return err == nil && f.OnMove(vault.Doc{Scope: f.scope, Resource: resource}, successor), err
 }
 
 func (f *folder) expireHandovers() {

@@ -46,8 +46,6 @@ const (
 	diskBlock, maxTrailer = 4096, 66 << 10
 	// freeAppends is how many times in quick succession a file may grow, and be sent each time.
 	freeAppends = 6
-	// While a file is on its way through another folder, one part in searchShare of the time goes to looking for it.
-	searchShare = 50
 	// maxProblems bounds the problems that are listed.
 	maxProblems = 100
 	// minGarbage is how many superseded entries the index's log may always hold.

@@ -64,9 +64,8 @@ func (m *Manager) Finder(wanted func(vault.Scope) bool) audience.Finder {
 		bySize := map[int64][]unsentFile{}
 		for _, f := range folders {
 			if wanted(f.scope) {
-				f.eachUnsent(func(path string, info fs.FileInfo) {
-					size := min(info.Size(), headSize)
-					bySize[size] = append(bySize[size], unsentFile{path, f.scope})
+				f.eachUnsent(func(path string, size int64) {
+					bySize[min(size, headSize)] = append(bySize[min(size, headSize)], unsentFile{path, f.scope})
 				})
 			}
 		}
@@ -92,7 +91,7 @@ type unsentFile struct {
 }
 
 // eachUnsent visits the files that are not as the index has them. Any goroutine may call it.
-func (f *folder) eachUnsent(visit func(path string, info fs.FileInfo)) {
+func (f *folder) eachUnsent(visit func(path string, size int64)) {
 	_ = fs.WalkDir(os.DirFS(f.location), top, func(name string, entry fs.DirEntry, err error) error { // what cannot be listed cannot have been copied
 		if err != nil || name == top {
 			return nil //nolint:nilerr // the rest can still be looked at
@@ -100,7 +99,7 @@ func (f *folder) eachUnsent(visit func(path string, info fs.FileInfo)) {
 			return fs.SkipDir
 		}
 		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && whyNoFile(entry.Name()) == nil && !f.index.accountsFor(name, stampOf(info)) {
-			visit(filepath.Join(f.location, filepath.FromSlash(name)), info)
+			visit(filepath.Join(f.location, filepath.FromSlash(name)), info.Size())
 		}
 		return nil
 	})

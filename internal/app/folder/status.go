@@ -105,13 +105,7 @@ func (r report) failure(name string, err error) {
 }
 
 func (r report) files() {
-	for k := range r.missing {
-		if _, waits := r.leaving[k]; waits && r.index.at(k) != nil {
-			r.add(schema.ProblemUnsent, r.index.at(k).Name, staysUntilSaved)
-		} else {
-			r.out.Pending++
-		}
-	}
+	r.out.Pending += len(r.missing)
 	for _, c := range r.changes {
 		if c.err == nil {
 			r.out.Pending++

@@ -2,7 +2,6 @@ package folder_test
 
 import (
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -212,39 +211,6 @@ func TestACopyThatStallsAfterItsMarkerUndoesNothing(t *testing.T) {
 	}
 	settle(want, ann, bob)
 	bob.wantVersions("late", 2)
-}
-
-func TestACheckoutThatBringsAnOlderMarkerIsAnEdit(t *testing.T) {
-	if _, err := exec.LookPath("git"); err != nil {
-		t.Skip("it needs git")
-	}
-	_, ann, bob := pair(t, files{"story": "They met."})
-	git := func(args ...string) {
-		cmd := exec.CommandContext(t.Context(), "git", append([]string{"-C", ann.dir, "-c", "user.name=Ann", "-c", "user.email=ann@example.org"}, args...)...)
-		cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "GIT_CONFIG_NOSYSTEM=1"}
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("git %s: %v: %s", args[0], err, out)
-		}
-	}
-	git("init")
-	git("add", "-A")
-	git("commit", "-m", "A draft")
-	old := ann.backUp()
-	rewrite := func() {
-		ann.save(files{"story": "They met in secret."})
-		settle(files{"story": "They met in secret."}, bob)
-		ann.awaitUnsaved(0)
-	}
-
-	// The same bytes from a backup are no edit.
-	rewrite()
-	old.putBack(ann, false, folder.MarkerName, "story")
-	ann.awaitProblem(client.ProblemRestored, "story")
-	ann.awaitFile("story", "They met in secret.")
-	ann.awaitUnsaved(0)
-
-	git("checkout", "--force", "HEAD")
-	settle(files{"story": "They met."}, bob)
 }
 
 func TestAHoldForARedactionOutlastsTheReturnOfTheCurrentText(t *testing.T) {

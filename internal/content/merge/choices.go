@@ -53,5 +53,7 @@ func OnlyAdded(name string, base, winner, kept, lost []byte) bool {
 	extends := func(before, after []byte) bool {
 		return !slices.ContainsFunc(changes(paragraphs(before), paragraphs(after)), func(c change) bool { return !c.isInsertion() })
 	}
-	return isProse(name) && extends(base, winner) && extends(base, lost) && extends(winner, kept) && extends(lost, kept)
+	// A paragraph that both added, and that is kept once, would shuffle their additions into each other.
+	apart := len(paragraphs(kept))+len(paragraphs(base)) == len(paragraphs(winner))+len(paragraphs(lost))
+	return isProse(name) && apart && extends(base, winner) && extends(base, lost) && extends(winner, kept) && extends(lost, kept)
 }

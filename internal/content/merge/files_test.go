@@ -275,3 +275,12 @@ func TestLinesThatBothAddedToOneSentenceAreNoParagraphs(t *testing.T) {
 		t.Error("two changes to one sentence were mixed")
 	}
 }
+
+func TestSectionsThatShareALineAreNotShuffledIntoOne(t *testing.T) {
+	base := "# Interviews\n\n"
+	a, b := base+"## Jones\n\nOn the record:\n\nI forged them.\n", base+"## Smith\n\nOn the record:\n\nI took no money.\n"
+	shuffled := base + "## Jones\n\n## Smith\n\nOn the record:\n\nI forged them.\n\nI took no money.\n"
+	if OnlyAdded("a.md", []byte(base), []byte(a), []byte(shuffled), []byte(b)) {
+		t.Error("one's words under the other's name need no conflict copy")
+	}
+}
