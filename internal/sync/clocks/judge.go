@@ -175,6 +175,9 @@ func (p Present) order(held Held, v Vote) order {
 		return voteFirst
 	case !agree && (!measured || lead <= 0), claimed && !claimedFirst && !measured:
 		return voteSeemsFirst
+	// The signer's clock and the claim both put the vote first. The offsets overrule them only by more than drift explains.
+	case !agree && claimed && !claimedFirst && lead <= drift:
+		return voteSeemsFirst
 	}
 	return unknown
 }

@@ -49,3 +49,19 @@ func TestAVoteByAHostThatHasGoneIsLaterOnlyBeyondAllDrift(t *testing.T) {
 		}
 	}
 }
+
+// Host 1 got a late edit 3 s after hosts 2 and 3 had voted. It had compared no clock, and that of host 3 is 30 s ahead.
+// Nine minutes of drift have since moved each offset by more than those 3 s.
+func TestDriftDoesNotHideAVoteThatTwoClocksPutFirst(t *testing.T) {
+	voted := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	date := Date{Readings: []Reading{{Host: 1, At: voted.Add(3 * time.Second).UnixNano(), Run: 1}}}
+	ballot := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{
+		{Host: 2, At: voted, Run: 1}, {Host: 3, At: voted.Add(30 * time.Second), Run: 1}, {Host: 1, At: voted.Add(time.Minute), Run: 1},
+	}}
+	judge := Present{Now: voted.Add(9 * time.Minute), Offsets: map[Host]Offset{
+		1: {Least: 4 * time.Second, Most: 4 * time.Second, Run: 1}, 2: {Run: 1}, 3: {Least: 25 * time.Second, Most: 25 * time.Second, Run: 1},
+	}}
+	if judge.Judge(Held{Date: date, Claimed: voted.Add(2 * time.Second)}, ballot) == Before {
+		t.Error("the late edit counts")
+	}
+}
