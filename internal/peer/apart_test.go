@@ -513,3 +513,32 @@ func TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt(t *testing.T) {
 		})
 	}
 }
+
+func TestARenameStandsInOnlyForTheVersionThatItWasMadeFrom(t *testing.T) {
+	c := newColleagues(t)
+	c.apart(func() {
+		cut := c.ana.Write("news:story.md", anasEdit, client.Saved)
+		must(c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:final.md"), client.WriteOptions{}))(t)
+		for _, version := range []string{c.story.Version, cut.Version} {
+			must(c.ana.Erase(t.Context(), eraseOf("news:final.md", version)))(t)
+		}
+	}, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })
+	until(t, "a conflict copy", func() bool {
+		listed, err := c.cat.List(t.Context(), "news", client.ListOptions{})
+		return err == nil && len(listed) == 2
+	})
+	c.cat.AwaitText("news:final.md", anasEdit)
+}
+
+func TestAnUnseenRenameOfAnErasedVersionGivesAMergeOnlyItsName(t *testing.T) {
+	c := newColleagues(t)
+	mistake := c.ana.Write("news:story.md", anasEdit, client.Saved)
+	c.ben.AwaitText("news:story.md", anasEdit)
+	c.apart(func() {
+		must(c.ana.Erase(t.Context(), eraseOf("news:story.md", mistake.Version)))(t)
+		c.ana.Write("news:story.md", bensEdit, client.Saved)
+	}, func() {
+		must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:final.md"), local))(t)
+	})
+	c.cat.AwaitText("news:final.md", bensEdit)
+}

@@ -50,10 +50,13 @@ func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 	return len(removers) > 0, byB && !byA
 }
 
-// standIn returns what serves for a base that is gone, or nil. A side that has only renamed the document still has that base's content.
+// standIn returns a base by which one side gives nothing but its name, or nil. That is for a side
+// which has only renamed an erased version, unseen by the eraser: its content is all the erased text.
 func (j *joiner) standIn(a, b []item.ID) *draft {
 	for _, sides := range [][2][]item.ID{{a, b}, {b, a}} {
-		if _, only := j.renames(sides[0], sides[1]); !only {
+		if !j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, j.branch(sides[0], sides[1]).afterGaps...) {
+			continue
+		} else if _, only := j.renames(sides[0], sides[1]); !only {
 			continue
 		}
 		base, errA := j.load(sides[0][0])

@@ -129,12 +129,15 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 // nearest ancestors are joined in turn. With none, the document is a conflict
 // copy that several devices made, and its first versions are all alike.
 func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
+	if base := j.standIn(done, []item.ID{next}); base != nil {
+		return base, nil
+	}
 	bases := codec.SortIDs(j.history.Bases(done, []item.ID{next}))
 	// A wrong base could undo a change. None at all gives a conflict copy.
 	none := &draft{Entry: vault.Entry{Deleted: true}}
 	switch lost, _ := j.lostBase(done, []item.ID{next}); {
 	case lost:
-		return cmp.Or(j.standIn(done, []item.ID{next}), none), nil
+		return none, nil
 	case len(bases) == 0:
 		first, _ := j.history.Find(j.history.Oldest())
 		if bases = []item.ID{first.ID}; first.AfterGap {
