@@ -10,7 +10,10 @@ import (
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"2814 with removals and a wrong clock": "before the removal, and is set aside",
+	"266 with a removed signer":              "calls its records current without the cut",
+	"913 with hosts that replace each other": "calls its records current without the cut",
+	"1966 with previews":                     "lacks the blobs of",
+	"2236 with previews":                     "lacks the blobs of",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

@@ -83,20 +83,25 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 	if err != nil || len(losers) > 0 && !copies {
 		return err
 	}
-	action := document.Joined
-	for _, loser := range losers {
-		action = document.Conflicted
-		if _, err := j.saveCopy(loser, in, joined.Path); err != nil {
-			return err
-		}
-	}
 	if len(losers) == 0 && j.leftToAnother(heads) {
 		// If everyone joined heads that need no joining, their versions would be new heads for ever.
 		if same, err := j.sameState(joined, &draft{Entry: shown}); same || err != nil {
 			return err
 		}
 	}
-	_, err = j.write(joined, heads, action)
+	return j.conclude(joined, losers, heads)
+}
+
+// conclude saves the losers as conflict copies, and then makes a draft the successor of some versions.
+func (j *joiner) conclude(joined *draft, losers []*draft, versions []item.ID) error {
+	action := document.Joined
+	for _, loser := range losers {
+		action = document.Conflicted
+		if _, err := j.saveCopy(loser, j.scope, joined.Path); err != nil {
+			return err
+		}
+	}
+	_, err := j.write(joined, versions, action)
 	return err
 }
 

@@ -71,9 +71,6 @@ const (
 	tagDatedReceipt
 	// tagUnchecked has the groups of hosts none of which has answered.
 	tagUnchecked
-	// tagViewKept has a scope and a signer that was cut, whose earlier items stay in view until a tagViewEnded for that scope.
-	tagViewKept
-	tagViewEnded
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,
