@@ -6,4 +6,3 @@ Model testers found these. No fix was tried, for lack of time. Each has a script
 - **twice_moved_copy_outlives_erasure.** An open move whose original was erased deletes its copy, and any renames of that. It does not follow a second move.
 - **crashed_move_meets_edit.** A planned move is taken up only if its copy has the original's current bytes. The plan could name the version.
 - **unnamed_space_not_found.** That a space is expected back is not remembered over a restart, so a name that has yet to arrive is refused as unknown.
-- **light_cannot_read_renamed.** The churn driver found it, and 0.4.0 does not have it. It needs the erasure to come before the first eviction. The suspect is that a stripped item comes back bare at a start, while the rename that uses its content still counts as whole.

@@ -326,7 +326,11 @@ func (b *Budget) findStripped(skip store.Skip) (list []stripped, err error) {
 		if r := flat.NewReader(meta); metaTag(r.Uint8()) == tagStrippedItem {
 			st := readStored(&r, r.Key(), ref)
 			st.holding = bare
-			list = append(list, stripped{st, store.Ref(r.Uint64())})
+			st, intact, err := b.node.withBody(st)
+			if intact {
+				list = append(list, stripped{st, store.Ref(r.Uint64())})
+			}
+			return err
 		}
 		return nil
 	})
