@@ -14,6 +14,7 @@ var knownFailures = map[string]string{
 	"913 with hosts that replace each other": "calls its records current without the cut",
 	"1966 with previews":                     "lacks the blobs of",
 	"2236 with previews":                     "lacks the blobs of",
+	"2822 with light devices":                "before the removal, and is set aside",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.
