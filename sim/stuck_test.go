@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
 )
 
 func (d office) learners() int { return len(d.ada.graphs[d.id].Learners()) }
@@ -63,4 +64,40 @@ func TestAHostTakesASpaceThatItDeclinedOnceItHasRoom(t *testing.T) {
 	}
 	host.setQuota(0)
 	w.within(30*time.Second, "the write is saved", wr.isSaved)
+}
+
+func TestALearnerTellsEveryHostThatItIsFilledInAQuietSpace(t *testing.T) {
+	w, d := newOffice(t, 4, 3, 3)
+	hosts, spare := d.peers[:3], d.peers[3]
+	d.leaving[hosts[0]] = true
+	w.within(5*time.Minute, "a learner is recruited", func() bool { return d.learners() == 1 })
+	w.net.withhold = func(_ *end, frame []byte) bool { // It stays one.
+		_, motion := decoded[*protocol.Motion](frame)
+		return motion
+	}
+	told := func() bool {
+		return !slices.ContainsFunc(hosts, func(host *peer) bool {
+			seats := host.node.Councils(func(authority.SpaceID) bool { return true })[0].Seats
+			return seats[len(seats)-1].Standing&protocol.Current == 0
+		})
+	}
+	w.within(5*time.Second, "the hosts know that it is filled", told)
+	for _, apart := range []time.Duration{3, 7, 12, 20, 40} {
+		for _, cut := range []func(){
+			func() { w.net.split(spare) },
+			func() {
+				for _, host := range hosts {
+					w.net.cut[[2]*peer{host, hosts[0]}], w.net.cut[[2]*peer{host, hosts[1]}] = true, true
+				}
+			},
+		} {
+			cut()
+			w.run(apart * time.Second)
+			w.net.heal()
+			w.within(time.Minute, "the learner is current", func() bool { return spare.node.RecordFreshness(d.id).State.Current() })
+			if w.run(10 * time.Second); !told() {
+				t.Errorf("after a cut of %d s, a host does not know that the learner is filled", apart)
+			}
+		}
+	}
 }

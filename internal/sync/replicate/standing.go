@@ -31,6 +31,8 @@ type outlook struct {
 	toHosts, toDevices protocol.Standing
 	state              freshness.State
 	serves, paused     bool
+	// filled is set for a learner that is ready to be a host.
+	filled bool
 }
 
 // lease is a space's lease, as the gate asks about it.
@@ -96,7 +98,7 @@ func (sg *standing) step() {
 	s.pending.markNewHosts()
 	was := sg.told
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
-		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused()}
+		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.filledLearner()}
 	n.stepped.fire()
 	if was.serves && !sg.told.serves {
 		sg.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
