@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/audience"
 	"harborline/internal/app/events"
 	"harborline/internal/app/folder"
+	"harborline/internal/app/moves"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/schema"
@@ -21,6 +22,7 @@ func (p *Peer) openFolders() (err error) {
 			q := p.holder(space)
 			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
 		},
+		Moves: func(space authority.SpaceID) moves.Service { return p.holder(space).Documents.Moves() },
 		CheckNew: func(scope vault.Scope) error {
 			return p.holder(scope.Space).catalog.CheckNotGuestGroup(scope, "another file")
 		},

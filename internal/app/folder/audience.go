@@ -232,8 +232,8 @@ func (f *folder) traceFolders(batch []*upload) {
 	}
 	visit := func(r *record, from vault.Scope) {
 		for _, u := range slices.Concat(bySum[r.Sum], byTrace[traceOf(r.File, r.Stamp, r.Name)]) {
-			if note(u, from); u.was == nil && r.Resource != (item.ResourceID{}) {
-				u.originals = append(u.originals, original{from, r.Resource})
+			if note(u, from); r.Resource != (item.ResourceID{}) {
+				u.noteOriginal(original{r, from})
 			}
 		}
 		for _, u := range byHead[r.Head] {
@@ -253,7 +253,7 @@ func (f *folder) traceFolders(batch []*upload) {
 		for _, r := range f.index.records[tracked] {
 			for _, u := range bySum[r.Sum] {
 				delete(found, u)
-				u.originals = nil
+				u.original = original{}
 			}
 		}
 	}
@@ -273,7 +273,7 @@ func (x *index) eachForeign(own, to vault.Scope, visit func(r *record, from vaul
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for k, records := range x.records {
-		if kind(k) == earlier || kind(k) == adding || kind(k) == tracked && own == to {
+		if kind(k) == earlier || kind(k) == adding || kind(k) == arrived || kind(k) == tracked && own == to {
 			continue
 		}
 		for _, r := range records {

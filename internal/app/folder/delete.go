@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -104,12 +103,11 @@ func (f *folder) hiddenFiles() hidden {
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
-		if err := f.disk.step(OpSend, r.Name); err != nil {
-			return err
+		if len(f.neighbours()) > 0 {
+			f.intendToEnd(r, doc.version)
 		} else if err := f.end(r, doc.version); err != nil {
 			return err
 		}
-		f.written = append(f.written, r.Resource)
 	}
 	f.index.depart(r)
 	f.unsynced.entry(r.Name)
@@ -117,25 +115,17 @@ func (f *folder) pushDeletion(r *record) error {
 	return nil
 }
 
-// end deletes a document, or moves it if another folder has taken its file over.
+// end deletes a document, and takes its public copy down.
 func (f *folder) end(r *record, seen item.ID) error {
-	if h := f.handovers[r.Resource]; h.successor != (vault.Doc{}) && time.Since(h.began) <= maxHandover {
-		delete(f.handovers, r.Resource)
-		withdrawn, err := f.moveTo(r.Resource, seen, h.successor)
-		if withdrawn {
-			f.withdrawn[r.Name] = time.Now()
-		}
+	if err := f.disk.step(OpSend, r.Name); err != nil {
 		return err
 	}
 	if f.OnDelete(f.scope, r.Resource) {
 		f.withdrawn[r.Name] = time.Now()
 	}
-	deletion, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{seen})
-	if err != nil {
-		return err
-	}
-	f.handOver(r.Resource, func(h *handover) { h.deletion = deletion.Version })
-	return nil
+	_, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{seen})
+	f.written = append(f.written, r.Resource)
+	return err
 }
 
 // hasSeen reports whether a document's current version has nothing that its file lacked.

@@ -32,7 +32,7 @@ import (
 )
 
 // folder syncs one directory, from one goroutine. Others use only its inbox,
-// its status, and its index under the lock.
+// its status, what is incoming, and its index under the lock.
 type folder struct {
 	*Manager
 	setting
@@ -42,6 +42,8 @@ type folder struct {
 	inbox    inbox
 	locks    locks
 	status   atomic.Pointer[schema.Folder]
+	// incoming is nil until the first pass has ended.
+	incoming atomic.Pointer[incoming]
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -55,9 +57,8 @@ type folder struct {
 	standing freshness.Report
 	// restore is set while a backup is being put back.
 	restore *restore
-	// handovers are the documents that may be moving to another folder, and moved those that have.
-	handovers map[item.ResourceID]handover
-	moved     []item.ResourceID
+	// copied are the documents that another folder has just made copies of.
+	copied []item.ResourceID
 	// scrubbed is set while the index is known to have no name or sum of an erased document.
 	scrubbed bool
 	// left is set once the files of a lost scope have been removed.
@@ -79,6 +80,10 @@ type view struct {
 	backlog []key
 	// missing has the time since which each known file has been absent.
 	missing map[key]time.Time
+	// asked is since when the other folders must have looked for the files that are leaving.
+	asked time.Time
+	// unanswered is set while some have not.
+	unanswered bool
 	// stirred is when a known file last went missing, or was rewritten with nothing new.
 	stirred time.Time
 	// rewritten has such files, and gaveWay those that a restore had made old.
@@ -133,13 +138,15 @@ func (f *folder) run() {
 		case <-f.inbox.wake:
 		case <-timer.C:
 		}
-		f.next, f.more = time.Now().Add(rescanEvery), false
+		began := time.Now()
+		f.next, f.more = began.Add(rescanEvery), false
 		err := f.pass()
 		if err != nil {
 			// What was noticed on the way to a failure is not to be trusted.
 			f.dropView()
 			f.next, f.more = time.Now().Add(pausedRetry), false
 		}
+		f.publishIncoming(began)
 		if f.publish(err); f.more {
 			f.next = time.Now()
 		}
@@ -237,7 +244,7 @@ func (f *folder) sync(m mail) error {
 			return err
 		}
 	}
-	for _, step := range []func() error{f.followMoves, f.push, f.pushDeletions, f.endMoved} {
+	for _, step := range []func() error{f.followMoves, f.push, f.pushDeletions, f.endLeaving} {
 		if err := step(); err != nil || f.restore != nil {
 			return err
 		}

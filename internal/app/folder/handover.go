@@ -1,83 +1,119 @@
 package folder
 
 import (
-	"maps"
+	"cmp"
+	"path"
 	"time"
 
-	"harborline/internal/authority"
+	"harborline/internal/app/moves"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
-// A file that is dragged into a folder with fewer readers is deleted by one
-// folder and added by the other, in either order. The two together are a move.
-// Unlike a deletion, that is final: no edit made meanwhile brings the story back.
+// A file that is dragged between two folders is missed by one and found by the other, in either order.
+// This is the second folder's part: it tells the others which files it has yet to send, and stores which
+// of their documents it has made copies of. The first folder's part is in leaving.go.
 
-// handover is what is known of a document that may have been moved so.
-type handover struct {
-	// deletion is this folder's, and successor the other folder's document.
-	deletion  item.ID
-	successor vault.Doc
-	began     time.Time
+// incoming are the files that a folder has yet to send. They are known by hints alone, since a wrong match only delays.
+type incoming struct {
+	// asOf is when the folder last knew of every file.
+	asOf   time.Time
+	sizes  set[int64]
+	inodes set[uint64]
 }
 
-// original is a document that an upload has the file of.
+func (in *incoming) mayHave(file stamp) bool {
+	return in.sizes.has(file.Size) || file.Inode != 0 && in.inodes.has(file.Inode)
+}
+
+// publishIncoming follows a pass that began at some time. A paused folder sends nothing, and nor does one with a file that is held or has failed.
+func (f *folder) publishIncoming(began time.Time) {
+	in := &incoming{began, set[int64]{}, set[uint64]{}}
+	if f.view != nil && len(f.siblings()) > 1 {
+		if f.watcher.blind {
+			in.asOf = f.scanned
+		}
+		for _, c := range f.changes {
+			if c.err == nil {
+				in.sizes.add(c.stamp.Size)
+				in.inodes.add(c.stamp.Inode)
+			}
+		}
+	}
+	f.incoming.Store(in)
+}
+
+// original is the record, in another folder, of a file that an upload is or has the bytes of.
 type original struct {
-	scope    vault.Scope
-	resource item.ResourceID
+	*record
+	scope vault.Scope
 }
 
-// announce tells the folders that a new document's file came from, if it now has fewer readers.
-// A move names its other end, so there is none between two identities: it would tie an alias to its person.
-// Nor is there one out of a scope that could not take the document back.
+// noteOriginal keeps the likeliest of the records that match an upload.
+func (u *upload) noteOriginal(other original) {
+	likeness := func(r *record) (points int) {
+		for _, sign := range []bool{traceOf(r.File, r.Stamp, r.Name) == traceOf(u.id, u.stamp, u.name), r.Kind != departed, path.Base(r.Name) == path.Base(u.name)} {
+			if points *= 2; sign {
+				points++
+			}
+		}
+		return points
+	}
+	if u.original.record == nil || cmp.Or(likeness(other.record)-likeness(u.original.record), cmp.Compare(u.original.Name, other.Name)) > 0 {
+		u.original = other
+	}
+}
+
+// arrival is the document that another folder's file has gone into.
+type arrival struct {
+	Resource item.ResourceID `cbor:"1,keyasint"`
+	// New is set if the file began that document, and not if it was saved over it.
+	New bool `cbor:"2,keyasint,omitzero"`
+	// At is in Unix seconds.
+	At int64 `cbor:"3,keyasint"`
+}
+
+func (a arrival) isRecent() bool { return time.Since(time.Unix(a.At, 0)) <= maxHandover }
+
+// noteArrival stores that an upload goes into a document, if it came from another folder.
+func (f *folder) noteArrival(u *upload, into item.ResourceID) {
+	if from := u.original; from.record != nil {
+		f.index.put(record{Kind: arrived, Resource: from.Resource, Arrival: &arrival{into, u.was == nil, time.Now().Unix()}})
+	}
+}
+
+// announce tells the folders that an upload came from that it has been sent. They may have deleted the original by now.
 func (f *folder) announce(u *upload) {
-	for _, from := range u.originals {
-		for _, other := range f.siblings() {
-			if other.scope == from.scope && other.device() == f.device() && f.CheckNew(other.scope) == nil && f.Guard.Gain(f.scope, from.scope).Any() {
-				successor := vault.Doc{Scope: f.scope, Resource: u.resource}
-				other.inbox.post(func(m *mail) {
-					m.calls = append(m.calls, func() { other.handOver(from.resource, func(h *handover) { h.successor = successor }) })
-				})
-			}
+	f.noteArrival(u, u.resource) // again, since the sending may have taken long
+	for _, other := range f.siblings() {
+		if from := u.original; from.record != nil && other.scope == from.scope {
+			other.inbox.post(func(m *mail) {
+				m.calls = append(m.calls, func() { other.copied = append(other.copied, from.Resource) })
+			})
 		}
 	}
 }
 
-// handOver notes one half of a move.
-func (f *folder) handOver(resource item.ResourceID, note func(*handover)) {
-	h, known := f.handovers[resource]
-	if !known || time.Since(h.began) > maxHandover {
-		h = handover{began: time.Now()}
-	}
-	if note(&h); h.deletion != (item.ID{}) && h.successor != (vault.Doc{}) {
-		f.moved = append(f.moved, resource)
-	}
-	f.handovers[resource] = h
-}
-
-// endMoved ends the documents of which both halves are known.
-func (f *folder) endMoved() error {
-	for len(f.moved) > 0 {
-		resource := f.moved[0]
-		h := f.handovers[resource]
-		// One that has come back since has text which the other folder lacks.
-		if now, err := f.vault().Stat(f.scope, resource, item.ID{}); err == nil && now.Version == h.deletion && f.level >= authority.Write {
-			if _, err := f.moveTo(resource, h.deletion, h.successor); err != nil { // The deletion has withdrawn any copy.
-				return err
-			}
-		}
-		f.moved = f.moved[1:]
-		delete(f.handovers, resource)
+// arrivalOf returns what a folder has made of another's document, or nil. Any goroutine may call it.
+func (x *index) arrivalOf(original item.ResourceID) *arrival {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if r := x.records[arrived][key(original[:])]; r != nil {
+		return r.Arrival
 	}
 	return nil
 }
 
-// moveTo reports whether the move takes a public copy down.
-func (f *folder) moveTo(resource item.ResourceID, seen item.ID, successor vault.Doc) (bool, error) {
-	_, err := f.vault().Supersede(f.ctx, f.scope, resource, []item.ID{seen}, successor.Resource)
-	return err == nil && f.OnMove(vault.Doc{Scope: f.scope, Resource: resource}, successor), err
+// isExposed reports whether a document is listed, and would be lost with this device though some peer could hold it. Any goroutine may call it.
+func (f *folder) isExposed(resource item.ResourceID) bool {
+	now, err := f.vault().Stat(f.scope, resource, item.ID{})
+	return err == nil && !now.Deleted && !f.isSaved(now.Version) && !moves.IsAlone(f.node(), f.device(), f.scope)
 }
 
-func (f *folder) expireHandovers() {
-	maps.DeleteFunc(f.handovers, func(_ item.ResourceID, h handover) bool { return time.Since(h.began) > maxHandover })
+func (f *folder) expireArrivals() {
+	for _, r := range f.index.all(arrived) {
+		if !r.Arrival.isRecent() && !f.isExposed(r.Arrival.Resource) {
+			f.index.forget(r)
+		}
+	}
 }

@@ -89,8 +89,8 @@ func (x *index) slot(r *record) slot {
 	switch r.Kind {
 	case departed:
 		return slot{departed, key(r.Sum[:])}
-	case earlier:
-		return slot{earlier, key(r.Resource[:])}
+	case earlier, leaving, arrived:
+		return slot{r.Kind, key(r.Resource[:])}
 	default:
 		return slot{r.Kind, x.naming.key(r.Name)}
 	}
@@ -181,6 +181,9 @@ func (x *index) doubtAll() {
 	for _, r := range x.all(tracked) {
 		x.doubt(r)
 	}
+	for _, r := range x.all(leaving) {
+		x.forget(r)
+	}
 }
 
 func (x *index) all(k kind) []*record { return slices.Collect(maps.Values(x.records[k])) }
@@ -199,8 +202,8 @@ func (x *index) logged(r *record, ref store.Ref) {
 }
 
 // commit makes the changes durable. A crash keeps a prefix of them, so voids go
-// first: a record too few is made up for by comparing content. Those of renamed
-// and added files go last, so that no document loses its file. Earlier contents go before the records that they replace.
+// first: a record too few is made up for by comparing content. Those of renamed,
+// added and leaving files go last, so that no document loses its file. Earlier contents go before the records that they replace.
 func (x *index) commit() error {
 	x.trimDeparted()
 	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure
@@ -213,7 +216,7 @@ func (x *index) commit() error {
 			contents = append(contents, r)
 		case !r.Void:
 			puts = append(puts, r)
-		case (r.Kind == tracked || r.Kind == adding) && x.byResource[r.Resource] != nil:
+		case (r.Kind == tracked || r.Kind == adding) && (x.byResource[r.Resource] != nil || x.leaving(r.Resource) != nil):
 			renamed = append(renamed, r)
 		default:
 			voids = append(voids, r)

@@ -52,10 +52,12 @@ func (f *folder) intendToSend(batch []*upload) error {
 			r := *u.was
 			r.Sending, r.Fresh, r.Undid = u.sum, true, u.undid
 			f.index.put(r)
+			f.noteArrival(u, r.Resource)
 		} else {
 			rand.Read(u.seed[:])
 			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
 			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Undid: u.undid})
+			f.noteArrival(u, resource)
 		}
 		if noted = true; u.needsContent() && !isLarge(u.stamp.Size) { // A large one is synced in the background.
 			f.unsynced[u.name] = u.name // or a power failure could put back a text that would undo the version

@@ -16,7 +16,7 @@ func (f *folder) leave() error {
 			batch = append(batch, &removal{task: task{name: r.Name}, was: r})
 		}
 	}
-	for _, r := range slices.Concat(f.index.all(departed), f.index.all(adding)) {
+	for _, r := range slices.Concat(f.index.all(departed), f.index.all(adding), f.index.all(leaving), f.index.all(arrived)) {
 		f.index.forget(r)
 	}
 	for _, r := range f.index.all(held) {

@@ -14,6 +14,7 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/home"
+	"harborline/internal/app/moves"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/base/osfile"
@@ -51,6 +52,8 @@ type Config struct {
 	Home *home.Home
 	// Holder finds the identity under which this peer has a space. The answer may change.
 	Holder func(authority.SpaceID) Holder
+	// Moves finishes the moves of the identity that has a space.
+	Moves func(authority.SpaceID) moves.Service
 	// Guard decides whether a file may reach new readers.
 	Guard audience.Guard
 	// ScopeName names a scope for the user.
@@ -75,6 +78,7 @@ type Holder struct {
 func (f *folder) device() identity.DeviceID { return f.Holder(f.scope.Space).Device }
 func (f *folder) node() *replicate.Node     { return f.Holder(f.scope.Space).Node }
 func (f *folder) vault() *vault.Vault       { return f.Holder(f.scope.Space).Vault }
+func (f *folder) moves() moves.Service      { return f.Moves(f.scope.Space) }
 
 // Manager runs a peer's folders. It is safe for concurrent use, and costs
 // nothing while there are none.
@@ -134,7 +138,7 @@ func (m *Manager) load(location string, s setting) (*folder, error) {
 	}
 	f := &folder{
 		Manager: m, setting: s, location: location, scope: vault.Scope{Space: s.Space, ID: s.ScopeID},
-		index: index, unsynced: unsynced{}, handovers: map[item.ResourceID]handover{}, done: make(chan struct{}),
+		index: index, unsynced: unsynced{}, done: make(chan struct{}),
 	}
 	f.inbox.wake, f.locks.gone = await.NewBell(), map[key]time.Time{}
 	f.status.Store(f.describe(schema.FolderSyncing))

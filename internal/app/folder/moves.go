@@ -417,11 +417,11 @@ func (s *shuffle) apply() error {
 	return nil
 }
 
-// isLeaving reports whether a document's file has been renamed here, and that is yet to be sent.
+// isLeaving reports whether a document's file has been renamed here or has left, and that is yet to be sent.
 func (f *folder) isLeaving(doc *listed) bool {
 	if doc == nil {
 		return false
 	}
 	r := f.index.byResource[doc.resource]
-	return r != nil && r.Moved
+	return r != nil && r.Moved || f.hasLostItsFile(doc.resource)
 }

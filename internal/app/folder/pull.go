@@ -100,6 +100,9 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 	if _, unknown := f.unread[resource]; unknown {
 		return nil, nil, nil
 	}
+	if doc != nil && f.hasLostItsFile(resource) {
+		return nil, nil, errLeaving
+	}
 	name := f.catalog.name(doc)
 	if r != nil && r.unsaved() && f.isSaved(r.Version) {
 		f.track(*r)

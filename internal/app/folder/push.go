@@ -52,8 +52,8 @@ type upload struct {
 	objection string
 	// from are the other scopes that its content comes from.
 	from []vault.Scope
-	// originals are the documents there that it is the file of.
-	originals []original
+	// original is the document there that it is the file of, if any.
+	original original
 	// seed fixes the ID of a new document.
 	seed [32]byte
 	// rival is a document that has the name of a new file.
@@ -98,6 +98,7 @@ func (f *folder) push() error {
 		}
 	}
 	f.holdBack(batch)
+	f.freeNames(batch)
 	if err := f.intendToSend(batch); err != nil {
 		return err
 	}
@@ -233,7 +234,7 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	default:
 		w.New, w.Path = true, u.name
 	}
-	if w.New && len(u.originals) > 0 { // Whoever erases it may not see the other folder's scope, and must be told of it.
+	if w.New && u.original.record != nil { // Whoever erases it may not see the other folder's scope, and must be told of it.
 		w.Action = document.MovedHere
 	}
 

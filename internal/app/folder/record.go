@@ -49,6 +49,8 @@ type record struct {
 	Undid *undone `cbor:"23,keyasint,omitzero"`
 	// Renaming is the name that the file was about to be given.
 	Renaming string `cbor:"24,keyasint,omitzero"`
+	// Arrival is set in a record of that kind.
+	Arrival *arrival `cbor:"25,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }
@@ -66,6 +68,10 @@ const (
 	earlier
 	// adding is a new file that is about to be sent, with the ID that its document will have.
 	adding
+	// leaving is a file that has gone, perhaps to another folder, and whose document is yet to end.
+	leaving
+	// arrived is a document of another folder, whose file has come here. It has no name.
+	arrived
 	kinds
 )
 
@@ -100,7 +106,7 @@ func decodeRecord(entry []byte) (*record, error) {
 	}
 	if r.Kind == held && r.Hold == nil {
 		r.Hold = new(hold)
-	} else if r.Kind >= kinds || r.Kind == earlier && r.Earlier == nil && !r.Void {
+	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Earlier == nil || r.Kind == arrived && r.Arrival == nil) {
 		return nil, codec.ErrEncoding
 	}
 	return r, nil

@@ -88,7 +88,7 @@ func (r report) failure(name string, err error) {
 			r.origins[hold.from] = " It seems to come from " + r.ScopeName(hold.from) + "."
 		}
 		kind, message = schema.ProblemHeld, hold.reason+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or take it out"
-	case errors.Is(err, errReadOnly), errors.Is(err, errNotTaken):
+	case errors.Is(err, errLeaving), errors.Is(err, errReadOnly), errors.Is(err, errNotTaken):
 		kind = schema.ProblemUnsent
 	case errors.Is(err, errInUse):
 		kind = schema.ProblemInUse
@@ -106,6 +106,9 @@ func (r report) failure(name string, err error) {
 
 func (r report) files() {
 	r.out.Pending += len(r.missing)
+	if r.unanswered {
+		r.out.Pending++
+	}
 	for _, c := range r.changes {
 		if c.err == nil {
 			r.out.Pending++

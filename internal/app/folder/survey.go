@@ -79,7 +79,7 @@ func (f *folder) survey(hints set[string]) {
 		f.locks.expire()
 		f.endSpells()
 		f.expireHolds()
-		f.expireHandovers()
+		f.expireArrivals()
 		f.forgetRestores()
 	} else {
 		byParent := map[string][]string{}
