@@ -54,7 +54,7 @@ would take down whatever has the public name now. So a link records the version 
 
 A move between a source's space and any other stays a deletion, since a trail would tie the alias to the person. It now says that the copy is withdrawn.
 
-A file dragged between synced folders was a deletion first and a move afterwards, so its copy came down in silence. If the new folder has sent it by the time the old one misses it, the old one now writes only the move, and the link follows.
+A file dragged between synced folders was a deletion first and a move afterwards, so its copy came down in silence. The old folder now waits for the new one and writes only the move, and the link follows.
 Otherwise the copy is withdrawn, which is the safe side, and the folder says so. That drag also named the newsroom's document in a source's space, which `mv` takes care not to do. Between two identities it is now a plain deletion.
 
 ## When nobody is in both spaces
