@@ -12,8 +12,6 @@ import (
 var knownFailures = map[string]string{
 	"266 with a removed signer":              "calls its records current without the cut",
 	"913 with hosts that replace each other": "calls its records current without the cut",
-	"1966 with previews":                     "lacks the blobs of",
-	"2236 with previews":                     "lacks the blobs of",
 	"2822 with light devices":                "before the removal, and is set aside",
 }
 

@@ -174,12 +174,13 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 				s.reroute()
 			}
 		}
+		s.blobs.cameAnew(e, from)
 		s.previews.noteStored(e, m.Flags&protocol.Live != 0)
 		s.loader.unstrand(it)
 		s.parked.arrived(e.id)
 	}
 	e.early = event.Early
-	awaited := s.asking.remove(e.id, e.scope, from)
+	awaited := s.asking.stored(e, from)
 	s.blobs.kept(e, m, from, lent, awaited.Hinted || m.Flags&protocol.Live != 0)
 	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host { // A new write is as urgent whichever way it came.
 		m = &protocol.Item{Flags: protocol.Live, Item: it, Payload: m.Payload}

@@ -231,6 +231,16 @@ func (a *asking) need(id item.ID, from *channel, until time.Time) {
 	a.space.wakeAt(a.table.Next())
 }
 
+// stored is remove for an item that is here now. A peer that was given up on may be slow, and would fill the link with second copies.
+func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
+	for _, c := range a.table.TakeAbandoned(e.id) {
+		if c != from {
+			c.skip(e.scope, []item.ID{e.id})
+		}
+	}
+	return a.remove(e.id, e.scope, from)
+}
+
 // remove ends the wait for an item, and returns what was known of it. It came on a channel, or with nil on none.
 func (a *asking) remove(id item.ID, sc *scope, from *channel) wants.Removed[*channel] {
 	was := a.table.Remove(id)

@@ -131,6 +131,13 @@ func (sb *spaceBlobs) came(e *entry, from *channel) {
 	s.wakeAt(s.asking.table.Next())
 }
 
+// cameAnew follows the storing of an item that was not here. Its blobs may have been wanted before its scope was lost.
+func (sb *spaceBlobs) cameAnew(e *entry, from *channel) {
+	if sb.space.asking.table.WantsBlobs(e.id) {
+		sb.came(e, from)
+	}
+}
+
 // announceLacking has the observer find the blobs that a version keeps of earlier ones. Which they are is sealed.
 func (e *entry) announceLacking(live bool) {
 	if s := e.scope.s; e.kind == item.Version && e.depth > 0 && e.doc.lacksBlobs() && e.scope.everReadable {

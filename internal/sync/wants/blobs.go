@@ -119,6 +119,9 @@ func (t *Table[P]) Urgency(id item.ID) Urgency {
 	return Backlog
 }
 
+// WantsBlobs reports whether an item's blobs are in the table.
+func (t *Table[P]) WantsBlobs(id item.ID) bool { return t.blobs.byID[id] != nil }
+
 // Planned returns about how many items of the backlog have yet to be asked for.
 func (t *Table[P]) Planned() int { return len(t.blobs.queues[Backlog]) }
 

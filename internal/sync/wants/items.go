@@ -145,7 +145,7 @@ func (t *Table[P]) askItems(now time.Time, sources []Source[P], r *Ready[P]) {
 		}
 	}
 	t.items.list = slices.DeleteFunc(t.items.list, func(row *itemRow[P]) bool {
-		if row.age(now, byPeer, r); len(row.holders) > 0 {
+		if t.age(now, row, byPeer, r); len(row.holders) > 0 {
 			row.ask(now, byPeer, relayed, r)
 		} else if t.items.byID[row.id] == row {
 			delete(t.items.byID, row.id)
@@ -160,7 +160,7 @@ func (t *Table[P]) askItems(now time.Time, sources []Source[P], r *Ready[P]) {
 }
 
 // age finds the hints that have been missed or become overdue, and forgets the holders that have gone or were asked in vain.
-func (row *itemRow[P]) age(now time.Time, sources map[P]*Source[P], r *Ready[P]) {
+func (t *Table[P]) age(now time.Time, row *itemRow[P], sources map[P]*Source[P], r *Ready[P]) {
 	kept := row.holders[:0]
 	for _, h := range row.holders {
 		src := sources[h.peer]
@@ -178,11 +178,29 @@ func (row *itemRow[P]) age(now time.Time, sources map[P]*Source[P], r *Ready[P])
 		}
 		if src != nil && (row.parked && binds || !row.parked && (h.until.IsZero() || now.Before(h.until))) {
 			kept = append(kept, h)
-		} else if h.overdue {
-			r.OverdueChanged = true
+			continue
+		}
+		if r.OverdueChanged = r.OverdueChanged || h.overdue; src != nil && !h.asked.IsZero() {
+			t.abandon(row.id, h.peer)
 		}
 	}
 	row.holders = kept
+}
+
+func (t *Table[P]) abandon(id item.ID, peer P) {
+	if len(t.abandoned) >= MaxItems {
+		clear(t.abandoned)
+	}
+	if !slices.Contains(t.abandoned[id], peer) {
+		put(&t.abandoned, id, append(t.abandoned[id], peer))
+	}
+}
+
+// TakeAbandoned follows an item that has been stored. It returns the peers that were asked for it in vain, and may yet send it.
+func (t *Table[P]) TakeAbandoned(id item.ID) []P {
+	peers := t.abandoned[id]
+	delete(t.abandoned, id)
+	return peers
 }
 
 // ask turns to the holder that was asked longest ago, once the last has had time to answer. For a while a source

@@ -16,6 +16,8 @@ import (
 type Table[P comparable] struct {
 	items itemRows[P]
 	blobs blobRows[P]
+	// abandoned has the peers that were asked for an item which is awaited from them no longer. They may still have it queued.
+	abandoned map[item.ID][]P
 	// next is when Ask has something to do, or zero.
 	next time.Time
 }
