@@ -55,3 +55,38 @@ func TestANewcomerLeavesAThiefsHostOnceItMeetsTheRealMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerDoubtsAHostThatItsLinkDidNotName(t *testing.T) {
+	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			n.linkLaptop()
+			newcomer, thiefs, honest := w.person("newcomer"), n.spare[0], n.hosts[0]
+			w.net.split(newcomer)
+			w.must(n.grant(n.owner, newcomer, n.root, authority.Write))
+			w.run(5 * time.Second)
+			r := n.turnRogue(n.laptop)
+			w.net.split(n.laptop, thiefs, honest)
+			n.retireLaptop()
+			r.takeOver(thiefs, n.hosts)
+
+			w.net.link(newcomer, honest, true)
+			w.within(2*time.Minute, "it has a first copy", func() bool { return newcomer.graphs[n.id] != nil })
+			if !newcomer.graphs[n.id].IsHost(thiefs.id) {
+				t.Fatal("its first copy lacks the thief's host")
+			}
+			if restarts {
+				newcomer.node.Commit()
+				newcomer.restart()
+			}
+			w.net.link(newcomer, thiefs, true)
+			if w.until(2*time.Minute, func() bool { return newcomer.node.RecordFreshness(n.id).State.UpToDate() }) {
+				t.Fatal("it calls its records current on the word of the thief's host")
+			}
+			w.net.heal()
+			w.run(time.Minute)
+			r.changedNothing(newcomer)
+			n.delivers(n.ben, newcomer)
+		})
+	}
+}

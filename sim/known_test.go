@@ -10,9 +10,7 @@ import (
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"266 with a removed signer":              "calls its records current without the cut",
-	"913 with hosts that replace each other": "calls its records current without the cut",
-	"2822 with light devices":                "before the removal, and is set aside",
+	"2822 with light devices": "before the removal, and is set aside",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/protocol"
 )
 
 // link opens or cuts the way between two peers, in both directions.
@@ -74,6 +75,33 @@ func TestAccessIsNotCalledCurrentWhileACutWaitsBehindOtherRecords(t *testing.T) 
 			}
 			w.within(30*time.Second, "Ada is current again", func() bool { return n.ada.node.RecordFreshness(n.id).State.UpToDate() })
 		})
+	}
+}
+
+// A host that has started greets Ada with its old heads, and catches up with the other hosts before her answer comes.
+func TestAHostDoesNotCallItselfCurrentAheadOfTheRecordsThatMadeItSo(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	host := n.primaryOf(n.ada)
+	w.net.split(host, n.ada)
+	cut := n.cutBehindGrants(0)
+	w.run(2 * stalenessBound)
+	w.net.heal()
+	for _, other := range w.peers {
+		w.net.link(n.ada, other, other == host)
+	}
+	w.onSend = func(from, to *peer, m protocol.Message) {
+		if heads, ok := m.(*protocol.Heads); ok && from == host && to == n.ada && !slices.Contains(heads.Heads, cut) {
+			n.ada.uplink.delay = 200 * time.Millisecond
+		}
+	}
+	host.restart()
+	n.ada.restart()
+	w.within(30*time.Second, "Ada is current", func() bool { return n.ada.node.RecordFreshness(n.id).State.UpToDate() })
+	if n.ada.uplink.delay == 0 {
+		t.Fatal("the host had the cut when it greeted Ada")
+	}
+	if !n.ada.graphs[n.id].Has(cut) {
+		t.Error("Ada calls her records current without the cut")
 	}
 }
 

@@ -4,8 +4,6 @@ These are open, and are marked in sim/known_test.go. Each began to fail after ch
 
 | Seed | What happens | As far as it was traced |
 |---|---|---|
-| 266, with a removed signer | A newcomer calls its records current without a confirmed retirement | Its first copy came from a real host that was cut off with the thief, and had taken her change of hosts. The newcomer then took the thief's host for a majority. This is R12 by another route |
-| 913, with hosts that replace each other | A device calls its records current without a host's removal that was confirmed 88 s before | That removal crossed another change of hosts. A host that had just restarted got both, and renewed the device's lease having passed on only the second |
 | 2822, with light devices | A write that was saved on the owner's device 53 s before its author's removal is set aside | Not traced |
 
 Seed 2814, in which a saved write is set aside after two removals cross, passes now only because its schedule has changed.

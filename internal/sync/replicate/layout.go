@@ -71,6 +71,8 @@ const (
 	tagDatedReceipt
 	// tagUnchecked has the groups of hosts none of which has answered.
 	tagUnchecked
+	// tagDoubted has the IDs of records that were stored as trusted, and are not.
+	tagDoubted
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

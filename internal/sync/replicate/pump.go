@@ -120,7 +120,7 @@ func (c *channel) collectUrgent() {
 	if c.space != nil && len(c.space.routes.guests) > 0 {
 		c.link.n.fetches.changed.fire() // A Fetch waits for the heads and records to have gone out.
 	}
-	if st := c.standing(); st != c.ours {
+	if st := c.records.backed(c.standing()); st != c.ours {
 		c.ours = st
 		c.put(&protocol.Update{Standing: st})
 	}

@@ -16,6 +16,8 @@ type recordFlow struct {
 	heard bool
 	// announce is set while this end owes its own.
 	announce bool
+	// announced is how many records this end had when it last sent its heads.
+	announced int
 	// keptOut is the first late record from the other end that was not taken, for want of a verdict. Nor is what builds on it.
 	keptOut *authority.Record
 	// far is set if this node is far behind the other end, and has yet to tell it so.
@@ -33,6 +35,19 @@ type recordFlow struct {
 
 func (f *recordFlow) allSent() bool {
 	return len(f.backlog) == 0 && f.next == f.channel.space.recordCount() && !f.announce
+}
+
+// backed leaves out of a standing the new claims that rest on records which the other end has yet to hear of.
+// It would take them to speak of the records that it has.
+func (f *recordFlow) backed(st protocol.Standing) protocol.Standing {
+	c := f.channel
+	if c.membership != authority.Member || c.opener && !f.heard || f.allSent() || f.announced == c.space.recordCount() {
+		return st
+	}
+	if st&protocol.Ready != 0 && c.ours&(protocol.Ready|protocol.RecordsLate) != protocol.Ready {
+		st |= protocol.RecordsLate
+	}
+	return st &^ (protocol.Witness &^ c.ours)
 }
 
 func (f *recordFlow) reassess(membership authority.Membership) {
@@ -99,7 +114,7 @@ func (f *recordFlow) sendHeads() {
 	if c.membership != authority.Stranger {
 		g := c.space.graph
 		if m.Heads = f.removal; c.membership == authority.Member {
-			m.Heads = g.Heads()
+			m.Heads, f.announced = g.Heads(), g.Len()
 		}
 		// Too many can only be a member's doing. The rest are still pushed, as records that the other end seems to lack.
 		m.Heads = m.Heads[:min(len(m.Heads), item.MaxHeads)]
@@ -234,6 +249,9 @@ func (f *recordFlow) sendFrame() bool {
 	}
 	f.backlog = nil
 	c.lag.inspectRecords()
+	if len(list) > 0 && c.standing() != c.ours {
+		c.markReady() // A claim may have waited for these.
+	}
 	if len(list) > 0 && len(f.missing) == 0 {
 		f.known = append(f.known, f.removal...)
 	}

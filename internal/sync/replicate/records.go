@@ -240,6 +240,9 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	for _, p := range s.pending.list[tracked:] {
 		p.trusted = from == nil || !s.witnessed && !s.pending.knewHosts
 	}
+	if from != nil && !s.witnessed && !slices.ContainsFunc(from.records.missing, func(id authority.RecordID) bool { return !s.graph.Has(id) }) {
+		s.pending.doubtUnnamedHosts()
+	}
 	if from != nil && len(s.pending.list) > tracked {
 		s.pending.keepLatestOwn(added)
 	}

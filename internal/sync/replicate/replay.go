@@ -21,6 +21,7 @@ type storedRecords struct {
 	refs, held []store.Ref
 	pending    map[store.Ref]metaTag
 	confirmed  map[authority.RecordID]bool
+	doubted    []authority.RecordID
 	arrivals   storedArrivals
 	// deferred applies the marks that may be about items which an erasure further on in the store will place.
 	deferred []func()
@@ -78,6 +79,8 @@ func (n *Node) replay() error {
 			for _, id := range flat.Keys[authority.RecordID](&r) {
 				put(&records.confirmed, id, true)
 			}
+		case tagDoubted:
+			records.doubted = append(records.doubted, flat.Keys[authority.RecordID](&r)...)
 		case tagHeldRecord:
 			records.held = append(records.held, ref)
 		case tagDismissed:
@@ -271,7 +274,7 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 	})
 	for _, r := range added {
 		if p := s.pending.find(r.ID()); p != nil && found.pending[refOf[r]] == tagTrustedRecord {
-			p.trusted = true
+			p.trusted = !slices.Contains(found.doubted, p.id)
 		}
 	}
 	if err != nil || !intact {
