@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +28,90 @@ func TestAVersionThatIsDamagedEverywhereHidesNoLaterOne(t *testing.T) {
 	w.within(60*time.Second, "the last version is current", func() bool { return last.currentOn(newcomer) })
 	if w.must(last.readBy(newcomer)); lacksLater() {
 		t.Error("it still waits for a later version")
+	}
+}
+
+// lose takes a write's whole entry from the disks of some peers, which all start again.
+func lose(wr *write, peers ...*peer) {
+	for _, p := range peers {
+		p.w.run(35 * time.Second) // Or it would pass for a torn write.
+		p.node.Commit()
+	}
+	for _, p := range peers {
+		for name, content := range p.disk.Files() {
+			if i := bytes.Index(content, wr.entry.Version[:]); i >= 0 {
+				p.disk.Rot(name, i)
+			}
+		}
+		if p.restart(); p.has(wr.entry.Scope.Space, wr.entry.Version) {
+			p.w.t.Fatal("the entry is still there")
+		}
+	}
+}
+
+// heads returns those of a write's document.
+func (wr *write) heads(p *peer) []item.ID {
+	shown, err := p.vault.Stat(wr.entry.Scope, wr.entry.Resource, item.ID{})
+	p.w.must(err)
+	return shown.Heads
+}
+
+func TestAnEntryThatIsLostFromItsOnlyDiskHidesNoLaterVersion(t *testing.T) {
+	for at := range 3 {
+		w := newWorld(t, 1)
+		s := w.space(w.person("owner"))
+		var writes []*write
+		for range 4 {
+			writes = append(writes, s.write(s.owner, s.root, "story"))
+		}
+		last := writes[3]
+		lose(writes[at], s.owner)
+		for range 2 {
+			w.within(time.Minute, "the last version is current", last.reaches(s.owner))
+			if heads := last.heads(s.owner); !last.currentOn(s.owner) || len(heads) > 1 {
+				t.Errorf("without version %d, the heads are %v", at, heads)
+			}
+			s.owner.node.Commit()
+			s.owner.restart()
+		}
+	}
+}
+
+func TestWorkThatBuildsOnALostEntryIsSavedAndHidesNoColleaguesEdit(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	n.save(n.ben, n.root, "story")
+	n.converge(5 * time.Second)
+	w.net.split(n.ben)
+	w.run(time.Minute) // The connections end.
+	lost, last := n.write(n.ben, n.root, "story"), n.write(n.ben, n.root, "story")
+	theirs := n.save(n.ada, n.root, "story")
+	lose(lost, n.ben)
+	w.net.heal()
+	w.within(time.Minute, "the last version arrives", last.savedAndReaches(n.ada, n.cam))
+	for _, p := range []*peer{n.ada, n.ben, n.cam} {
+		if heads := last.heads(p); !slices.Equal(heads, []item.ID{last.entry.Version, theirs.entry.Version}) {
+			t.Errorf("%s has the heads %v", p, heads)
+		}
+	}
+}
+
+func TestWritersWhoLinkPastALostEntryDifferentlyAgree(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	n.save(n.ben, n.root, "story")
+	n.converge(5 * time.Second)
+	w.net.split(n.ada)
+	n.write(n.ada, n.root, "story")
+	lost, last := n.save(n.ben, n.root, "story"), n.save(n.ben, n.root, "story")
+	w.net.heal()
+	n.converge(time.Minute)
+	lose(lost, w.peers...)
+	w.must(n.hosts[0].node.Cuts.Release(n.id))
+	w.within(2*time.Minute, "the last version is back", last.reaches(n.ada, n.ben, n.cam, n.owner))
+	w.run(time.Minute)
+	for _, p := range []*peer{n.ben, n.cam, n.owner} {
+		if got, want := last.heads(p), last.heads(n.ada); !slices.Equal(got, want) || !last.currentOn(p) {
+			t.Errorf("%s has the heads %v, and ada %v", p, got, want)
+		}
 	}
 }
 

@@ -82,7 +82,7 @@ func TestALearnerTellsEveryHostThatItIsFilledInAQuietSpace(t *testing.T) {
 		})
 	}
 	w.within(5*time.Second, "the hosts know that it is filled", told)
-	for _, apart := range []time.Duration{3, 7, 12, 20, 40} {
+	for _, apart := range []time.Duration{3 * time.Second, 7 * time.Second, 12 * time.Second, 20 * time.Second, 40 * time.Second} {
 		for _, cut := range []func(){
 			func() { w.net.split(spare) },
 			func() {
@@ -92,11 +92,11 @@ func TestALearnerTellsEveryHostThatItIsFilledInAQuietSpace(t *testing.T) {
 			},
 		} {
 			cut()
-			w.run(apart * time.Second)
+			w.run(apart)
 			w.net.heal()
 			w.within(time.Minute, "the learner is current", func() bool { return spare.node.RecordFreshness(d.id).State.Current() })
 			if w.run(10 * time.Second); !told() {
-				t.Errorf("after a cut of %d s, a host does not know that the learner is filled", apart)
+				t.Errorf("after a cut of %v, a host does not know that the learner is filled", apart)
 			}
 		}
 	}

@@ -8,9 +8,14 @@
 
 **Fix.** A writer whose damaged copy has not been replaced after 20 s signs an order that links past it. Until then `get` refuses where a later version is known. `verify` counts lost entries that stored items need.
 
-**Test.** `TestAVersionThatIsDamagedEverywhereHidesNoLaterOne`.
+If the whole entry is gone, its parents are unknown. A writer that has stayed current for 20 s then links past it to the latest supported versions that its store had before the first stranded one.
+The true parents are among those or their ancestors. If two writers' orders differ, all their parents count, so peers agree. If the lost version turns up, its own parents take over.
 
-**Cost.** It needs a writer's device that has the damaged item. If the whole entry is gone from every peer, its parents are unknown, and the later versions stay out of reach.
+**Options that lost.** With no parents, the old text has the longer history and stays current. Making the lost version a sibling of the old text gives a merge a false base, which can bring back a cut name.
 
-**Not done.** A writer could link past such an entry by guessing its parents. With none, an old text can become current. With the heads that it holds, a concurrent version can be hidden, and two writers can guess differently.
-In `lost_entry_blocks_later_ones` every host also takes its copy for one that was put back, and serves nobody. Only the owner's `verify` reports the loss. Why the hosts' does not has not been traced.
+**Tests.** `TestAVersionThatIsDamagedEverywhereHidesNoLaterOne`, `TestAnEntryThatIsLostFromItsOnlyDiskHidesNoLaterVersion`, `TestWorkThatBuildsOnALostEntryIsSavedAndHidesNoColleaguesEdit`, `TestWritersWhoLinkPastALostEntryDifferentlyAgree`.
+
+**Cost.** It needs a writer's device that has the damaged item, or a later one. An edit that crossed the lost version, came before the next one and was never merged, becomes history.
+
+**Hosts that stopped serving.** When every host and every admin has lost an entry, none can know that it was no removal. They wait for `host release`, as hosts that were restored together do.
+With that command a newcomer gets the current text on real processes. The hosts' `verify` had found nothing because the script also destroyed the later version there.

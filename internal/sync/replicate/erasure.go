@@ -375,7 +375,7 @@ func (o *order) take(to stage) {
 	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && slices.ContainsFunc(o.doc.doubted(), (*entry).own) {
 		o.graceUntil = sc.s.wakeIn(mergeGrace)
 	}
-	sc.s.loader.retryWaiting()
+	sc.s.placeStranded()
 }
 
 // backed reports whether anyone stands behind the order who could bring it into force on the other peers.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
@@ -92,6 +93,7 @@ func (sc *scope) condemns(it *item.Item) bool {
 }
 
 // addGhosts notes an order's targets. Any writer can have an order link, so one that destroys has the last word on their parents.
+// Among those that only link, all the parents count, in whichever order they came.
 func (d *document) addGhosts(o *order) {
 	alone, corrected := []*order{o}, false
 	for _, t := range o.Targets {
@@ -100,7 +102,10 @@ func (d *document) addGhosts(o *order) {
 			put(&d.ghosts, t.ID, &ghost{parents: t.Parents, by: alone})
 			continue
 		}
-		if o.stage != linking && g.held == nil && !slices.Equal(g.parents, t.Parents) && len(remove(d.ordersOn(t.ID), o)) == 0 {
+		if g.held == nil && !slices.Equal(g.parents, t.Parents) && len(remove(d.ordersOn(t.ID), o)) == 0 {
+			if o.stage == linking {
+				t.Parents = codec.SortIDs(slices.Concat(g.parents, t.Parents))
+			}
 			g.parents, corrected = t.Parents, true
 		}
 		if !slices.Contains(g.by, o) {

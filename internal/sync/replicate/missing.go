@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/store"
 )
 
 // A host can list a write to a device, and lose it with its disk before sending the blobs. If the author has lost it
@@ -27,6 +29,8 @@ type orphans struct {
 	// damaged are the documents with an item that has been found damaged here, and reviewAt is when to look at them.
 	damaged  []*document
 	reviewAt time.Time
+	// strandedAt is when to look at the items that lack one which the store has lost.
+	strandedAt time.Time
 }
 
 func (m *orphans) noteDamage(d *document) {
@@ -67,7 +71,8 @@ func (m *orphans) lackedBy(c *channel, e *entry) {
 	}
 }
 
-func (m *orphans) tick() {
+func (m *orphans) tick(s *space) {
+	m.reviewStranded(s)
 	if m.reviewDamage(); len(m.due) == 0 {
 		return
 	}
@@ -120,25 +125,28 @@ func (d *document) passOver(isLost func(*entry) bool) error {
 	if !unlinked {
 		return nil
 	}
-	return d.declareMissing(order, kept)
+	err := d.declareMissing(order, kept.id, kept.ref, kept.rawSize)
+	if errors.Is(err, ErrDamaged) {
+		kept.setDamaged(true)
+	}
+	return err
 }
 
 // declareMissing signs an order. It takes the document's nonce from an item that is whole.
-func (d *document) declareMissing(order item.Order, whole *entry) error {
+func (d *document) declareMissing(order item.Order, whole item.ID, ref store.Ref, rawSize uint32) error {
 	sc := d.scope
 	stamp, err := sc.stamp(authority.Write)
 	if err != nil {
 		return err
 	}
-	raw, err := sc.s.n.cfg.Store.ReadAt(whole.ref, 0, int(whole.rawSize))
+	raw, err := sc.s.n.cfg.Store.ReadAt(ref, 0, int(rawSize))
 	if err != nil {
 		return err
 	}
 	listed, err := item.Parse(raw)
 	if err != nil {
 		return err
-	} else if listed.ID != whole.id {
-		whole.setDamaged(true)
+	} else if listed.ID != whole {
 		return ErrDamaged
 	}
 	for targets := range slices.Chunk(order.Targets, item.MaxTargets) {

@@ -222,7 +222,7 @@ func (s *space) tick() {
 	s.tickAges()
 	s.steering.tick()
 	s.blobs.tick()
-	s.blobs.orphans.tick()
+	s.blobs.orphans.tick(s)
 	s.previews.tick()
 	s.parked.tick()
 	s.asking.tick()

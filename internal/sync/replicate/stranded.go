@@ -1,0 +1,109 @@
+package replicate
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/store"
+)
+
+// A disk can lose a whole entry, and with it the record of what that version built on. The later versions are then
+// stranded. If no peer supplies the lost one, a writer links past it, to the versions that its own store had by then.
+// The true parents are among those or their ancestors, and they take over again if the lost version turns up.
+
+// reviewStranded waits until the other peers have had their turn to supply what is lost.
+func (m *orphans) reviewStranded(s *space) {
+	if len(s.stranded) == 0 || s.graph == nil {
+		return
+	}
+	if m.strandedAt.IsZero() || s.standing.told.state != freshness.Current {
+		m.strandedAt = s.wakeIn(missingAfter)
+	}
+	if !s.due(m.strandedAt) {
+		return
+	}
+	m.strandedAt = s.wakeIn(missingAfter)
+	var waiting batches[item.ResourceID, stored]
+	for _, st := range s.allStranded() {
+		if sc := s.byScope[st.item.Scope]; st.item.Kind.OfDocument() && sc != nil && sc.held && sc.vouchLevel() == authority.Write {
+			waiting.add(st.item.Resource, st)
+		}
+	}
+	waiting.each(func(resource item.ResourceID, list []stored) {
+		if err := s.byScope[list[0].item.Scope].document(resource).passOverLost(list); err != nil {
+			s.n.cfg.Log.Warn("cannot link past a version that the store has lost", "error", err)
+		}
+	})
+}
+
+// passOverLost signs an order for the items that some stranded ones name, and that are nowhere. Those are in the store's order.
+func (d *document) passOverLost(stranded []stored) error {
+	d.recall()
+	known := map[item.ID]bool{}
+	for _, st := range stranded {
+		known[st.item.ID] = true
+	}
+	order := item.Order{Extent: item.Missing}
+	pass := func(named []item.ID, parents func() []item.ID) {
+		for _, id := range named {
+			if !known[id] && d.scope.s.item(id) == nil && !d.isGhost(id) {
+				known[id], order.Targets = true, append(order.Targets, item.Target{ID: id, Parents: parents()})
+			}
+		}
+	}
+	for _, st := range stranded {
+		if st.item.Kind == item.Version {
+			pass(st.item.Parents, func() []item.ID { return d.headsBefore(st.ref) })
+		}
+	}
+	for _, st := range stranded {
+		pass(slices.Concat(st.item.Parents, st.item.Needs), func() []item.ID { return nil })
+	}
+	if len(order.Targets) == 0 {
+		return nil
+	}
+	var err error
+	for _, st := range stranded {
+		if err = d.declareMissing(order, st.item.ID, st.ref, st.rawSize); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// headsBefore returns the latest of the supported versions that were stored before some entry.
+func (d *document) headsBefore(ref store.Ref) []item.ID {
+	earlier := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.supported || e.ref >= ref })
+	builtOn := map[*entry]bool{}
+	for _, e := range earlier {
+		for _, parent := range e.links {
+			builtOn[parent] = true
+		}
+	}
+	heads := slices.SortedFunc(slices.Values(slices.DeleteFunc(earlier, func(e *entry) bool { return builtOn[e] })), byCurrency)
+	return codec.SortIDs(ids(heads[:min(len(heads), item.MaxLinks)]))
+}
+
+// allStranded returns them in the store's order.
+func (s *space) allStranded() []stored {
+	return slices.SortedFunc(slices.Values(slices.Concat(slices.Collect(maps.Values(s.stranded))...)), byRef)
+}
+
+// placeStranded follows an order that may link past what they lack. Other peers may not have those that it places.
+func (s *space) placeStranded() {
+	tried := s.allStranded()
+	if s.loader.retryWaiting(); s.graph == nil {
+		return
+	}
+	for _, st := range tried {
+		if e := s.items[st.item.ID]; e != nil && e.ref == st.ref {
+			if s.compareAll(e.set(), 0); e.own() {
+				s.outbox.track(e)
+			}
+		}
+	}
+}
