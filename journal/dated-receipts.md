@@ -67,7 +67,7 @@ The 329 seeds below were too few. In 1,000 seeds of every schedule, 11 set a sav
   On 150 seeds with removals and a wrong clock it excused 416 of 697 saved writes before, and 186 of 702 after. It at once found a receipt that was dropped because its signer's appointment was still pending.
   Few excused writes are really set aside: 57 of 5,255 saved writes, in 200 seeds of most schedules. In a smaller sample, most had a saver that was dismissed or removed.
 
-Not built: the remover could date the cut, as a saver dates a write. That would order the two without any vote, and so survive the dismissal of every voter.
+The remover does not date the cut. [W6](bugs/W6-saved-write-outlives-its-hosts.md) says what replaced that plan, and [W10](bugs/W10-crossing-removals.md) how its word is used where cuts cross.
 
 ## Results
 
@@ -88,4 +88,4 @@ At 500 a second that machine's noise hid everything.
 A colleague who builds on a late edit while both are cut off makes it part of their own version. So does an admin who removes its author a second time while it is on their screen.
 That is also so if the colleague's device only merged it, unattended. Two remedies were weighed and not built. Merging only under a later lease stops folders from converging while the hosts are out of reach.
 Marking a merge so that it lends its parents no support would be right, but changes how every peer, the archive and previews work out the current version.
-A host that has been dismissed is not believed, though it is probably honest: it could sign any date.
+A host that has been dismissed is believed only in the case that W6 gives, though it is probably honest: it could sign any date.

@@ -9,9 +9,7 @@ import (
 )
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
-var knownFailures = map[string]string{
-	"2822 with light devices": "before the removal, and is set aside",
-}
+var knownFailures = map[string]string{}
 
 // showsFailure is set in the environment of the process that plays one of them.
 const showsFailure = "HARBORLINE_SHOW_KNOWN_FAILURE"

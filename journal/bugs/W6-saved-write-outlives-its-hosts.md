@@ -1,6 +1,6 @@
 # W6: a write that was saved before its author's removal is set aside if the hosts change
 
-**Found by** the simulation ([dated receipts](../dated-receipts.md)), and shown on real processes by a model tester. It has three forms, of which one is still open.
+**Found by** the simulation ([dated receipts](../dated-receipts.md)), and shown on real processes by a model tester. It has three forms. Part of the third is still open.
 
 **The voters were drained.** The write was saved on a cut-off host, 10 s before the removal. The two hosts that confirmed the removal were replaced before the heal.
 Their votes remained, but a date counted only once a second comparison of clocks had borne it out, and a host that has gone cannot be compared.
@@ -12,10 +12,15 @@ The test is `TestAVoteByAHostThatHasGoneIsLaterOnlyBeyondAllDrift`. A date grows
 
 **The saver was a reader,** in a space without hosts. [That is no longer called saved](N2-saved-on-a-reader.md).
 
-**The saver was replaced while it was cut off.** This is open. The only word for the write's date is that of a host which has been dismissed since. Two histories give the same items, votes and receipts:
+**The saver was replaced while it was cut off.** The only word for the write's date is that of a host which has been dismissed since. Two histories give the same items, votes and receipts:
 
 1. The host saved the write before the removal, and was then replaced for being out of reach.
 2. It was replaced, its key came into the removed writer's hands, and she signed an edit and an old date for it.
 
-A date for the cut does not part them, since the doubt is about the write's. To believe the host lets a late edit in unreviewed in the second history. Not to believe it sends a saved write to review in the first, where one command brings it back.
-A middle way was weighed and not built: believe a host that the others replaced, and nobody expelled, until it has handed over its copy. A host that never returns would then be believed for ever.
+No design parts them, and a date for the cut does not help, since the doubt is about the write's. So the choice is whom to believe, and for which cuts.
+A host is now believed for a cut if it was a host then, the other hosts replaced it, no person removed it, and it never voted for that cut as a host (`scope.believes`).
+Those are the removals in the minutes between its last word and its replacement. It could have vouched for any edit of theirs then, so the second history gains time but no new power. It cannot take back a vote, so earlier removals stay closed to it.
+The tests are `TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt`, `TestAHostThatAPersonRemovedIsNotBelieved` and `TestAReplacedHostsKeyBackdatesNothingForARemovalThatItVotedOn`, which also pins the price.
+
+**Still open:** the host was replaced before the removal, a person removed it, or it had heard of the cut while cut off. To believe it then would let any former host's key backdate an edit for any writer who is ever removed, or overrule an owner's distrust.
+The write goes to review, where one command brings it back.

@@ -40,15 +40,18 @@ type Date struct {
 	Witness bool
 	// Doubt is how much later any of the clocks can have read, if they have run apart as fast as the lease allows. Zero is unknown.
 	Doubt time.Duration
+	// Before, unless it is zero, names a cut that had not yet reached the peer. That orders the two with no clock, if the cut cannot have been confirmed without it.
+	Before [32]byte
 }
 
 // The bits of a date's first byte.
 const (
 	isWitness = 1 << iota
 	hasDoubt
+	hasBefore
 )
 
-// IsZero reports whether it says nothing.
+// IsZero reports whether it has no reading.
 func (d Date) IsZero() bool { return len(d.Readings) == 0 }
 
 func (d Date) by(host Host) (Reading, bool) {
@@ -65,10 +68,14 @@ func (d Date) AppendTo(b []byte) []byte {
 	if d.Witness {
 		flags = isWitness
 	}
-	if d.Doubt == 0 {
-		b = append(b, flags)
-	} else {
-		b = binary.BigEndian.AppendUint64(append(b, flags|hasDoubt), uint64(d.Doubt))
+	at := len(b)
+	if b = append(b, flags); d.Doubt != 0 {
+		b[at] |= hasDoubt
+		b = binary.BigEndian.AppendUint64(b, uint64(d.Doubt))
+	}
+	if d.Before != [32]byte{} {
+		b[at] |= hasBefore
+		b = append(b, d.Before[:]...)
 	}
 	b = append(b, byte(len(d.Readings)))
 	for _, r := range d.Readings {
@@ -83,6 +90,9 @@ func ReadDate(r *flat.Reader) (d Date) {
 	flags := r.Uint8()
 	if d.Witness = flags&isWitness != 0; flags&hasDoubt != 0 {
 		d.Doubt = time.Duration(r.Uint64())
+	}
+	if flags&hasBefore != 0 {
+		d.Before = r.Key()
 	}
 	for range r.Uint8() {
 		d.Readings = append(d.Readings, Reading{Host(r.Uint64()), int64(r.Uint64()), Run(r.Uint32())})

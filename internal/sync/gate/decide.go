@@ -159,7 +159,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Confirm:
 		return v.Content(to, m.Scope)
 	case *protocol.Evidence:
-		if !IsHost(v.Graph, to) { // It may name items of any scope.
+		if !IsHost(v.Graph, to) && !v.standsInForHosts(to) { // It may name items of any scope.
 			return Drop
 		}
 		return v.Content(to, v.Graph.Space().Root())
@@ -167,6 +167,11 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return v.Content(to, m.Scope)
 	}
 	return Drop
+}
+
+// standsInForHosts reports whether a device is an owner's, in a space that has no hosts.
+func (v View) standsInForHosts(to identity.DeviceID) bool {
+	return v.Graph != nil && len(v.Graph.Hosts()) == 0 && v.Graph.IsOwner(to)
 }
 
 func allow(ok bool) Verdict {

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -22,8 +21,6 @@ type arrivals struct {
 	// leased is the last entry of the store that was there when a lease began.
 	leased store.Ref
 	atCut  map[authority.RecordID]cutArrival
-	// anyOwn is set if this device made one of those.
-	anyOwn bool
 	// recent are the arrivals since, in order.
 	recent []arrival
 }
@@ -44,29 +41,34 @@ type arrival struct {
 	date       clocks.Date
 	// restored is set if it is from before the start.
 	restored bool
+	// passedOn is set once it is evidence. One that has no date yet is passed on again when it gets one.
+	passedOn bool
 }
 
 // The first byte of what follows an item's meta part.
 const (
 	undated byte = iota
-	datedOnHost
-	datedOnDevice
+	dated
+	// datedDirect is for what a device got from another device.
+	datedDirect
 )
 
-// append stores an item, with its arrival if this node may have to vouch for it: a host for any, and a device
-// for what another device gave it, since no host may have that.
+// append stores an item, with its arrival if this node may have to vouch for it. That is so for what came through
+// a host too, which may have had no room for it, or be dismissed before it has passed it on.
 func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error) {
 	s, it := as.space, st.item
 	n := s.n
 	st.direct = from != nil && !s.host && !from.host && !from.feed.fromCarrier()
-	if it.Kind != item.Version && it.Kind != item.Vouch || !s.host && !st.direct || s.items[it.ID] != nil || !s.byScope[it.Scope].signer(it).live {
+	sc := s.byScope[it.Scope]
+	if it.Kind != item.Version && it.Kind != item.Vouch || s.items[it.ID] != nil || !sc.signer(it).live ||
+		!s.host && !st.direct && (from == nil || sc.vouchLevel() == authority.None) {
 		st.ref, err = n.disk.append(append(st.meta(), undated), it.Raw, payload)
 		return err
 	}
 	as.settle()
-	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock())}, datedOnHost
+	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock())}, dated
 	if st.direct {
-		how = datedOnDevice
+		how = datedDirect
 	}
 	b := binary.BigEndian.AppendUint64(append(st.meta(), how), uint64(as.leased))
 	b = a.date.AppendTo(binary.BigEndian.AppendUint64(b, uint64(a.clock.UnixNano())))
@@ -102,53 +104,31 @@ func (as *arrivals) settle() {
 // noteRecord follows a record. local is set if it did not come from a peer.
 func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local bool) {
 	if r.IsCut() {
-		own := local && r.Signer() == as.space.n.self
-		put(&as.atCut, r.ID(), cutArrival{had, leased, own})
-		as.anyOwn = as.anyOwn || own
+		put(&as.atCut, r.ID(), cutArrival{had, leased, local && r.Signer() == as.space.n.self})
 	}
-}
-
-// inTime returns a test of whether an item whose signer has been cut is known to be from before that was confirmed.
-func (sc *scope) inTime() func(*entry) bool {
-	s, bounds, removalOf := sc.s, map[*signer]store.Ref{}, sc.ownRemovals()
-	return func(e *entry) bool {
-		if removalOf(e.signer).vouchesFor(e) {
-			return true
-		} else if !s.host && !e.direct && len(s.graph.Hosts()) > 0 { // The hosts speak for what came through them.
-			return false
-		}
-		bound, known := bounds[e.signer]
-		if !known {
-			cuts := s.graph.CutsEnding(e.signer.device, sc.id, e.signer.grants)
-			if len(cuts) > 0 {
-				bound = math.MaxUint64
-			}
-			for _, id := range cuts {
-				bound = min(bound, s.arrivals.inTimeFor(id))
-			}
-			bounds[e.signer] = bound
-		}
-		return e.ref <= bound || s.evidence.inTime[e.id]
-	}
-}
-
-// inTimeFor returns the last entry of the store that is known to be from before a cut was confirmed.
-func (as *arrivals) inTimeFor(cut authority.RecordID) store.Ref {
-	if len(as.space.graph.HostingAt(cut).Hosts) == 0 { // Nobody could have confirmed it.
-		return as.atCut[cut].had
-	}
-	return as.atCut[cut].leased
 }
 
 // passOnCutOff makes evidence of the dates whose signers have been cut.
 func (as *arrivals) passOnCutOff() {
-	s := as.space
+	s, deadlinesOf := as.space, deadlines()
 	for i, a := range as.recent {
-		if a.date.IsZero() {
+		if a.id == (item.ID{}) {
 			continue
 		}
-		if e := s.item(a.id); e != nil && !e.signer.live {
-			s.evidence.addOwn(a)
+		e := s.item(a.id)
+		if e == nil || e.signer.live {
+			continue
+		}
+		for _, d := range deadlinesOf(e) {
+			if a.ref <= d.own.had {
+				a.date.Before = d.cut
+			}
+		}
+		if !a.date.IsZero() || a.date.Before != (authority.RecordID{}) && !a.passedOn {
+			s.evidence.addOwn(a, e)
+			as.recent[i].passedOn = true
+		}
+		if !a.date.IsZero() {
 			as.recent[i].id, as.recent[i].date = item.ID{}, clocks.Date{}
 		}
 	}
@@ -197,7 +177,7 @@ func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) 
 		return
 	}
 	how := r.Uint8()
-	if st.direct = how == datedOnDevice; how == undated {
+	if st.direct = how == datedDirect; how == undated {
 		return
 	}
 	as.leased = max(as.leased, store.Ref(r.Uint64()))

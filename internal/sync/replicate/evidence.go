@@ -23,11 +23,19 @@ type evidence struct {
 	list  []*datedReceipt
 	// added counts those that have come since the list was last pruned.
 	added int
-	// inTime are the items that this host has judged to be.
-	inTime map[item.ID]bool
+	// before has what this node has judged to be so.
+	before map[precedence]bool
+	// testified has what readers have said of each item, as testimony.go explains.
+	testified map[item.ID][]testimony
 	// askedAt is set while there is something to show or to judge. A host judges under a lease that began later,
 	// so that it knows of every cut that matters, and has just compared its clock.
 	askedAt time.Time
+}
+
+// precedence says that an item is from before a cut was confirmed.
+type precedence struct {
+	item item.ID
+	cut  authority.RecordID
 }
 
 type datedReceipt struct {
@@ -40,12 +48,14 @@ type datedReceipt struct {
 	// due is set once an author of its items is known to be cut, and shownOn are the channels that have had it since.
 	due     bool
 	shownOn []*channel
+	// spare is set if it is this device's own, for what came through a host. Every writer has such, so it is shown only if the hosts do not vouch by themselves.
+	spare bool
 }
 
 // onDated keeps a receipt that is the first for one of this node's versions. It is verified only if it is ever shown.
 func (ev *evidence) onDated(c *channel, m *protocol.Dated) {
 	s := ev.space
-	if slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) &&
+	if !m.Date.IsZero() && slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) &&
 		ev.withinRation(c, m) {
 		ev.keep(&datedReceipt{Dated: m, signer: c.link.peer, at: s.n.clock()})
 	}
@@ -63,7 +73,11 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 		return nil // The sender may have been given it so.
 	}
 	return l.on(number, func(c *channel) error {
-		if s := c.space; c.membership != authority.Stranger && s.host && s.graph.Membership(m.Signer) == authority.Member && s.evidence.withinRation(c, m.Dated) {
+		s := c.space
+		if !s.host && m.Dated.Date.IsZero() {
+			s.evidence.hear(c, m)
+		} else if c.membership != authority.Stranger && s.host &&
+			(s.graph.Membership(m.Signer) == authority.Member || slices.Contains(s.graph.FormerHosts(), m.Signer)) && s.evidence.withinRation(c, m.Dated) {
 			s.evidence.take(m)
 		}
 		return nil
@@ -83,9 +97,9 @@ func (ev *evidence) take(m *protocol.Evidence) {
 }
 
 // addOwn takes the date at which this node got an item whose signer has been cut. The store has it already.
-func (ev *evidence) addOwn(a arrival) {
+func (ev *evidence) addOwn(a arrival, e *entry) {
 	s := ev.space
-	r := &datedReceipt{Dated: &protocol.Dated{Date: a.date, IDs: []item.ID{a.id}}, signer: s.n.self, at: a.clock, due: true}
+	r := &datedReceipt{Dated: &protocol.Dated{Date: a.date, IDs: []item.ID{a.id}}, signer: s.n.self, at: a.clock, due: true, spare: !e.direct && e.scope.held}
 	if !s.host {
 		r.Dated = protocol.SignDated(s.n.cfg.Device, a.date, r.IDs)
 	} else if !a.restored {
@@ -116,10 +130,12 @@ func (ev *evidence) prune() {
 	ev.drop(func(r *datedReceipt) bool {
 		return (!r.due || !s.host) && !slices.ContainsFunc(r.IDs, func(id item.ID) bool {
 			e := s.items[id]
-			if e != nil && !e.signer.live {
-				return !e.supported || e.scope.staleSupport || !e.scope.held
+			if e == nil {
+				return ev.isTestimony(r) // It comes ahead of its items.
+			} else if !e.signer.live {
+				return !e.supported || e.scope.staleSupport || e.scope.heldOver || !e.scope.held
 			}
-			return e != nil && (!e.replicated() || len(s.graph.Hosts()) == 1) // The only host may lose its disk.
+			return !e.replicated() || len(s.graph.Hosts()) == 1 // The only host may lose its disk.
 		})
 	})
 	excess := -maxDatedReceipts
@@ -150,7 +166,18 @@ func (ev *evidence) drop(unwanted func(*datedReceipt) bool) {
 	}
 }
 
-// afterCut follows the cutting of some signers, and a start.
+// resume follows a start.
+func (ev *evidence) resume() {
+	ev.afterCut()
+	ev.prune()
+	for _, r := range ev.list {
+		if ev.isTestimony(r) {
+			ev.noteTestimony(r)
+		}
+	}
+}
+
+// afterCut follows the cutting of some signers.
 func (ev *evidence) afterCut() {
 	s := ev.space
 	for _, r := range ev.list {
@@ -181,7 +208,7 @@ func (ev *evidence) reconsider() {
 // undecided returns a receipt's items that are here, and that a verdict would give support to.
 func (ev *evidence) undecided(r *datedReceipt) []*entry {
 	return slices.DeleteFunc(ev.space.entries(r.IDs), func(e *entry) bool {
-		return e.signer.live || ev.inTime[e.id] || len(e.unsupported()) == 0
+		return e.signer.live || len(e.unsupported()) == 0 || e.scope.inTime()(e)
 	})
 }
 
@@ -210,7 +237,7 @@ func (ev *evidence) show() {
 	s := ev.space
 	for _, c := range s.channels {
 		for _, r := range ev.list {
-			if !r.due || !c.host || slices.Contains(r.shownOn, c) {
+			if !r.due || !c.host || slices.Contains(r.shownOn, c) || r.spare && len(ev.undecided(r)) == 0 {
 				continue
 			} else if len(c.queue.lanes[storedLane]) >= maxQueuedLive {
 				ev.askedAt = s.wakeIn(retryEvery)
@@ -227,7 +254,7 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	s := ev.space
 	ev.askedAt = time.Time{}
 	present := clocks.Present{Now: s.n.clock(), Offsets: offsets}
-	ballots := map[*signer][]clocks.Ballot{}
+	deadlinesOf, ballots := deadlines(), map[authority.RecordID]clocks.Ballot{}
 	var changed []*scope
 	ev.drop(func(r *datedReceipt) bool {
 		held, tooLate := clocks.Held{Date: r.Date}, 0
@@ -236,25 +263,31 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 			held.Claimed = present.Now.Add(r.claimed.Sub(s.n.now))
 		}
 		for _, e := range ev.undecided(r) {
-			if _, known := ballots[e.signer]; !known {
-				ballots[e.signer] = e.scope.ballotsAgainst(e.signer)
-			}
-			verdict := clocks.NotBefore
-			if len(ballots[e.signer]) > 0 && e.scope.believes(r.signer, e.signer) {
-				if verdict = clocks.Before; s.pending.doubts(r.signer) { // Its appointment may yet be confirmed.
-					verdict = clocks.Open
+			best := clocks.NotBefore
+			for _, d := range deadlinesOf(e) {
+				if _, known := ballots[d.cut]; !known {
+					ballots[d.cut] = s.ballotOn(d.cut)
+				}
+				verdict := clocks.Before
+				switch {
+				case !e.scope.believes(r.signer, d.cut):
+					verdict = clocks.NotBefore
+				case r.Date.Before != d.cut || s.graph.Record(d.cut).Signer() != r.signer:
+					verdict = present.Judge(held, ballots[d.cut])
+				}
+				if s.pending.doubts(r.signer) { // Its appointment may yet be confirmed.
+					verdict = min(verdict, clocks.Open)
+				}
+				switch best = max(best, verdict); {
+				case d.metBy(e):
+				case verdict == clocks.Before:
+					put(&ev.before, precedence{e.id, d.cut}, true)
+					changed = append(remove(changed, e.scope), e.scope)
+				case verdict == clocks.Open:
+					ev.askedAt = s.n.now.Add(1)
 				}
 			}
-			for _, ballot := range ballots[e.signer] {
-				verdict = min(verdict, present.Judge(held, ballot))
-			}
-			switch verdict {
-			case clocks.Before:
-				put(&ev.inTime, e.id, true)
-				changed = append(remove(changed, e.scope), e.scope)
-			case clocks.Open:
-				ev.askedAt = s.n.now.Add(1)
-			case clocks.NotBefore:
+			if best == clocks.NotBefore {
 				tooLate++
 			}
 		}
@@ -265,29 +298,22 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	}
 }
 
-// ballotsAgainst returns the hosts' votes for the cuts that ended a signer's right. One that follows another was confirmed no sooner.
-func (sc *scope) ballotsAgainst(sg *signer) (ballots []clocks.Ballot) {
-	s, g := sc.s, sc.s.graph
-	cuts := g.CutsEnding(sg.device, sc.id, sg.grants)
-	for _, cut := range cuts {
-		if slices.ContainsFunc(cuts, func(other authority.RecordID) bool { return other != cut && g.Covers([]authority.RecordID{cut}, other) }) {
-			continue
+// ballotOn returns the hosts' votes for a cut.
+func (s *space) ballotOn(cut authority.RecordID) clocks.Ballot {
+	g := s.graph
+	then := g.HostingAt(cut)
+	b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
+	sure := s.voting.book.SurelyFirstWith(g, cut)
+	for _, v := range s.firstVotes(cut, then.Hosts) {
+		if !slices.Contains(sure, v) {
+			b.Unsure = append(b.Unsure, clocks.HostOf(v.Voter))
 		}
-		then := g.HostingAt(cut)
-		b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
-		sure := s.voting.book.SurelyFirstWith(g, cut)
-		for _, v := range s.firstVotes(cut, then.Hosts) {
-			if !slices.Contains(sure, v) {
-				b.Unsure = append(b.Unsure, clocks.HostOf(v.Voter))
-			}
-			b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At, Run: v.Run})
-		}
-		if then.Changed {
-			b.Senior = clocks.HostOf(g.Senior(then.Hosts))
-		}
-		ballots = append(ballots, b)
+		b.Votes = append(b.Votes, clocks.Vote{Host: clocks.HostOf(v.Voter), At: v.At, Run: v.Run})
 	}
-	return ballots
+	if then.Changed {
+		b.Senior = clocks.HostOf(g.Senior(then.Hosts))
+	}
+	return b
 }
 
 func clocksOf(hosts []identity.DeviceID) (list []clocks.Host) {
@@ -312,11 +338,26 @@ func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []
 	return all
 }
 
-// believes reports whether a device's dates count for what a signer wrote in the scope: whether it could vouch there itself.
-// A host that has been dismissed since the signer's removal may not have been asked about that, even if it is a host again.
-func (sc *scope) believes(device identity.DeviceID, about *signer) bool {
-	s := sc.s
-	dismissedSince := func(cut authority.RecordID) bool { return s.voting.past.dismissedSince(s.graph, device, cut) }
-	return s.graph.DeviceLevel(device, sc.id) >= authority.Write ||
-		s.graph.IsHost(device) && !slices.ContainsFunc(s.graph.CutsEnding(about.device, sc.id, about.grants), dismissedSince)
+// believes reports whether a device's dates count against a cut in the scope: whether it could vouch there itself.
+// A host that has been dismissed since the cut may not have been asked about that, even if it is a host again.
+// But one that the others replaced, having heard nothing from it since before the cut, never had its say. It could have vouched had it been in reach.
+func (sc *scope) believes(device identity.DeviceID, cut authority.RecordID) bool {
+	s, g := sc.s, sc.s.graph
+	dismissals := s.voting.past.dismissalsSince(g, device, cut)
+	switch {
+	case g.DeviceLevel(device, sc.id) >= authority.Write:
+		return true
+	case len(dismissals) == 0:
+		return g.IsHost(device)
+	}
+	byPerson := func(id authority.RecordID) bool {
+		return !g.Record(id).ByHosts() && !g.Covers([]authority.RecordID{cut}, id)
+	}
+	person, _ := g.PersonOf(device)
+	expelled := func(x authority.Grant) bool {
+		return slices.ContainsFunc(g.CutsEnding(device, sc.id, []authority.RecordID{x.ID}), byPerson)
+	}
+	hadItsSay := func(v *votes.Vote) bool { return v.Voter == device && !v.Covers(g, dismissals[0]) }
+	return len(dismissals) == 1 && !byPerson(dismissals[0]) && slices.Contains(g.HostingAt(cut).Hosts, device) &&
+		!slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: person}), expelled) && !slices.ContainsFunc(s.voting.book.FirstWith(g, cut), hadItsSay)
 }

@@ -259,6 +259,7 @@ func (s *space) insert(st stored) *entry {
 		sc.keyLinks.add(e, it)
 	}
 	s.account(e, 1)
+	s.evidence.heed(e)
 	return e
 }
 

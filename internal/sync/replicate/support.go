@@ -181,6 +181,9 @@ func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 			d.announceChange()
 		}
 	}
+	if !sc.s.host {
+		sc.s.evidence.reconsider()
+	}
 }
 
 // unsupported returns the versions that an item would give support to, and that have none.
@@ -301,6 +304,7 @@ func (s *space) afterCut(revoker bool) {
 			sc.recountAndTell(sc.inTime())
 		default:
 			sc.staleSupport = true
+			sc.askForVouches()
 			s.recounts.at = s.wakeIn(recountAfter)
 		}
 		some = true
@@ -308,6 +312,15 @@ func (s *space) afterCut(revoker bool) {
 	if some {
 		s.arrivals.passOnCutOff()
 		s.evidence.afterCut()
+	}
+}
+
+// askForVouches has a writer compare with its hosts before it recounts, or on a slow link every writer would repeat the vouches that are on their way.
+func (sc *scope) askForVouches() {
+	for _, c := range sc.s.channels {
+		if c.host && sc.vouchLevel() != authority.None {
+			c.compare.book(sc.main, recountAfter/2)
+		}
 	}
 }
 
@@ -322,8 +335,7 @@ func (sc *scope) vouchAgain(docs []*document) {
 // resumeVouching follows a start. The last run may have ended before it could vouch.
 func (s *space) resumeVouching() {
 	s.arrivals.resume()
-	s.evidence.afterCut()
-	s.evidence.prune()
+	s.evidence.resume()
 	s.vouchForWhatIsSetAside()
 }
 
@@ -354,7 +366,12 @@ func (rc *recounts) tick() {
 	if !s.due(rc.at) {
 		return
 	}
-	hasVouches := func(c *channel) bool { return c.inSync() && (c.host || s.host || len(s.graph.Hosts()) == 0) }
+	hasVouches := func(c *channel) bool {
+		return c.inSync() && (c.host || s.host || len(s.graph.Hosts()) == 0) &&
+			!slices.ContainsFunc(s.scopes, func(sc *scope) bool {
+				return sc.staleSupport && c.shares(sc.main) && !c.compare.sets[sc.main.slot].until.IsZero()
+			})
+	}
 	if !slices.ContainsFunc(s.channels, hasVouches) {
 		rc.at = s.wakeIn(recountAfter)
 		return

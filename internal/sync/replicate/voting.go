@@ -46,16 +46,16 @@ func (h *hostHistory) note(g *authority.Graph, r *authority.Record) (change fres
 	return change
 }
 
-// dismissedSince reports whether a host was dismissed by a record that another had not seen.
-func (h *hostHistory) dismissedSince(g *authority.Graph, host identity.DeviceID, id authority.RecordID) bool {
+// dismissalsSince returns the records that dismissed a host, and that another record had not seen.
+func (h *hostHistory) dismissalsSince(g *authority.Graph, host identity.DeviceID, id authority.RecordID) (ids []authority.RecordID) {
 	after := h.hosts
 	for _, t := range slices.Backward(h.terms) {
 		if slices.Contains(t.Hosts, host) && !slices.Contains(after, host) && !g.Covers([]authority.RecordID{id}, t.EndedBy) {
-			return true
+			ids = append(ids, t.EndedBy)
 		}
 		after = t.Hosts
 	}
-	return false
+	return ids
 }
 
 // dismissedBy returns the hosts that a person dismissed by one of some records, and that are no hosts now.

@@ -1,0 +1,14 @@
+# Without hosts, retiring a lost laptop set aside all that only readers had
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** The owner of a space with no hosts and only readers lost her laptop, recovered, and retired it before the documents had come. All her work was then set aside.
+
+**Cause.** A reader's receipt saves an owner's write there, but only a writer can vouch.
+
+**Fix.** Before a reader says that it has the cut, it names what it had of that device (`replicate/testimony.go`). The owner's device stores that if the cut is still unconfirmed, and vouches when the items come.
+Letting a reader vouch was rejected: one that is offline during the retirement can be given a thief's edit long afterwards.
+
+**Tests.** `TestAnOwnersWorkThatOnlyReadersHaveOutlivesHerLaptop`, `TestAThiefsEditGainsNothingFromAReaderWhoMissedTheRetirement`.
+
+**Cost.** A thief's edit that reaches a reader before the retirement is confirmed counts, as it does with a writer. Work that only a reader who was offline at the retirement has still goes to review.

@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+func TestAWriteThatAFullHostPassedOnToAColleagueOutlivesThatHostAndItsAuthor(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("he restarts ", restarts), func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			full := n.hosts[0]
+			w.net.split(full, n.ada, n.ben)
+			w.run(15 * time.Second)
+			full.disk.SetCapacity(full.disk.Used())
+			full.filled = true
+			work := n.edit()
+			if by := w.savers[work.entry.Version].peer; by != n.ben {
+				t.Fatalf("it was saved on %s", by)
+			}
+			w.run(20 * time.Second)
+			full.crash()
+			n.ada.crash()
+			n.cut(full)
+			n.cut(n.ada)
+			if restarts {
+				n.ben.resetClock(0)
+			}
+			w.net.heal()
+			w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
+		})
+	}
+}
+
+// The owner knows only that it is older than her own cut, and the hosts only that it is older than the other.
+func TestAWriteIsInTimeForCrossingRemovalsByDifferentProofs(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("the owner restarts ", restarts), func(t *testing.T) {
+			w, n := newBureau(t, 1)
+			w.must(n.grant(n.owner, n.ben, n.root, authority.Admin))
+			w.run(20 * time.Second)
+			w.net.split(n.owner, n.ada)
+			work := n.edit()
+			n.ada.crash()
+			w.must(n.remove(n.owner, n.ada, n.root))
+			n.cam.crash()
+			n.hosts[0].wipe() // So that its vote does not show when the owner's cut was confirmed.
+			w.net.heal()
+			w.net.split(n.ben)
+			w.net.withhold = func(from *end, frame []byte) bool {
+				_, ok := decoded[*protocol.Checked](frame)
+				return ok && from.other.owner == n.owner
+			}
+			w.run(30 * time.Second)
+			w.must(n.hosts[0].node.Cuts.Release(n.id))
+			w.run(10 * time.Second)
+			w.must(n.remove(n.ben, n.ada, n.root))
+			w.net.heal()
+			w.run(20 * time.Second)
+			if restarts {
+				n.owner.resetClock(0)
+			}
+			w.net.withhold = nil
+			w.run(time.Minute)
+			if !work.currentOn(n.ben) {
+				t.Error("it is set aside")
+			}
+		})
+	}
+}
+
+func TestALeaverWhoIsLetBackInAfterARestartShowsWhatTheOthersShow(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ada)
+	unsent := n.write(n.ada, n.root, "unsent")
+	w.must(n.remove(n.ada, n.ada, n.root))
+	n.ada.resetClock(0)
+	w.net.withhold = func(_ *end, frame []byte) bool { // So that she has yet to hand her copy over.
+		_, ok := decoded[*protocol.Receipt](frame)
+		return ok
+	}
+	w.net.heal()
+	w.run(10 * time.Second)
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Write))
+	w.run(10 * time.Second)
+	w.net.withhold = nil
+	n.converge(30 * time.Second)
+	if !unsent.currentOn(n.owner) {
+		t.Error("what she wrote before she left counts only on her own device")
+	}
+}
+
+// cutOffAndReplaced has Ada write on a host that is cut off with her, before her removal and after it. Then that host is dismissed.
+func cutOffAndReplaced(t *testing.T, dismiss func(office, *peer)) (d office, early, late *write) {
+	t.Helper()
+	w, d := newOffice(t, 5, 3, 3)
+	d.owner.start()
+	w.run(20 * time.Second)
+	host := d.peers[0]
+	w.net.split(host, d.ada)
+	w.run(6 * time.Second)
+	early = d.save(d.ada, d.root, "early")
+	w.run(10 * time.Second)
+	w.must(d.remove(d.owner, d.ada, d.root))
+	w.run(5 * time.Second)
+	late = d.save(d.ada, d.root, "late")
+	dismiss(d, host)
+	w.within(testWaits.Urgent+3*reviewEvery, "the host is dismissed", func() bool { return !d.ben.graphs[d.id].IsHost(host.id) })
+	w.run(5 * time.Second)
+	return d, early, late
+}
+
+func TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
+	for name, gone := range map[string]func(office){
+		"both return":              func(office) {},
+		"the host never returns":   func(d office) { d.peers[0].crash() },
+		"the author never returns": func(d office) { d.ada.crash() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, early, late := cutOffAndReplaced(t, func(office, *peer) {})
+			gone(d)
+			d.w.net.heal()
+			d.w.run(time.Minute)
+			if !early.currentOn(d.ben) || !late.setAsideOn(d.ben) {
+				t.Errorf("the early edit is current: %t; the late one is set aside: %t", early.currentOn(d.ben), late.setAsideOn(d.ben))
+			}
+		})
+	}
+}
+
+func TestAHostThatAPersonRemovedIsNotBelieved(t *testing.T) {
+	d, early, _ := cutOffAndReplaced(t, func(d office, host *peer) { d.w.must(d.remove(d.owner, host, d.root)) })
+	d.w.net.heal()
+	if d.w.run(time.Minute); !early.setAsideOn(d.ben) {
+		t.Error("an edit counts on its word alone")
+	}
+}
+
+// A host that was replaced keeps its say only on a removal that it never heard of as a host.
+func TestAReplacedHostsKeyBackdatesNothingForARemovalThatItVotedOn(t *testing.T) {
+	for _, voted := range []bool{true, false} {
+		t.Run(fmt.Sprint("it voted ", voted), func(t *testing.T) {
+			w, d := newOffice(t, 5, 3, 3)
+			d.owner.start()
+			w.run(20 * time.Second)
+			host, checkExposure := d.peers[0], w.onSend
+			var old *protocol.Dated
+			w.onSend = func(from, to *peer, m protocol.Message) {
+				if dated, ok := m.(*protocol.Dated); ok && to == d.ada {
+					old = dated
+				}
+				checkExposure(from, to, m)
+			}
+			d.save(d.ada, d.root, "early")
+			datedAt := w.now
+			w.run(10 * time.Second)
+			if w.net.split(d.ada); !voted {
+				host.crash()
+			}
+			w.must(d.remove(d.owner, d.ada, d.root))
+			w.run(10 * time.Second)
+			late := d.write(d.ada, d.root, "late")
+			if voted {
+				host.crash()
+			}
+			w.within(testWaits.Urgent+3*reviewEvery, "the host is replaced", func() bool { return !d.ben.graphs[d.id].IsHost(host.id) })
+			w.net.heal()
+			w.run(20 * time.Second)
+			forged := &protocol.Evidence{Signer: host.id, Age: w.now.Sub(datedAt), Dated: protocol.SignDated(host.device, old.Date, []item.ID{late.entry.Version})}
+			for _, e := range d.ben.ends {
+				e.transmit(slices.Concat(protocol.Encode(1, forged)...))
+			}
+			if w.run(30 * time.Second); late.setAsideOn(d.ben) != voted {
+				t.Errorf("it is set aside: %t", !voted)
+			}
+		})
+	}
+}
+
+// loseTheOnlyWriter has the owner of a space without hosts write on a laptop, and retire that from a device which lacks the work.
+func loseTheOnlyWriter(t *testing.T) (n bureau, work *write) {
+	t.Helper()
+	w, n := foundBureau(t, 0)
+	n.create()
+	n.linkLaptop()
+	for _, reader := range []*peer{n.ada, n.ben} {
+		w.must(n.grant(n.owner, reader, n.root, authority.Read))
+	}
+	n.save(n.owner, n.root, "first")
+	n.converge(20 * time.Second)
+	w.net.split(n.owner)
+	work = n.save(n.laptop, n.root, "story")
+	w.within(20*time.Second, "the readers have it", work.savedAndReaches(n.ada, n.ben))
+	return n, work
+}
+
+func TestAnOwnersWorkThatOnlyReadersHaveOutlivesHerLaptop(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("she restarts before it has come ", restarts), func(t *testing.T) {
+			n, work := loseTheOnlyWriter(t)
+			w := n.w
+			n.laptop.crash()
+			w.net.withhold = func(_ *end, frame []byte) bool {
+				_, ok := decoded[*protocol.Item](frame)
+				return ok && restarts
+			}
+			w.net.heal()
+			n.retireLaptop()
+			if restarts {
+				n.owner.resetClock(0)
+			}
+			w.net.withhold = nil
+			w.run(time.Minute)
+			if !work.currentOn(n.owner) || !work.currentOn(n.ada) {
+				t.Error("it is set aside")
+			}
+		})
+	}
+}
+
+func TestAThiefsEditGainsNothingFromAReaderWhoMissedTheRetirement(t *testing.T) {
+	n, work := loseTheOnlyWriter(t)
+	w := n.w
+	w.net.heal()
+	w.net.split(n.laptop, n.ben)
+	n.retireLaptop()
+	late := n.write(n.laptop, n.root, "late")
+	w.within(30*time.Second, "the reader has it", late.reaches(n.ben))
+	w.net.heal()
+	w.run(time.Minute)
+	if !work.currentOn(n.owner) || !late.setAsideOn(n.owner) {
+		t.Errorf("her work is current: %t; the thief's is set aside: %t", work.currentOn(n.owner), late.setAsideOn(n.owner))
+	}
+}
