@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -239,7 +241,9 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	}
 
 	var entry vault.Entry
-	switch {
+	switch now, replaced := f.replacement(u); {
+	case replaced:
+		return f.amendReplacement(in.disk.ctx, u, w, now)
 	case !u.needsContent():
 		entry, err = f.vault().Amend(in.disk.ctx, f.scope, w)
 	case u.data != nil:
@@ -259,6 +263,29 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 	}
 	entry.Blobs = nil
 	u.resource, u.version, u.wrote = entry.Resource, entry.Version, &entry
+	return err
+}
+
+// replacement returns the document's current version, if a file has no new text and the text that it has is known to be replaced or deleted.
+func (f *folder) replacement(u *upload) (now vault.Entry, replaced bool) {
+	if u.needsContent() {
+		return now, false
+	}
+	now, err := f.vault().Stat(f.scope, u.was.Resource, item.ID{}) // Sending reports a failure.
+	return now, err == nil && !now.Locked && now.Action != document.MovedAway && !slices.Contains(now.Heads, u.parent()) &&
+		ancestry.Of(&f.node().Reader, f.scope.Space, now.Resource).Includes(now.Heads, []item.ID{u.parent()})
+}
+
+// amendReplacement gives the file's new name or mode to the current version, so that the old text is not written again
+// for those who were let in since. The file stays the version that it was, and is brought up to date like any other.
+func (f *folder) amendReplacement(ctx context.Context, u *upload, w vault.Write, now vault.Entry) error {
+	u.resource, u.version = u.was.Resource, u.was.Version
+	if now.Deleted || cmp.Or(w.Path, now.Path) == now.Path && cmp.Or(w.Mode, now.Mode) == now.Mode {
+		return nil
+	}
+	w.Parents, w.Time = []item.ID{now.Version}, now.Time
+	entry, err := f.vault().Amend(ctx, f.scope, w)
+	u.wrote = &entry
 	return err
 }
 

@@ -73,7 +73,7 @@ func (s Settler) Merge(ctx context.Context, in vault.Scope, resource item.Resour
 
 func (s Settler) join(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID, copies bool) error {
 	shown, err := s.Vault.Stat(in, resource, item.ID{})
-	if err != nil || shown.Action == document.MovedAway || in.ID == in.Space.Public() { // Only a person publishes a text.
+	if err != nil || shown.Deleted || in.ID == in.Space.Public() { // Only a person publishes a text.
 		return err
 	} else if shown.Locked {
 		return vault.ErrNoKey

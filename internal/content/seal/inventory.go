@@ -41,6 +41,8 @@ const (
 	Departure
 	// Coming withholds nothing. It stands beside the key of a current version that may reach others after the page does.
 	Coming
+	// Belated only renamed a text that a concurrent version has replaced or deleted.
+	Belated
 )
 
 // Subject is the start of a resource's ID.

@@ -24,7 +24,7 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 	if len(latest) > 1 || v.LacksInventory(in) || v.Locked(in) > 0 {
 		return true
 	} else if !history {
-		return len(v.node.Reader.Documents(in.Space, in.ID)) > 0
+		return len(v.node.Reader.Documents(in.Space, in.ID)) > 0 || v.node.Eraser.Any(in.Space, in.ID) // Work on what was erased may yet come.
 	}
 	var gone []item.ResourceID
 	unread := false

@@ -28,6 +28,7 @@ type share struct {
 //  2. Of any other, everyone gets the current version. Readers with history get the rest, such as edits that lost.
 //  3. A document that was folded into another is that one's history, and so are the remarks on a document.
 //  4. If this device cannot tell what is current, it gives nothing and withholds nothing. It is asked again.
+//  5. A rename that has brought an erased text back is held back, until a writer's device has replaced it.
 func (s *scope) shareOf(doc replicate.Document) (sh share) {
 	shown, err := s.show(doc)
 	switch {
@@ -37,6 +38,8 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 		return share{history: err == nil && shown.certain() && !shown.ended()} // 3
 	case !shown.certain(): // 4
 		return share{}
+	case err == nil && s.repeatsErased(shown.version): // 5
+		return holdBack(doc)
 	case err == nil && !shown.ended(): // 2
 		if sh.history = true; !shown.setAside {
 			sh.current = append(sh.current, shown.item.ID)
@@ -55,6 +58,8 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 			why = seal.Departure
 		case known && ver.Deleted:
 			why = seal.Deletion
+		case slices.Contains(shown.belated, head):
+			why = seal.Belated
 		case errors.Is(err, document.ErrInvalid): // Its key opens nothing, and shows that there is nothing to wait for.
 			sh.current = append(sh.current, head)
 		case !known:

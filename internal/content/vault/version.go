@@ -110,6 +110,8 @@ type view struct {
 	edited []item.ID
 	// withheld are the heads that are not for this device.
 	withheld []item.ID
+	// belated are the heads that only rename a text which is gone (renames.go).
+	belated []item.ID
 	// unread is why a version that might be the one to show could not be read from the store.
 	unread error
 }
@@ -133,7 +135,8 @@ func (s *scope) prefers(ver, to *version) bool {
 //  1. a head that moved the document away, so that no edit brings it back;
 //  2. the first head that is not a deletion, so that a concurrent edit survives one;
 //  3. a head that is a deletion;
-//  4. the latest version that opens, so that a bad one hides nothing.
+//  4. a head that is belated, which the rules above pass over;
+//  5. the latest version that opens, so that a bad one hides nothing.
 func (s *scope) show(doc replicate.Document) (view, error) {
 	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
 	failure := ErrNotFound
@@ -157,6 +160,7 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		}
 		return nil
 	}
+	open := make([]*version, 0, 1)
 	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
 		ver := try(head)
 		if errors.Is(failure, errMargin) {
@@ -164,13 +168,15 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		} else if ver == nil {
 			continue
 		}
-		if !ver.Deleted {
+		if open = append(open, ver); !ver.Deleted {
 			shown.edited = append(shown.edited, head)
 		}
-		if shown.version == nil || s.prefers(ver, shown.version) {
-			shown.version = ver
-		}
 	}
+	if len(doc.Heads) > 1 && doc.Previewed && slices.ContainsFunc(open, func(ver *version) bool { return ver.Action == document.Renamed }) {
+		s.v.node.Latest.Doubt(s.Space, doc.Resource) // Only its history tells whether that is belated.
+		return view{doc: doc, locked: true}, ErrNoKey
+	}
+	s.pick(&shown, open, hidden.deletions)
 	switch {
 	case isPassing(shown.unread):
 		return view{doc: doc, unread: shown.unread}, shown.unread
@@ -193,6 +199,24 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		}
 	}
 	return shown, failure
+}
+
+// pick applies the rules of show to the heads that open. Deletions are those that are withheld as such.
+func (s *scope) pick(shown *view, open []*version, deletions []item.ID) {
+	if len(open)+len(deletions) > 1 && !shown.doc.Previewed {
+		var err error
+		if shown.belated, err = s.belated(shown.doc.Resource, open, deletions); err != nil {
+			shown.unread = err
+		}
+	}
+	othersStand := len(shown.belated) < len(open)+len(deletions)
+	for _, ver := range open {
+		if othersStand && slices.Contains(shown.belated, ver.item.ID) {
+			continue
+		} else if shown.version == nil || s.prefers(ver, shown.version) {
+			shown.version = ver
+		}
+	}
 }
 
 func (s *scope) view(resource item.ResourceID) (view, error) {

@@ -10,6 +10,8 @@ import (
 // withheldHeads are the heads of one document that do not open, and that an inventory withholds.
 type withheldHeads struct {
 	heads []item.ID
+	// deletions and belated are some of those, by their reasons.
+	deletions, belated []item.ID
 	// departed is set if one moved the document away, and unexplained if one may have.
 	departed, unexplained bool
 	// leads is set if one is an edit that lost to a version which is no longer ahead of it.
@@ -24,6 +26,9 @@ func (h *withheldHeads) add(head item.ID, why seal.Reason, afterAnEdit bool) {
 	case seal.Outranked:
 		h.leads = h.leads || !afterAnEdit
 	case seal.Deletion:
+		h.deletions = append(h.deletions, head)
+	case seal.Belated:
+		h.belated = append(h.belated, head)
 	default:
 		h.departed = true
 	}
@@ -40,6 +45,8 @@ func (s *scope) showBeside(shown view, hidden withheldHeads) (view, error) {
 	case hidden.departed:
 		return view{doc: shown.doc}, ErrWithheld
 	case !moved && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || shown.locked && len(shown.edited) == 0:
+		return view{doc: shown.doc, locked: true}, ErrNoKey
+	case len(hidden.belated) == len(shown.doc.Heads): // What replaced their text has been erased.
 		return view{doc: shown.doc, locked: true}, ErrNoKey
 	case shown.version == nil && shown.unread != nil:
 		return shown, shown.unread

@@ -1,0 +1,36 @@
+package folder_test
+
+import (
+	"testing"
+
+	"harborline/client"
+)
+
+func TestARenameLosesToADeletionThatItCrossed(t *testing.T) {
+	n, ann, bob := pair(t, files{"story.md": "The clerk told us.", "kept": "1"})
+	n.apart(map[*desk]func(*desk){
+		ann: func(d *desk) { d.remove("story.md") },
+		bob: func(d *desk) { d.rename("story.md", "final.md"); d.save(files{"back": "2"}) },
+	})
+	settle(files{"kept": "1", "back": "2"}, ann, bob)
+}
+
+// Such a version would be under the latest key, which those who were let in meanwhile have.
+func TestAFileThatWasRenamedWhileThePeerWasOffWritesNoOldTextAgain(t *testing.T) {
+	const named, cut = "The clerk told us.", "A source said so, we hear."
+	_, ann, bob := pair(t, files{"story.md": named, "tip.md": "The driver."})
+	tip := ann.stat("tip.md")
+	bob.Stop()
+	bob.rename("story.md", "final.md")
+	bob.rename("tip.md", "old tip.md")
+	ann.Write("news:story.md", cut, client.Saved)
+	must(ann.Remove(t.Context(), client.Doc{Scope: "news", Path: "tip.md"}, client.WriteOptions{}))
+	bob.Start()
+	settle(files{"final.md": cut}, bob, ann)
+	if log := must(ann.Log(t.Context(), client.Doc{Scope: "news", Path: "final.md"})); len(log) != 3 {
+		t.Errorf("the story's history is %+v", log)
+	}
+	if log := must(ann.Log(t.Context(), client.Doc{Scope: "news", Resource: tip.Resource})); len(log) != 2 {
+		t.Errorf("the tip's history is %+v", log)
+	}
+}
