@@ -171,5 +171,5 @@ Each peer used to work out for ever, from what it held, whether an order was har
 | The hosts vote, and a majority carries it out | Doubles the items and the round trips of every erasure, and votes would have to outlive changes of hosts |
 | A signed refusal that travels with the scope (chosen) | Costs nothing unless an order is disputed. One host can still go first, so "refused" waits for every host |
 
-One gap is left. A host that carries an order out, is cut off before it can say so, and is then replaced, may still hand in its report after the others have all refused.
-The report wins, because a confirmed erasure whose hosts have all been replaced looks the same.
+A host that carries an order out, is cut off before it can say so, and is then replaced, may still hand in its report after the others have all refused.
+The report wins, because a confirmed erasure whose hosts have all been replaced looks the same. So "refused" also waits for each host that was dismissed after the order was made, even for ever.

@@ -36,3 +36,4 @@ Devices do not tell hosts the time, since a clock's error would link a reporter'
 So a host whose own clock says that the date has come, and that hears neither agreement nor a denial by someone with nothing to gain, serves nobody and revokes nothing. That can be undone.
 
 A lone host with a slow clock would never act, so the word of an owner's device and one more also does. Two mere members' does not, or they could end a colleague's access.
+Any one member's word only stops the host sending to those whose time would be up, until another member denies it. See [the bug](bugs/R10-slow-lone-host.md).

@@ -69,6 +69,13 @@ func TestAnErasureIsNotCalledRefusedWhileAHostMayCarryItOut(t *testing.T) {
 	}
 }
 
+func TestAHostThatWentBeforeAnErasureHasNoSayInIt(t *testing.T) {
+	d := newDesk(t, 4)
+	d.w.must(d.remove(d.owner, d.hosts[3], d.root))
+	d.w.run(10 * time.Second)
+	d.refusedErasure()
+}
+
 func TestErasingADeclineLeavesTheLateEditSetAside(t *testing.T) {
 	d := newDesk(t, 3)
 	first := d.story(d.bert, 2000)
@@ -87,4 +94,29 @@ func TestErasingADeclineLeavesTheLateEditSetAside(t *testing.T) {
 	if d.w.run(time.Minute); !first.currentOn(d.owner) || !first.currentOn(d.bert) {
 		t.Fatal("the text before the decline is not current")
 	}
+}
+
+func TestAnErasureIsNotCalledRefusedWhileAReplacedHostMayHaveCarriedItOut(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.ann, 60_000)
+	d.converge(5 * time.Second)
+	d.w.net.split(d.ann, d.hosts[0])
+	d.w.net.split(d.hosts[1])
+	x := d.erase(d.ann, first, false)
+	d.edited(d.bert, first)
+	d.w.run(5 * time.Second)
+	d.w.net.heal()
+	d.w.net.split(d.hosts[:2]...)
+	d.w.within(time.Minute, "two hosts carry it out", func() bool { return !d.hosts[0].has(d.id, first.entry.Version) })
+	for _, host := range d.hosts[:2] {
+		d.w.must(d.remove(d.owner, host, d.root))
+	}
+	d.w.must(d.owner.node.Cuts.Override(d.id, d.recovery))
+	d.owner.settle()
+	d.w.run(2 * time.Minute)
+	if p := x.progress(); p.Refused || !p.Disputed {
+		t.Errorf("two hosts have carried it out, and it is %+v", p)
+	}
+	d.w.net.heal()
+	d.w.within(2*time.Minute, "it is confirmed", x.isConfirmed)
 }

@@ -164,6 +164,51 @@ func TestAGuestWhoseClockIsSlowGetsNothingFromALoneHostAfterTheDate(t *testing.T
 	d.w.within(20*time.Second, "the grant ends", func() bool { return d.levelOf(temp, d.hosts[0]) == authority.None })
 }
 
+func TestALoneHostWithASlowClockHeedsAWriterWhoSaysThatTheDateHasCome(t *testing.T) {
+	for name, then := range map[string]func(*desk){
+		"while she is there": func(*desk) {},
+		"once she has gone":  func(d *desk) { d.ann.crash() },
+		"after a restart":    func(d *desk) { d.ann.crash(); d.hosts[0].restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t, 1)
+			temp := d.w.person("temp")
+			d.grantFor(temp, time.Minute)
+			d.w.run(10 * time.Second)
+			for _, p := range []*peer{d.owner, d.admin, d.bert, temp} {
+				p.crash()
+			}
+			d.hosts[0].setClock(-year)
+			d.w.run(2 * time.Minute)
+			unseen := d.story(d.ann, 100)
+			d.w.within(10*time.Second, "it is saved", unseen.isSaved)
+			then(d)
+			temp.setClock(-year)
+			if d.w.run(time.Minute); temp.received[unseen.entry.Version] > 0 {
+				t.Fatal("it was served after its date")
+			}
+			d.bert.start()
+			d.w.within(20*time.Second, "a colleague is still served", func() bool { return unseen.readBy(d.bert) == nil })
+		})
+	}
+}
+
+func TestOneFastClockHoldsAGuestUpOnlyUntilAColleagueDeniesIt(t *testing.T) {
+	d := newDesk(t, 1)
+	temp := d.w.person("temp")
+	d.grantFor(temp, time.Hour)
+	d.w.run(10 * time.Second)
+	for _, p := range []*peer{d.owner, d.admin, d.bert} {
+		p.crash()
+	}
+	d.ann.setClock(year)
+	d.w.run(time.Minute)
+	story := d.story(d.ann, 100)
+	d.w.run(time.Minute)
+	d.bert.start()
+	d.w.within(20*time.Second, "the guest gets it", func() bool { return story.readBy(temp) == nil })
+}
+
 // playWrongClocks is a fault schedule in which one machine's clock is set back and forth. Meanwhile
 // devices apply a limit of 90 days, and a guest has a grant for a month. Neither may take effect.
 func playWrongClocks(t *testing.T, seed uint64) {

@@ -59,6 +59,7 @@ func (c *channel) tellClock(ended authority.EndDate) {
 
 func (c *channel) onClock(m *protocol.Clock) {
 	if c.clock.theirs, c.clock.heardAt = *m, c.link.n.now; c.space != nil {
+		c.space.expiries.allege() // A write may follow at once.
 		c.space.wakeIn(0)
 	}
 }

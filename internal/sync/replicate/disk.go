@@ -132,6 +132,7 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 				n.disk.wantSync()
 			}
 			s.pending.lastRecord = ref
+			s.loader.records = append(s.loader.records, recordEntry{r, ref, ref})
 			return ref
 		}
 	}

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 //  3. or else serves nobody, until it hears one or the other.
 //
 // Its own clock may be the slow one, so a date has also come if an owner's device and another both say so.
+// On the word of anyone less it revokes nothing, but sends nothing to those whose time would be up, until someone else denies it.
 type expiries struct {
 	space *space
 	// dated are the grants with an end date that this node has yet to see to, the earliest first.
@@ -34,6 +36,8 @@ type expiries struct {
 	attested authority.EndDate
 	// unsigned is the latest that is agreed to have come, and that this node had no right to act on.
 	unsigned authority.EndDate
+	// alleged is the latest that has come by a member's clock, and not by this node's. It outlasts that member's visit, and a restart.
+	alleged authority.EndDate
 }
 
 func (x *expiries) note(r *authority.Record) {
@@ -78,7 +82,8 @@ func (x *expiries) overdue() bool {
 
 // bars reports whether a peer's time is up, though nobody has revoked its grant yet.
 func (x *expiries) bars(peer identity.DeviceID) bool {
-	return x.unsigned != 0 && x.space.graph.Overstays(peer, x.unsigned)
+	date := max(x.unsigned, x.alleged)
+	return date != 0 && x.space.graph.Overstays(peer, date)
 }
 
 // ended returns the latest date that has come, and books a tick for the next.
@@ -104,6 +109,33 @@ func (x *expiries) attest() {
 		}
 	}
 	x.attested = min(byOwner, second)
+}
+
+// allege follows what the members in reach say of the dates. Only one whose own time would not be up can deny one.
+func (x *expiries) allege() {
+	s := x.space
+	if x.alleged == 0 && !x.pending() {
+		return
+	}
+	date := x.alleged
+	for _, c := range s.channels {
+		if _, known := slices.BinarySearch(x.dates, c.clock.theirs.Ended); known && c.membership == authority.Member {
+			date = max(date, c.clock.theirs.Ended)
+		}
+	}
+	for _, c := range s.channels {
+		if c.clock.theirs.Ended < date && c.membership == authority.Member && !c.clock.heardAt.IsZero() && c.link.well() && !s.graph.Overstays(c.link.peer, date) {
+			date = c.clock.theirs.Ended
+		}
+	}
+	if date <= x.ended() || !x.pending() {
+		date = 0
+	}
+	if date != x.alleged {
+		x.alleged = date
+		s.n.disk.remember(binary.BigEndian.AppendUint64(meta(tagAlleged, s.id, 8), uint64(date)))
+		s.wakeChannels()
+	}
 }
 
 // opinions reports whether rule 1 holds for a grant whose date has come by this node's clock, and whether rule 2 does.
@@ -133,6 +165,7 @@ func (x *expiries) tick() {
 		return
 	}
 	x.attest()
+	x.allege()
 	ended, wasOverdue := x.ended(), x.overdue()
 	for _, c := range s.channels {
 		c.tellClock(ended)

@@ -73,6 +73,10 @@ const (
 	tagUnchecked
 	// tagDoubted has the IDs of records that were stored as trusted, and are not.
 	tagDoubted
+	// tagAlleged has the end date that has come by another member's clock alone, or zero.
+	tagAlleged
+	// tagRecordCopy has the Ref of a record's entry that is damaged, and that record as its body.
+	tagRecordCopy
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

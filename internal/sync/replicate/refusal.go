@@ -14,7 +14,7 @@ import (
 //  2. a host that finds that a writer's order overreaches;
 //  3. a host that holds the refusal of either.
 //
-// Any one host can bring an erasure into force, so it is refused only once every host has signed. Until then it is pending.
+// Any one host can bring an erasure into force, so it is refused only once every host since has signed. Until then it is pending.
 // Nobody waits for a thinning, and its targets are superseded whenever it is carried out, so it gets no refusals.
 
 func (o *order) refusedBy(device identity.DeviceID) bool {
@@ -37,7 +37,19 @@ func (o *order) dormant() bool {
 // refused reports whether no host will ever carry the order out.
 func (o *order) refused() bool {
 	silent := func(host identity.DeviceID) bool { return !o.refusedBy(host) }
-	return o.opposed() && o.dormant() && !slices.ContainsFunc(o.entry.scope.s.pending.voters().All(), silent)
+	return o.opposed() && o.dormant() && !slices.ContainsFunc(o.judges(), silent)
+}
+
+// judges returns the hosts that could carry the order out, or could have: one that was dismissed since may yet hand in its report.
+func (o *order) judges() []identity.DeviceID {
+	s := o.entry.scope.s
+	hosts := s.pending.voters().All()
+	for _, t := range s.voting.past.terms {
+		if !s.graph.Covers(o.heads, t.EndedBy) {
+			hosts = append(hosts, t.Hosts...)
+		}
+	}
+	return hosts
 }
 
 func (o *order) owesRefusal() bool {

@@ -2,8 +2,10 @@ package replicate
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"harborline/internal/authority"
@@ -23,6 +25,8 @@ type storedRecords struct {
 	confirmed  map[authority.RecordID]bool
 	doubted    []authority.RecordID
 	arrivals   storedArrivals
+	// copies has the latest copy of each record whose first entry is damaged.
+	copies map[store.Ref]store.Ref
 	// deferred applies the marks that may be about items which an erasure further on in the store will place.
 	deferred []func()
 }
@@ -81,6 +85,10 @@ func (n *Node) replay() error {
 			}
 		case tagDoubted:
 			records.doubted = append(records.doubted, flat.Keys[authority.RecordID](&r)...)
+		case tagRecordCopy:
+			put(&records.copies, store.Ref(r.Uint64()), ref)
+		case tagAlleged:
+			s.expiries.alleged = authority.EndDate(r.Uint64())
 		case tagHeldRecord:
 			records.held = append(records.held, ref)
 		case tagDismissed:
@@ -178,6 +186,8 @@ type loader struct {
 	space *space
 	// ungrounded are the signers of stored items whose grants the disk has lost. They count once those are back.
 	ungrounded []*signer
+	// records says where the space's records are stored.
+	records []recordEntry
 }
 
 // lacksRecordsOf reports whether the graph lacks a signer's grants, or its device.
@@ -241,19 +251,25 @@ func (ld *loader) unstrand(it *item.Item) {
 // restoreGraph adds the stored records, in any order that their pasts allow.
 func (ld *loader) restoreGraph(found *storedRecords) error {
 	s := ld.space
-	refs := found.refs
+	refs := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(found.refs, maps.Keys(found.copies)))))
 	var list []*authority.Record
 	refOf := make(map[*authority.Record]store.Ref, len(refs))
 	intact := true
 	var run [][]byte
 	for i, ref := range refs {
 		var err error
-		if len(run) == 0 {
+		at := cmp.Or(found.copies[ref], ref)
+		if at != ref {
+			run, err = s.n.cfg.Store.ReadRun([]store.Ref{at})
+		} else if len(run) == 0 {
 			run, err = s.n.cfg.Store.ReadRun(refs[i:])
 		}
 		if errors.Is(err, store.ErrCorrupt) {
 			intact = false
 			s.n.disk.discard(ref)
+			if at != ref {
+				s.n.disk.discard(at)
+			}
 			continue
 		}
 		if err != nil {
@@ -265,6 +281,7 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		}
 		run = run[1:]
 		list, refOf[r] = append(list, r), ref
+		s.loader.records = append(s.loader.records, recordEntry{r, ref, at})
 	}
 	added, err := s.extend(inCausalOrder(list), nil, func(r *authority.Record) tracking {
 		if found.pending[refOf[r]] != 0 && !found.confirmed[r.ID()] {

@@ -17,7 +17,7 @@ type VerifyReport struct {
 	Damaged, Repaired int
 }
 
-// Verify rehashes every stored item and blob, and waits a few seconds for other
+// Verify checks every stored record, rehashes every item and blob, and waits a few seconds for other
 // peers to replace the damaged ones. The rest are repaired when a copy is in reach.
 func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	var report VerifyReport
@@ -39,7 +39,11 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 		}
 	}
 	lost := n.lostItems()
-	report.Damaged = len(damaged) + lost
+	mended, err := n.verifyRecords(ctx)
+	if err != nil {
+		return report, err
+	}
+	report.Damaged = len(damaged) + lost + mended
 
 	patience, cancel := context.WithTimeout(ctx, parkFor)
 	defer cancel()

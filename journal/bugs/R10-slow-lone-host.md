@@ -1,0 +1,15 @@
+# Access outlasted its last day on a lone host with a slow clock
+
+**Found by** a model, in the project's journal. It was then shown on a copy of the program whose clock was an hour slow.
+
+**How it showed.** With the owner offline, a colleague wrote after a guest's last day, and the guest was sent it.
+
+**Cause.** Only an owner's device and another together could overrule the host's clock. That is right for a revocation, which is for good, but the host also went on serving.
+
+**Fix.** If any member says that a date has come, the host sends nothing to those whose time would be up, until a member with nothing at stake denies it. It stores that word, since the writer may leave before the guest comes.
+Whatever is written after the date comes from a device that says so first.
+
+**Test.** `TestALoneHostWithASlowClockHeedsAWriterWhoSaysThatTheDateHasCome` and `TestOneFastClockHoldsAGuestUpOnlyUntilAColleagueDeniesIt`.
+
+**Cost.** With one host or none, one fast clock holds up a guest until another colleague is online. The guest's `status` says only that too few hosts are in reach.
+A host that has met no right clock since the date cannot know, and still sends what was written before it.
