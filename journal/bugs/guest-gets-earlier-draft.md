@@ -4,5 +4,6 @@
 - **How it showed.** Erasing the shared version, restoring an old one, or a colleague's offline rename made an earlier draft current, and the guest had it within seconds.
 - **Cause.** Whatever was current was passed on.
 - **Fix.** A version is held for consent if it repeats one from before the share, or was written with no knowledge of the share and not on the shared version. The fix's own tester, a model, got such a draft out through a folder's join, through the merge of a guest's edit, and through an admin without history. So a version that a device made by itself is judged by its sources, and a restored one is always held if the copy never had it. If the copy's text has to be erased meanwhile, the copy shows as deleted.
-- **Test.** `TestADraftFromBeforeTheShareReachesItsGuestOnlyWithConsent`, `TestWorkOnADraftFromBeforeTheShareIsNotPassedOn`, `TestAGuestsEditDoesNotReleaseADraftThatIsHeld`.
-- **Cost.** Such a version needs one more `share`. A later edit on top of it counts as meant for the guest.
+- **Second fix.** Another model tester got a draft out through a folder that was scanned after a start, and through one keystroke on a held text. Both had the share's record, and that was taken for knowing the shared text. Every version is now judged by its parents, back to one that the copy has had.
+- **Test.** `TestAnOldDraftThatIsEditedAfterTheShareIsHeld`, `TestADraftFromBeforeTheShareReachesItsGuestOnlyWithConsent`, `TestWorkOnADraftFromBeforeTheShareIsNotPassedOn`, `TestAGuestsEditDoesNotReleaseADraftThatIsHeld`.
+- **Cost.** Such a version needs one more `share`. So do all later edits of it, unless it has been merged with the shared text without a conflict.

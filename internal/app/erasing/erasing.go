@@ -111,11 +111,15 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 	if err == nil {
 		err = s.checkNotGuestCopy(at, only)
 	}
+	var twins []item.ID
+	if err == nil {
+		twins, err = s.Guests.Twins(j.ctx, at, only)
+	}
 	if err == nil {
 		err = j.erase(at, only)
 	}
 	if err == nil {
-		j.eraseGuestCopies(at)
+		j.eraseGuestCopies(at, twins...)
 	}
 	if errors.Is(err, replicate.ErrNotAlone) {
 		err = schema.Errorf(schema.CodeForbidden, "%q has other people's work in it, so only an admin can erase this", input.Clip(req.Doc.String())).

@@ -23,12 +23,12 @@ func (s *Service) checkNotGuestCopy(at locate.Document, only []item.ID) error {
 
 // eraseGuestCopies carries an erasure into the guests' copies of a document, so that the request waits for that too.
 // What this device cannot do now is left to whichever admin's device is next online.
-func (j *job) eraseGuestCopies(at locate.Document) {
+func (j *job) eraseGuestCopies(at locate.Document, twins ...item.ID) {
 	groups := j.Guests.GroupsOf(at)
 	if len(groups) == 0 {
 		return
 	}
-	if level, _ := j.Catalog.LevelIn(at.Scope); level < authority.Admin || !j.dryRun && j.Guests.Tend(j.ctx, at) != nil {
+	if level, _ := j.Catalog.LevelIn(at.Scope); level < authority.Admin || !j.dryRun && j.Guests.Tend(j.ctx, at, twins...) != nil {
 		j.stays("a guest's copy, until the device of an admin is next online")
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -16,46 +15,81 @@ import (
 
 var earlierDraft = schema.Warning{Kind: schema.WarnHidden, Field: "its text", Value: "it is from before the document was shared, or was made from such a draft"}
 
+// drafts judges the versions of the original.
+type drafts struct {
+	*round
+	// past has the shared version and all that it builds on.
+	past   map[string]bool
+	judged map[draft]bool
+}
+
+// draft is a version. It is vetted if someone who knew of the share has built on it.
+type draft struct {
+	id     item.ID
+	vetted bool
+}
+
 // isEarlier reports whether a version of the original has a text that the copy never had, and that comes from before the share:
 //
 //  1. it was restored, or repeats a version from before the shared one;
-//  2. it was written with no knowledge of the share, and not on the shared version;
-//  3. a device made it by itself of versions of which one does. If it is just one of them again, only that counts.
+//  2. it was made of a version that does. If it is just one of its parents again, only that counts.
 //
-// What cannot be read counts as earlier. judged has the versions that have been looked at already.
-func (r *round) isEarlier(id item.ID, judged map[item.ID]bool) (bool, error) {
-	i := slices.IndexFunc(r.ours, func(v vault.Revision) bool { return v.Version == id })
-	if judged[id] {
+// A merge with no conflict keeps each side's cuts. So once it is vetted, one side that is not earlier is enough.
+// What cannot be read counts as earlier.
+func (r *round) isEarlier(id item.ID) (bool, error) {
+	return (&drafts{r, r.pastOf(r.link), map[draft]bool{}}).isEarlier(draft{id: id})
+}
+
+func (ds *drafts) isEarlier(d draft) (earlier bool, err error) {
+	earlier, known := ds.judged[d]
+	if !known {
+		earlier, err = ds.judge(d)
+		ds.judged[d] = earlier
+	}
+	return earlier, err
+}
+
+func (ds *drafts) judge(d draft) (bool, error) {
+	i := slices.IndexFunc(ds.ours, func(v vault.Revision) bool { return v.Version == d.id })
+	if d.id == ds.Version {
 		return false, nil
-	} else if judged[id] = true; i < 0 || r.ours[i].Locked {
+	} else if i < 0 || ds.ours[i].Locked {
 		return true, nil
 	}
-	version := r.ours[i]
-	if sent, err := r.wasInCopy(version); sent || version.Deleted || err != nil {
+	version := ds.ours[i]
+	if sent, err := ds.wasInCopy(version); sent || version.Deleted || err != nil {
 		return false, err
 	} else if version.Action == document.Restored { // 1
 		return true, nil
 	}
-	past := r.pastOf(r.link)
-	if _, repeats, err := r.sameAmongOurs(version, func(old item.ID) bool { return past[old.String()] && old != r.Version }); repeats || err != nil { // 1
+	if _, repeats, err := ds.sameAmongOurs(version, func(old item.ID) bool { return ds.past[old.String()] && old != ds.Version }); repeats || err != nil { // 1
 		return repeats, err
-	} else if unaware, err := r.isUnaware(id); unaware || err != nil { // 2
-		return unaware, err
-	} else if !slices.Contains([]document.Action{document.Joined, document.Conflicted, document.Renamed}, version.Action) {
-		return false, nil
 	}
-	sources := version.Parents // 3
-	if parent, repeats, err := r.sameAmongOurs(version, func(old item.ID) bool { return slices.Contains(sources, old) }); err != nil {
+	knew, err := ds.knewOfShare(d.id)
+	if err != nil || version.AfterGap && knew && ds.sharedIsGone() { // It may have been among the erased parents.
+		return false, err
+	}
+	sources := version.Parents // 2
+	if !slices.Contains([]document.Action{document.Joined, document.Conflicted, document.Renamed, document.Mirrored}, version.Action) {
+		d.vetted = d.vetted || knew
+	} else if parent, repeats, err := ds.sameAmongOurs(version, func(old item.ID) bool { return slices.Contains(sources, old) }); err != nil {
 		return false, err
 	} else if repeats {
 		sources = []item.ID{parent}
 	}
+	count := 0
 	for _, source := range sources {
-		if earlier, err := r.isEarlier(source, judged); earlier || err != nil {
-			return earlier, err
+		if earlier, err := ds.isEarlier(draft{source, d.vetted}); err != nil {
+			return false, err
+		} else if earlier {
+			count++
 		}
 	}
-	return false, nil
+	return count == len(sources) || count > 0 && (!d.vetted || version.Action != document.Joined), nil
+}
+
+func (ds *drafts) sharedIsGone() bool {
+	return len(ds.Node.Reader.Revisions(ds.team.Space, ds.Resource, ds.Version)) == 0
 }
 
 // wasInCopy reports whether the copy has had the bytes of a version of the original.
@@ -85,18 +119,12 @@ func (r *round) sameAmongOurs(version vault.Revision, among func(item.ID) bool) 
 	return item.ID{}, false, nil
 }
 
-// isUnaware reports whether a version was written with no knowledge of the share, and not on the shared version.
-func (r *round) isUnaware(version item.ID) (bool, error) {
+// knewOfShare reports whether a version's author had the share's record.
+func (r *round) knewOfShare(version item.ID) (knew bool, _ error) {
 	it, err := r.Node.Latest.Item(r.team.Space, version)
 	if err != nil {
 		return false, err
 	}
-	knew := false
-	_ = r.Node.Graph(r.team.Space, func(g *authority.Graph) { knew = g.Covers(it.Heads, authority.RecordID(r.group.ID)) })
-	if knew {
-		return false, nil
-	}
-	history := ancestry.Of(&r.Node.Reader, r.team.Space, r.Resource)
-	_, here := history.Find(r.Version)
-	return !here || !history.Includes([]item.ID{version}, []item.ID{r.Version}), nil
+	err = r.Node.Graph(r.team.Space, func(g *authority.Graph) { knew = g.Covers(it.Heads, authority.RecordID(r.group.ID)) })
+	return knew, err
 }

@@ -105,7 +105,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.watch(l, trail.Resources()...)
 			all := slices.DeleteFunc(slices.Clone(k.watched[l.Resource]), func(other link) bool { return other.original() != l.original() })
 			k.mu.Unlock()
-			err := k.service.tend(ctx, l, &k.sums)
+			err := k.service.tend(ctx, l, &k.sums, nil)
 			if err == nil {
 				err = k.service.tellOfOthers(l, all)
 			}
@@ -138,17 +138,17 @@ func (k *Keeper) takeDue() (due []link) {
 
 var errNotCurrent = schema.Errorf(schema.CodeUnavailable, "this device is not up to date").WithHint("try again when `harborline status` shows the space in sync")
 
-// Tend does now, for the shares of one document, what a [Keeper] would do soon.
-func (s *Service) Tend(ctx context.Context, at locate.Document) (err error) {
+// Tend does now, for the shares of one document, what a [Keeper] would do soon. It erases what [Service.Twins] has named, too.
+func (s *Service) Tend(ctx context.Context, at locate.Document, named ...item.ID) (err error) {
 	for _, l := range s.linksOf(at) {
-		err = errors.Join(err, s.tend(ctx, l, new(sums)))
+		err = errors.Join(err, s.tend(ctx, l, new(sums), named))
 	}
 	return err
 }
 
 // tend ends a share whose document has been deleted, moved away or erased, and brings any other into step.
 // The copy is erased with the document, wherever that has been moved to since.
-func (s *Service) tend(ctx context.Context, l link, known *sums) error {
+func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID) error {
 	if !s.mayTend(l.team) {
 		return s.endAsWriter(l)
 	}
@@ -172,7 +172,9 @@ func (s *Service) tend(ctx context.Context, l link, known *sums) error {
 	case !s.Node.Freshness(l.team.Space, l.team.ID).State.Current() || !s.Node.Freshness(l.team.Space, l.group.ID).State.Current():
 		return errNotCurrent
 	}
-	if err := s.newRound(ctx, l, known).run(item.ID{}); !errors.Is(err, vault.ErrNotFound) {
+	r := s.newRound(ctx, l, known)
+	r.named = named
+	if err := r.run(item.ID{}); !errors.Is(err, vault.ErrNotFound) {
 		return err
 	}
 	return nil // Its arrival is an event.

@@ -12,14 +12,14 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
-	"harborline/schema"
 )
 
 // round brings a document and its copy into step once. Versions of the two are
 // twins if they have the same bytes, so a round that is repeated, here or on another device, writes nothing.
 //
 //  1. Each version that was written in the copy goes into the original, on the twins of its parents.
-//     If the team has gone on meanwhile, the two are joined like any concurrent versions. Without those twins it becomes a conflict copy.
+//     If the team has gone on meanwhile, the two are joined like any concurrent versions, so an edit wins over a deletion.
+//     Without those twins it becomes a conflict copy.
 //  2. The original's current text goes into the copy, unless it has metadata or is an earlier draft, and nobody has agreed to that.
 //     The copy of an ended share is deleted instead.
 //  3. A version of the copy whose twin is gone has been erased by the team, and is erased too.
@@ -32,12 +32,8 @@ type round struct {
 	ours, theirs []vault.Revision
 	// withheld is set if the original has more versions than ours.
 	withheld bool
-}
-
-// heldVersion is a version of the original that waits for consent.
-type heldVersion struct {
-	version  item.ID
-	warnings []schema.Warning
+	// named are versions of the copy whose twins this device has just erased.
+	named []item.ID
 }
 
 // sums remembers what versions hash to.
@@ -52,18 +48,12 @@ func (r *round) run(agreed item.ID) error {
 	if err := r.load(); err != nil {
 		return err
 	}
-	original, err := r.Vault.Stat(r.team, r.Resource, item.ID{})
-	if err != nil {
-		return err
-	}
 	settled, err := r.settled()
 	if err != nil {
 		return err
 	}
-	if !original.Deleted || original.Action == document.MovedAway { // An edit would undo a deletion, and only follows a move.
-		if err := r.takeIn(settled); err != nil { // 1
-			return err
-		}
+	if err := r.takeIn(settled); err != nil { // 1
+		return err
 	}
 	if len(r.grantsOf(r.link)) > 0 { // 2
 		err = r.passOn(agreed)
@@ -178,7 +168,7 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 		return nil
 	} else if err := r.awaitCuts(); err != nil {
 		return err
-	} else if r.Vault.Trail(r.original()).Ended() { // It has ended during the wait.
+	} else if r.Vault.Trail(r.original()).Fate == vault.FateErased { // That may have come during the wait.
 		return nil
 	}
 	took := false
@@ -318,77 +308,6 @@ func (r *round) join(in vault.Scope, resource item.ResourceID, heads []item.ID) 
 	return r.settler().Join(r.ctx, in, resource, heads)
 }
 
-func (r *round) passOn(agreed item.ID) error {
-	original, err := r.Vault.Open(r.team, r.Resource, item.ID{})
-	heads := r.heads()
-	if err != nil || len(heads) == 0 || r.wasDeleted(r.link) { // The deletion may have come during the round.
-		return err
-	}
-	inStep := true
-	for _, head := range heads {
-		if inStep = inStep && !head.Deleted && head.Size == original.Entry.Size; inStep {
-			if inStep, err = r.same(original.Entry.Version, head.Version); err != nil {
-				return err
-			}
-		}
-	}
-	if inStep {
-		r.held.Delete(r.group)
-		return r.join(r.group, r.copyID(), idsOf(heads)) // Two devices may have passed the same text on.
-	}
-	if original.Entry.Version != agreed {
-		if held, err := r.holdBack(original.Entry); held || err != nil {
-			return err
-		}
-	}
-	r.held.Delete(r.group)
-	_, err = r.Vault.Put(r.ctx, r.group, vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}, original)
-	return err
-}
-
-// holdBack reports whether a version is an earlier draft, or has metadata that the copy's latest text lacks.
-func (r *round) holdBack(version vault.Entry) (bool, error) {
-	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version {
-		return true, nil
-	}
-	if err := r.loadOurs(); err != nil { // It may be newer than the round.
-		return false, err
-	} else if earlier, err := r.isEarlier(version.Version, map[item.ID]bool{}); err != nil {
-		return false, err
-	} else if earlier {
-		r.held.Store(r.group, heldVersion{version.Version, []schema.Warning{earlierDraft}})
-		return true, nil
-	}
-	found, err := r.examine(r.ctx, version)
-	if err != nil || len(found) == 0 {
-		return false, err
-	}
-	for _, v := range slices.Backward(r.theirs) {
-		if v.Deleted || v.SetAside || v.Locked {
-			continue
-		}
-		known, err := r.examine(r.ctx, vault.Entry{Scope: r.group, Resource: r.copyID(), Version: v.Version})
-		if err != nil {
-			return false, err
-		}
-		found = slices.DeleteFunc(found, func(w schema.Warning) bool { return slices.Contains(known, w) })
-		break
-	}
-	if len(found) > 0 {
-		r.held.Store(r.group, heldVersion{version.Version, found})
-	}
-	return len(found) > 0, nil
-}
-
-// examine returns what a version would tell a new reader besides its words.
-func (s *Service) examine(ctx context.Context, version vault.Entry) ([]schema.Warning, error) {
-	content, err := s.Vault.Open(version.Scope, version.Resource, version.Version)
-	if err != nil {
-		return nil, err
-	}
-	return s.Disclosure.Guard().Findings(ctx, content)
-}
-
 // removeCopy leaves its history to the admins, so that an edit which comes late is still taken in.
 func (r *round) removeCopy(settled map[item.ID]bool) error {
 	heads := r.heads()
@@ -401,38 +320,5 @@ func (r *round) removeCopy(settled map[item.ID]bool) error {
 		return nil // It has the guest's last edit, which is nowhere else.
 	}
 	_, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), idsOf(heads))
-	return err
-}
-
-func (r *round) eraseOrphans(settled map[item.ID]bool) error {
-	if r.withheld || slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Locked }) {
-		return nil // A twin may be among those that this device cannot read.
-	}
-	var orphans []item.ID
-	for _, v := range r.theirs {
-		if !settled[v.Version] || v.Deleted || v.Locked {
-			continue
-		}
-		if _, found, err := r.twin(v, func(vault.Revision) bool { return true }); err != nil {
-			return err
-		} else if !found {
-			orphans = append(orphans, v.Version)
-		}
-	}
-	if len(orphans) > 0 {
-		kept := r.keptBeside()
-		orphans = slices.DeleteFunc(orphans, func(version item.ID) bool { return kept[version] })
-	}
-	if len(orphans) == 0 {
-		return nil
-	}
-	// While the next text is held, the copy goes on as a deletion, or an older text would be current, or nothing would be left to follow.
-	heads := idsOf(r.heads())
-	if _, held := r.held.Load(r.group); held && slices.ContainsFunc(heads, func(head item.ID) bool { return slices.Contains(orphans, head) }) {
-		if _, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), heads); err != nil {
-			return err
-		}
-	}
-	_, err := r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
 	return err
 }

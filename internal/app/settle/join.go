@@ -92,6 +92,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 
 // split applies rule 1. A resolution, or the start of a conflict copy, is no
 // edit if it only repeats what was deleted: two devices dealt with one conflict.
+// If an edit stays, so does the deleted text that it had not seen, or what was cut before the deletion would come back.
 func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 	for _, id := range versions {
 		switch d, err := j.load(id); {
@@ -107,12 +108,14 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 	if len(live)+len(deletions) == 0 {
 		return nil, nil, errNoHeads
 	}
+	var last []*draft
 	for _, deletion := range deletions {
 		for _, id := range deletion.Parents[:min(len(deletion.Parents), MaxHeads)] {
 			deleted, err := j.load(id)
 			if err != nil {
 				continue
 			}
+			last = append(last, deleted)
 			live = slices.DeleteFunc(live, func(d *draft) bool {
 				if len(d.Parents) == 1 {
 					return false
@@ -120,6 +123,15 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 				same, _ := j.sameState(d, deleted) // in doubt, the version stays
 				return same
 			})
+		}
+	}
+	for _, deleted := range last {
+		var seen []item.ID
+		for _, d := range live {
+			seen = append(seen, d.Version)
+		}
+		if len(live) > 0 && len(live) < MaxHeads && !deleted.Deleted && !j.history.Includes(seen, []item.ID{deleted.Version}) {
+			live = append(live, deleted)
 		}
 	}
 	return live, deletions, nil

@@ -1,0 +1,122 @@
+package guests
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// heldVersion is a version of the original that waits for consent.
+type heldVersion struct {
+	version  item.ID
+	warnings []schema.Warning
+}
+
+// passOn writes the original's current text into the copy.
+func (r *round) passOn(agreed item.ID) error {
+	heads := r.heads()
+	if len(heads) == 0 {
+		return nil
+	}
+	original, err := r.successorOf(heads)
+	if err == nil && original == nil {
+		if err = r.join(r.team, r.Resource, r.settler().Heads(r.team, r.Resource)); err == nil {
+			original, err = r.successorOf(heads)
+		}
+	}
+	if err != nil || original == nil || r.wasDeleted(r.link) { // The deletion may have come during the round.
+		return err
+	}
+	inStep := true
+	for _, head := range heads {
+		if inStep = inStep && !head.Deleted && head.Size == original.Entry.Size; inStep {
+			if inStep, err = r.same(original.Entry.Version, head.Version); err != nil {
+				return err
+			}
+		}
+	}
+	if inStep {
+		r.held.Delete(r.group)
+		return r.join(r.group, r.copyID(), idsOf(heads)) // Two devices may have passed the same text on.
+	}
+	if original.Entry.Version != agreed {
+		if held, err := r.holdBack(original.Entry); held || err != nil {
+			return err
+		}
+	}
+	r.held.Delete(r.group)
+	_, err = r.Vault.Put(r.ctx, r.group, vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}, original)
+	return err
+}
+
+// successorOf opens the original's current version, unless that is concurrent with the twins of some versions of the copy.
+// Written on top of those, it would take their words away.
+func (r *round) successorOf(theirs []vault.Revision) (*vault.Reader, error) {
+	current, err := r.Vault.Open(r.team, r.Resource, item.ID{})
+	if err == nil {
+		err = r.loadOurs() // It may be newer than the round.
+	}
+	if err != nil || len(current.Entry.Heads) < 2 {
+		return current, err
+	}
+	included := map[item.ID]bool{current.Entry.Version: true}
+	for _, v := range slices.Backward(r.ours) {
+		for _, parent := range v.Parents {
+			included[parent] = included[parent] || included[v.Version]
+		}
+	}
+	for _, v := range theirs {
+		_, within, errWithin := r.twin(v, func(ours vault.Revision) bool { return included[ours.Version] })
+		_, beside, errBeside := r.twin(v, func(ours vault.Revision) bool { return !included[ours.Version] && !ours.SetAside })
+		if err := errors.Join(errWithin, errBeside); err != nil || beside && !within {
+			return nil, err
+		}
+	}
+	return current, nil
+}
+
+// holdBack reports whether a version is an earlier draft, or has metadata that the copy's latest text lacks.
+func (r *round) holdBack(version vault.Entry) (bool, error) {
+	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version {
+		return true, nil
+	}
+	if earlier, err := r.isEarlier(version.Version); err != nil {
+		return false, err
+	} else if earlier {
+		r.held.Store(r.group, heldVersion{version.Version, []schema.Warning{earlierDraft}})
+		return true, nil
+	}
+	found, err := r.examine(r.ctx, version)
+	if err != nil || len(found) == 0 {
+		return false, err
+	}
+	for _, v := range slices.Backward(r.theirs) {
+		if v.Deleted || v.SetAside || v.Locked {
+			continue
+		}
+		known, err := r.examine(r.ctx, vault.Entry{Scope: r.group, Resource: r.copyID(), Version: v.Version})
+		if err != nil {
+			return false, err
+		}
+		found = slices.DeleteFunc(found, func(w schema.Warning) bool { return slices.Contains(known, w) })
+		break
+	}
+	if len(found) > 0 {
+		r.held.Store(r.group, heldVersion{version.Version, found})
+	}
+	return len(found) > 0, nil
+}
+
+// examine returns what a version would tell a new reader besides its words.
+func (s *Service) examine(ctx context.Context, version vault.Entry) ([]schema.Warning, error) {
+	content, err := s.Vault.Open(version.Scope, version.Resource, version.Version)
+	if err != nil {
+		return nil, err
+	}
+	return s.Disclosure.Guard().Findings(ctx, content)
+}

@@ -1,0 +1,89 @@
+package peer_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/tools/testnet"
+)
+
+// branch has the editor's device write some texts in a row on an earlier version of the story, as an editor that has yet to see the later ones does.
+func (s sharedStory) branch(t *testing.T, from string, texts ...string) {
+	t.Helper()
+	at, v := located(t, s.editor, storyDoc), s.editor.Running.Guests.Vault
+	parent := must(item.ParseID(from))(t)
+	for _, text := range texts {
+		parent = must(v.Put(t.Context(), at.Scope, vault.Write{Resource: at.Resource, Parents: []item.ID{parent}}, strings.NewReader(text)))(t).Version
+	}
+}
+
+func (s sharedStory) tend(t *testing.T) {
+	t.Helper()
+	testnet.Eventually(t, "a round", func() error { return s.editor.Running.Guests.Tend(t.Context(), located(t, s.editor, storyDoc)) })
+}
+
+func TestAColleaguesConcurrentSaveTakesNoWordsFromAGuest(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	s.reporter.Stop()
+	shared := must(s.editor.Stat(t.Context(), testnet.Doc(storyDoc)))(t).Version
+	s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)
+	s.editor.AwaitText(storyDoc, sharedText+"\nFour.\n")
+	s.branch(t, shared, "Zero\n\n"+sharedText, "Zero.\n\n"+sharedText)
+	s.tend(t)
+	s.gus.AwaitText(s.copy, "Zero.\n\n"+sharedText+"\nFour.\n")
+	for _, v := range must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t) {
+		if text := string(must(s.gus.ReadAll(t.Context(), testnet.Doc(s.copy), v.Version))(t)); text != sharedText && !strings.Contains(text, "Four") {
+			t.Errorf("the guest was given %q", text)
+		}
+	}
+}
+
+func TestAnOldDraftThatIsEditedAfterTheShareIsHeld(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Read)
+	s.reporter.Stop()
+	log := must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t)
+	s.branch(t, log[1].Version, "Ines told us so.\n", "Ines told us so today.\n")
+	s.tend(t)
+	s.awaitHeld(t)
+	s.editor.Write(storyDoc, "Ines told us so today.\n\nMore follows.\n", client.Saved)
+	s.tend(t)
+	s.awaitHeld(t)
+	s.wantNeverSent(t, "Ines")
+}
+
+func TestAGuestsEditWinsOverADeletionAndKeepsTheCutBeforeIt(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	s.editor.Stop()
+	s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)
+	s.reporter.Write(storyDoc, "Two.\n\nThree.\n", client.Saved)
+	must(s.reporter.Remove(t.Context(), testnet.Doc(storyDoc), client.WriteOptions{}))(t)
+	s.editor.Start()
+	s.reporter.AwaitText(storyDoc, "Two.\n\nThree.\n\nFour.\n")
+	s.awaitEnd(t)
+	until(t, "the copy to go", func() bool { return len(must(s.editor.List(t.Context(), s.group, client.ListOptions{}))(t)) == 0 })
+}
+
+func TestAnAdminWithoutHistoryErasesAVersionFromTheGuestsCopyToo(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Read)
+	cy, hal := testnet.Device(t, "cy", s.hosts...), testnet.Device(t, "hal", s.hosts...)
+	must(cy.Join(ctx, must(s.editor.Grant(ctx, client.GrantRequest{Who: cy.Self.Card, Scope: "paper", Level: client.Admin, NoHistory: true}))(t).Link))(t)
+	cy.AwaitText(storyDoc, sharedText)
+	s.editor.Stop()
+	shared := must(cy.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: hal.Self.Card, Level: client.Read}))(t)
+	must(hal.Join(ctx, shared.Link))(t)
+	his := sharedStory{gus: hal, copy: shared.Group + ":story.md"}
+	slip := cy.Write(storyDoc, "Ines again.\n", client.Saved)
+	hal.AwaitText(his.copy, "Ines again.\n")
+	cy.Write(storyDoc, "Somebody.\n", client.Saved)
+	hal.AwaitText(his.copy, "Somebody.\n")
+	must(cy.Erase(ctx, eraseOf(storyDoc, slip.Version)))(t)
+	until(t, "the version to leave the copy", func() bool { return len(must(hal.Log(ctx, testnet.Doc(his.copy)))(t)) == 2 })
+	his.wantNeverSent(t, "Ines")
+}

@@ -1,0 +1,9 @@
+# A guest's edit that crossed a deletion was shown to nobody
+
+- **Found by** a model tester.
+- **How it showed.** The edit was in no list of the team's. The copy that held it stayed live, so an admin who came later read the deleted story.
+- **Cause.** Nothing was taken into a deleted document.
+- **Fix.** It is taken in, and wins over the deletion as a colleague's edit does. The share stays ended.
+- **The same kind.** An edit that won over a deletion dropped the edits that had come just before the deletion, so a name that was cut came back. The deleted text is now one side of the join.
+- **Test.** `TestAGuestsEditWinsOverADeletionAndKeepsTheCutBeforeIt`.
+- **Cost.** If an earlier release left such an edit, its document comes back after the upgrade.
