@@ -256,7 +256,7 @@ func (p *Peer) wireParts(kept tables) {
 		Holder:     func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
 	}
 	*p.Documents = documents.Service{
-		Device: p.device, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Moving: kept.moves, Vault: p.vault, TypingSlack: p.config.TypingSlack,
+		Device: p.device, Home: p.home, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Moving: kept.moves, Vault: p.vault, TypingSlack: p.config.TypingSlack,
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Publishing: p.Publishing,
 	}

@@ -8,11 +8,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure"
+	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/moves"
@@ -34,6 +36,7 @@ import (
 // Service has the operations on documents.
 type Service struct {
 	Device   *identity.Device
+	Home     *home.Home
 	Node     *replicate.Node
 	Role     mesh.Role
 	Settling *settle.Watcher
@@ -53,6 +56,8 @@ type Service struct {
 	Publishing *publishing.Service
 
 	writing await.Locks[documentKey]
+	// remembering is held while an import is noted.
+	remembering sync.Mutex
 }
 
 // The two modes that the API tells apart.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"harborline/internal/app/audience"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/progress"
@@ -20,10 +22,8 @@ import (
 	"harborline/schema"
 )
 
-const outdated = "its document has since been changed on another device. To replace that text, put this file by itself"
-
 // Import writes many files as bulk traffic, then waits for them all. A file
-// that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it would undo another device's change.
+// that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it would undo what has happened to its document since.
 func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
 	wait, err := progress.NewWait(opts)
 	if err != nil {
@@ -41,15 +41,22 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	if err := s.Arrival.AwaitDocuments(ctx, in, unknown); err != nil {
 		return schema.Imported{}, err
 	}
+	_, earlier, err := s.loadImports(in.ID)
+	if err != nil {
+		return schema.Imported{}, err
+	}
+	judge := importJudge{s, in, earlier, s.Node.Eraser.ErasedIn(in.Space, in.ID)}
 	var (
 		mu       sync.Mutex
 		versions []item.ID
+		written  []importedFile
 	)
 	out := schema.Imported{State: schema.Replicated, Documents: []schema.Written{}}
-	done := func(entry vault.Entry) {
+	done := func(entry vault.Entry, hash uint64) {
 		mu.Lock()
 		defer mu.Unlock()
 		versions, out.Documents = append(versions, entry.Version), append(out.Documents, describe.Written(entry))
+		written = append(written, importedFile{nameprint(entry.Path), fingerprint(hash), entry.Resource})
 	}
 	leaveOut := func(path, reason string) {
 		mu.Lock()
@@ -70,7 +77,9 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 		}
 	}
 	passed := s.Disclosure.Guard().PassAll(ctx, in, opts.Consent, s.allBesideEarlier(in, named), &out.Removed)
-	if err := s.Vault.Import(ctx, in, s.readAhead(ctx, in, passed, done, leaveOut), done); err != nil {
+	err = judge.write(ctx, passed, done, leaveOut)
+	s.Life.LogFailure("remembering an import", s.rememberImport(in.ID, written))
+	if err != nil {
 		if len(versions) == 0 {
 			return schema.Imported{}, err
 		}
@@ -90,35 +99,41 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	return out, opts.Explain(out.State, out.Trouble)
 }
 
-// readAhead turns files that come one after another into files that can be
-// sealed in parallel, by holding each in memory. A large file is instead
-// written as it arrives, so that memory does not follow its size.
-func (s *Service) readAhead(ctx context.Context, in vault.Scope, files iter.Seq2[schema.File, error], done func(vault.Entry), leaveOut func(path, reason string)) iter.Seq2[vault.File, error] {
-	return func(yield func(vault.File, error) bool) {
+// write seals files that come one after another in parallel, by holding each in memory.
+// A large file is instead written as it arrives, so that memory does not follow its size.
+func (j importJudge) write(ctx context.Context, files iter.Seq2[schema.File, error], done func(_ vault.Entry, hash uint64), leaveOut func(path, reason string)) error {
+	return j.Vault.Import(ctx, j.in, func(yield func(vault.File, error) bool) {
 		for file, err := range files {
-			next, content := vault.File{Path: file.Path, Time: file.Time, Mode: plainMode}, file.Content
+			next, hash := vault.File{Path: file.Path, Time: file.Time, Mode: plainMode}, xxhash.New()
 			if file.Executable {
 				next.Mode = ExecutableMode
 			}
-			next.Outdated = func() { leaveOut(file.Path, outdated) }
-			next.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
+			next.Done = func(entry vault.Entry) { done(entry, hash.Sum64()) }
+			next.Check = func(over item.ResourceID) error {
+				reason, err := j.whyLeftOut(candidate{file.Path, file.Time, file.Size, hash.Sum64()}, over)
+				if err != nil || reason == "" {
+					return err
+				}
+				leaveOut(file.Path, reason)
+				return vault.ErrLeftOut
+			}
 			switch {
 			case err != nil:
 			case file.Size > maxBufferedFile:
-				alone := func(yield func(vault.File, error) bool) { yield(next, nil) }
-				if err = s.Vault.Import(ctx, in, alone, done); err == nil {
+				next.Open = func() (io.ReadCloser, error) { return io.NopCloser(io.TeeReader(file.Content, hash)), nil }
+				if err = j.Vault.Import(ctx, j.in, func(yield func(vault.File, error) bool) { yield(next, nil) }); err == nil {
 					continue
 				}
 			default:
 				data := make([]byte, max(0, file.Size))
-				_, err = io.ReadFull(file.Content, data)
+				_, err = io.ReadFull(io.TeeReader(file.Content, hash), data)
 				next.Open = func() (io.ReadCloser, error) { return buffered{bytes.NewReader(data)}, nil }
 			}
 			if !yield(next, err) || err != nil {
 				return
 			}
 		}
-	}
+	})
 }
 
 // buffered is a file in memory. Unlike [io.NopCloser], it lets the chunker see the length.

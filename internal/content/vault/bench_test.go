@@ -94,7 +94,7 @@ func BenchmarkImport(b *testing.B) {
 					return
 				}
 			}
-		}, nil))
+		}))
 		r.check(r.owner.node.Sync(b.Context()))
 		b.ReportMetric(20_000/time.Since(start).Seconds(), "files/s")
 		r.owner.restart()

@@ -268,17 +268,17 @@ func TestImportIsCompleteAndRepeatable(t *testing.T) {
 			t.Fatal(err)
 		}
 		const n = 300
+		reported := 0
 		files := func(yield func(File, error) bool) {
 			for i := range n {
 				open := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(noise(byte(i), 30*i))), nil }
-				if !yield(File{Path: fmt.Sprint("dir/", i), Open: open}, nil) {
+				if !yield(File{Path: fmt.Sprint("dir/", i), Open: open, Done: func(Entry) { reported++ }}, nil) {
 					return
 				}
 			}
 		}
-		reported := 0
 		for range 2 {
-			r.check(r.owner.Import(t.Context(), r.root, files, func(Entry) { reported++ }))
+			r.check(r.owner.Import(t.Context(), r.root, files))
 		}
 		r.settle()
 		if versions := reader.count(r.root, item.Version); reported != 2*n || versions != n {
@@ -289,7 +289,7 @@ func TestImportIsCompleteAndRepeatable(t *testing.T) {
 		}
 		err := r.owner.Import(t.Context(), r.root, func(yield func(File, error) bool) {
 			yield(File{Path: "gone", Open: func() (io.ReadCloser, error) { return nil, os.ErrPermission }}, nil)
-		}, nil)
+		})
 		if !errors.Is(err, os.ErrPermission) || len(r.owner.paths(r.root)) != n {
 			t.Errorf("an unreadable file: %v", err)
 		}

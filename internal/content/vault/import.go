@@ -1,21 +1,19 @@
 package vault
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
 )
 
 // File is one document of an Import.
@@ -25,17 +23,19 @@ type File struct {
 	Time time.Time
 	// Open may be called while other files are still being read.
 	Open func() (io.ReadCloser, error)
-	// Outdated, if set, is called in place of a write that would undo another device's change. The import goes on.
-	Outdated func()
+	// Check, if set, can refuse a file that has been read. It is told which document that would change, or zero for a new one.
+	Check func(over item.ResourceID) error
+	// Done, if set, is told what the file has become. Those of one import are called one at a time.
+	Done func(Entry)
 }
 
-var errOutdated = errors.New("the file is from before another device's change")
+// ErrLeftOut is for a File's Check to refuse it with, and let the import go on.
+var ErrLeftOut = errors.New("left out")
 
 // Import writes many files, in parallel and behind live edits. A file that
 // equals its document's current version adds none, so an import that failed can
-// be run again. It stops at the first error. If done is set it is called for
-// each file, one at a time.
-func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, error], done func(Entry)) error {
+// be run again. It stops at the first error.
+func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, error]) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(workers())
 	var reporting sync.Mutex
@@ -48,16 +48,15 @@ func (v *Vault) Import(ctx context.Context, in Scope, files iter.Seq2[File, erro
 				return err
 			}
 			entry, err := v.importFile(running, in, file)
-			if errors.Is(err, errOutdated) {
-				file.Outdated()
+			if errors.Is(err, ErrLeftOut) {
 				return nil
 			} else if err != nil {
 				return fmt.Errorf("import %q: %w", file.Path, err)
 			}
-			if done != nil {
+			if file.Done != nil {
 				reporting.Lock()
 				defer reporting.Unlock()
-				done(entry)
+				file.Done(entry)
 			}
 			return nil
 		})
@@ -79,54 +78,20 @@ func (v *Vault) importFile(ctx context.Context, in Scope, file File) (Entry, err
 			return document.Written{}, err
 		}
 		defer content.Close()
-		overtaken, changed, err := e.overtaken(file)
+		written, err := e.draft().Write(content)
 		if err != nil {
-			return document.Written{}, err
-		}
-		source, sum := io.Reader(content), sha256.New()
-		if len(overtaken) > 0 {
-			source = io.TeeReader(content, sum)
-		}
-		written, err := e.draft().Write(source)
-		if err != nil || e.base == nil {
 			return written, err
 		}
-		same := written.Content.Same(e.base.Content)
-		if same && e.listed() == nil && e.meta.Mode == e.base.Mode {
-			return written, errUnchanged
+		var over item.ResourceID
+		if e.base != nil {
+			if written.Content.Same(e.base.Content) && e.listed() == nil && e.meta.Mode == e.base.Mode {
+				return written, errUnchanged
+			}
+			over = e.base.item.Resource
 		}
-		isFile := func(r Revision) bool { return r.Size == written.Content.Size() && e.mayHaveSum(r, sum.Sum(nil)) }
-		if !same && (!file.Time.IsZero() && file.Time.Before(changed) || slices.ContainsFunc(overtaken, isFile)) {
-			return written, errOutdated
+		if file.Check != nil {
+			err = file.Check(over)
 		}
-		return written, nil
+		return written, err
 	})
-}
-
-// overtaken returns the versions before the last that another device wrote, and when that was written.
-// A file is outdated if it equals one of them. Its date speaks for those that have been erased or thinned.
-func (e *edit) overtaken(file File) (before []Revision, changed time.Time, _ error) {
-	if file.Outdated == nil || e.base == nil {
-		return nil, changed, nil
-	}
-	log, err := e.s.v.Log(e.s.Scope, e.base.item.Resource)
-	for i, r := range slices.Backward(log) {
-		if r.Author != e.s.v.me && !r.SetAside {
-			return log[:i], r.Written, nil
-		}
-	}
-	return nil, changed, err
-}
-
-// mayHaveSum reports whether a version's content has a SHA-256 sum, or cannot be read here.
-func (e *edit) mayHaveSum(r Revision, sum []byte) bool {
-	if r.Deleted || r.Locked {
-		return false
-	}
-	hash := sha256.New()
-	content, err := e.s.v.Open(e.s.Scope, e.base.item.Resource, r.Version)
-	if err == nil {
-		_, err = content.WriteTo(hash)
-	}
-	return err != nil || bytes.Equal(hash.Sum(nil), sum)
 }

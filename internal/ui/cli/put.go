@@ -154,7 +154,7 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 			e.note("Left out %q: %s", file.Path, file.Reason)
 		}
 		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest imported", count(len(imported.LeftOut), "name")).
-			WithHint("rename those that need it or make them readable, and run this again")
+			WithHint("each has its reason above; deal with that, and run this again or put the file by itself")
 	}
 	result := struct {
 		client.Imported
