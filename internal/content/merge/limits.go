@@ -9,8 +9,8 @@ const (
 	maxIndent = 64
 	// maxAbbreviationBytes is more than any word that could be an abbreviation.
 	maxAbbreviationBytes = 32
-	// maxAbbreviation is the most letters in a word that may be an abbreviation which no list has.
-	maxAbbreviation = 7
+	// Whole words are listed up to maxListed letters. One of under minWhole is too often short for another, as "man." is.
+	maxListed, minWhole = 7, 4
 	// maxSharers is how many new sentences may have a word that is still to tell which of them rewords an old one.
 	maxSharers = 64
 	// maxAnchorDepth bounds how often a gap between anchors is searched for more.

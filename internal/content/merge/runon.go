@@ -11,7 +11,7 @@ import (
 
 // "He told the Calif. Senate" and "He told Smith. Police came" look alike, and no list has every
 // abbreviation. Nor does any tell "the dep. Prime Minister" from "the dock. Police came". So a stop ends a sentence for sure only
-// after a word that is known to be whole, or before a word that begins sentences and is no name.
+// after a word that is known to be whole and is too long to stand for many others, or before a word that begins sentences and is no name.
 
 // openers are such words, in English, German, French, Spanish and Norwegian.
 var openers = strings.Fields(`a after also although an and another as at because before both but by despite during each for from he her here his how however
@@ -35,18 +35,36 @@ func mayRunOn(first, gap, second string) bool {
 	next, _ := utf8.DecodeRuneInString(second)
 	length := utf8.RuneCountInString(word)
 	switch {
-	case word == "" || stop == '.' && (length > maxAbbreviation || slices.Contains(dates, word)):
+	case word == "" || stop == '.' && (length > maxListed && hasEnding(word) || slices.Contains(dates, word)):
 		return false
 	case unicode.IsUpper(initial):
 	case stop != '.':
 		return false
 	case slices.Contains(shortForms, word) || unicode.IsLetter(initial) && (unicode.IsDigit(next) || unicode.Is(unicode.Sc, next)):
 		return true
-	case !unicode.IsLower(initial) || strings.ContainsFunc(word, unicode.IsDigit) || isWhole(word):
+	case !unicode.IsLower(initial) || strings.ContainsFunc(word, unicode.IsDigit):
+		return false
+	case isWhole(word) && (length >= minWhole || hasEnding(word) || slices.Contains(openers, word)):
 		return false
 	}
-	opening, _, spaced := strings.Cut(strings.TrimLeftFunc(second, unicode.IsPunct), " ")
-	return !spaced || !slices.Contains(openers, strings.ToLower(strings.TrimSuffix(opening, ",")))
+	return !opensSentence(second)
+}
+
+// nameStarts are the openers that also begin names, as in "The Times". In German every noun has a capital, so that says nothing.
+var nameStarts = strings.Fields(`a an el los one the two un une`)
+
+func opensSentence(text string) bool {
+	opening, rest, spaced := strings.Cut(strings.TrimLeftFunc(text, unicode.IsPunct), " ")
+	opening = strings.ToLower(strings.TrimSuffix(opening, ","))
+	next, _ := utf8.DecodeRuneInString(rest)
+	return spaced && slices.Contains(openers, opening) && (!unicode.IsUpper(next) || !slices.Contains(nameStarts, opening))
+}
+
+// endings are those of whole words. A word is shortened by cutting its ending off.
+var endings = strings.Fields(`a e i o u y al an ant ard ct ed en ent er ght ic ing ip ist on or ort ous rs ns ts ds ls es ys gs ms ks ss`)
+
+func hasEnding(word string) bool {
+	return slices.ContainsFunc(endings, func(ending string) bool { return len(word) > len(ending)+1 && strings.HasSuffix(word, ending) })
 }
 
 //go:embed words.txt
