@@ -307,7 +307,7 @@ func TestANewFileThatAFullDiskCutShortIsNotSent(t *testing.T) {
 
 func TestAStoreThatIsFetchedBackSlowlyRemovesNoFile(t *testing.T) {
 	want := files{}
-	for i := range 60 { // They are listed long before their content is here.
+	for i := range 300 { // They are listed long before their content is here.
 		content := make([]byte, 30_000)
 		must(rand.Read(content))
 		want[fmt.Sprint(i)] = string(content)
@@ -316,7 +316,7 @@ func TestAStoreThatIsFetchedBackSlowlyRemovesNoFile(t *testing.T) {
 	bob.Wipe()
 	line := new(testnet.Network)
 	bob.Config.Network = line
-	lift := line.Throttle(25_000)
+	lift := line.Throttle(100_000)
 	bob.onIO(func(op folder.Op, name string) error {
 		if op == folder.OpMove {
 			t.Errorf("%s was taken away", name)

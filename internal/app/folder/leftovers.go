@@ -87,9 +87,12 @@ func mayBeRsyncs(base string) bool {
 	return match != nil && strings.ContainsFunc(match[1], func(r rune) bool { return !unicode.IsLower(r) })
 }
 
-// isRsyncs reports whether a file has both the name and the mode of one that rsync is receiving, or has left behind.
+// randomEnd follows an extension, and has a capital after a small letter, as no word or date has.
+var randomEnd = regexp.MustCompile(`^\..+\..+\.\w*[a-z]\d*[A-Z]\w*$`)
+
+// isRsyncs reports whether a file is one that rsync is receiving, or has left behind. Just before it renames one, only the name can tell.
 func isRsyncs(base string, info fs.FileInfo) bool {
-	return mayBeRsyncs(base) && info.Mode().Perm()&0o077 == 0
+	return mayBeRsyncs(base) && (info.Mode().Perm()&0o077 == 0 || randomEnd.MatchString(base))
 }
 
 // whyLeftOut is [whyNoFile] for a file whose neighbours can be seen.

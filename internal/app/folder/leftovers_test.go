@@ -10,13 +10,13 @@ import (
 func TestWorkWithTheNameOfALeftoverIsSentOrListed(t *testing.T) {
 	_, ann, bob := pair(t, files{"story/one.md": "1"})
 	resource := ann.stat("story/one.md").Resource
-	sent := files{"cases/4913/filing.pdf": "a", "4913": "b", "#metoo#/notes.md": "c", "drafts~/one.md": "d", "Report.part/one.md": "e", "~$/x": "f", ".env.backup": "l", ".notes.2026Q1": "n"}
-	listed := files{"Report 2.part": "g", "~$100 budget.txt": "h", "._notes.md": "i", "code/.git/config": "j", ".harborline-notes": "k"}
+	sent := files{"cases/4913/filing.pdf": "a", "4913": "b", "#metoo#/notes.md": "c", "drafts~/one.md": "d", "Report.part/one.md": "e", "~$/x": "f", ".env.backup": "l", ".notes.2026Q1": "n", ".list.csv.Draft2": "o"}
+	listed := files{"Report 2.part": "g", "~$100 budget.txt": "h", "._notes.md": "i", "code/.git/config": "j", ".harborline-notes": "k", ".list.csv.Ab12Cd": "m"}
 	bob.save(sent)
 	bob.save(listed)
-	check(t, os.WriteFile(bob.path(".list.csv.Ab12Cd"), []byte("m"), 0o600)) // as rsync makes it
+	check(t, os.WriteFile(bob.path(".list.csv.Draft3"), []byte("p"), 0o600)) // as rsync makes it
 	bob.rename("story", "story~")
-	for _, name := range []string{"Report 2.part", "~$100 budget.txt", "._notes.md", "code/.git", ".harborline-notes", ".list.csv.Ab12Cd"} {
+	for _, name := range []string{"Report 2.part", "~$100 budget.txt", "._notes.md", "code/.git", ".harborline-notes", ".list.csv.Ab12Cd", ".list.csv.Draft3"} {
 		bob.awaitProblem(client.ProblemSkipped, name)
 	}
 	sent["story~/one.md"] = "1"
@@ -73,10 +73,10 @@ func TestTwoFilesWhoseNamesFoldAlikeAreBothKept(t *testing.T) {
 
 func TestAFileThatIsStillReceivedUnderRsyncsNameIsNoDocument(t *testing.T) {
 	_, ann, bob := pair(t, files{"list.csv": "name"})
-	file := must(os.Create(bob.path(".list.csv.Ab12Cd")))
+	file := must(os.Create(bob.path(".list.csv.AB12CD")))
 	must(file.WriteString("name, Robin"))
-	bob.awaitProblem(client.ProblemInUse, ".list.csv.Ab12Cd")
-	bob.rename(".list.csv.Ab12Cd", "list.csv")
+	bob.awaitProblem(client.ProblemInUse, ".list.csv.AB12CD")
+	bob.rename(".list.csv.AB12CD", "list.csv")
 	check(t, file.Close())
 	settle(files{"list.csv": "name, Robin"}, ann, bob)
 	ann.wantDocuments("list.csv")

@@ -67,6 +67,10 @@ func (f *folder) endRestore() (bool, error) {
 		f.wakeAt(over())
 		return false, nil
 	}
+	if f.restore.generation < f.index.generation && f.gitWroteMarker() {
+		f.restore, f.shuffled = nil, true
+		return true, f.renewMarker()
+	}
 	undid := generations{f.restore.generation, f.index.generation}
 	if err := f.putBackUndone(); err != nil {
 		return false, err

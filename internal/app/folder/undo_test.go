@@ -1,9 +1,9 @@
 package folder_test
 
 import (
+	"maps"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"harborline/client"
@@ -45,7 +45,7 @@ func TestASearchAndReplaceOverAFolderIsNoBackup(t *testing.T) {
 // Each file has been dealt with before the next is copied.
 func TestABackupUndoesNothingHoweverSlowlyItIsCopied(t *testing.T) {
 	_, ann, bob := pair(t, files{"redacted": "Robin told us.", "extended": "It rained.", "deleted": "Call Robin.", "own": "Kim told us.", "dropped": "Call Kim."})
-	old := ann.backUp()
+	old, first := ann.backUp(), ann.stat("dropped").Resource
 	want := files{"redacted": "A clerk told us.", "extended": "It rained. Ships waited.", "own": "A porter told us."}
 	bob.save(files{"redacted": want["redacted"], "extended": want["extended"]})
 	bob.remove("deleted")
@@ -66,10 +66,7 @@ func TestABackupUndoesNothingHoweverSlowlyItIsCopied(t *testing.T) {
 	ann.Start()
 	settle(want, ann, bob)
 	bob.wantVersions("redacted", 2)
-	docs := must(bob.List(t.Context(), "news", client.ListOptions{Deleted: true}))
-	if docs = slices.DeleteFunc(docs, func(d client.Document) bool { return strings.HasPrefix(d.Path, "dropped") }); len(docs) != len(want)+1 {
-		t.Errorf("the documents are %+v", docs)
-	}
+	bob.wantDocuments(append(slices.Collect(maps.Keys(want)), "deleted", "dropped", "dropped (deleted "+first[:8]+")")...) // It came back as a new document.
 }
 
 func TestAFileThatBringsBackWhatAColleagueTookOutIsHeld(t *testing.T) {
