@@ -7,10 +7,12 @@
 **Cause.** A file with the bytes of an earlier version began a restore if two other files were rewritten within two seconds.
 
 **Fix.** Rewriting alone no longer begins a restore. That takes the marker, an old date, or a deleted file that comes back with the rest. Otherwise the change is judged by what it would do (`folder/undo.go`): it is sent, unless it brings back words that another device took out, and then it is held.
-Checking out an older commit in which the marker was committed is a backup byte for byte, and is still taken for one. Telling them apart by the marker's times in git's index was tried and undone:
+Checking out an older commit in which the marker was committed is a backup byte for byte, so only git can tell them apart (`folder/checkout.go`). Its index must have the marker's time, and its log a checkout or a reset that ended just then. The index alone was tried and undone:
 a model tester showed that `git status`, which a shell's prompt runs, records the same times, and a real backup then undid a redaction for everyone.
+`git restore .` leaves no line in that log, and a checkout that takes over two seconds leaves it too late. Both are still taken for a backup, which destroys nothing.
+A backup without its marker is, byte for byte and date for date, what an edit back to the earlier text leaves, so no rule can tell those.
 
-**Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`, `TestACheckoutThatBringsAnOlderMarkerIsAnEdit`.
+**Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`, `TestACheckoutThatBringsAnOlderMarkerIsAnEdit`, `TestABackupUndoesNothingThoughGitLooksAtIt`.
 
 **Cost.** Changing a colleague's wording back by hand, to exactly an earlier version, now needs `folder allow`.
 

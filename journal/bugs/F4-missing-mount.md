@@ -13,3 +13,4 @@ A mount that the folder has never seen, as at the first start after an upgrade, 
 **Test.** `TestAMissingMountDeletesNothing`, `TestAMountThatWasNeverSeenDeletesNothing`.
 
 **Cost.** One `statx` for each directory in a scan. Bind mounts are recognised from Linux 5.8, once a scan has seen them mounted. An unseen mount's files are downloaded into its mount point. If that has gone too, or has files of its own, it cannot be told from a deletion.
+Fetching back every missing directory at the first start after an upgrade would cover it, but would undo the far commoner real deletion.
