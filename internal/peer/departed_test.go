@@ -128,3 +128,33 @@ func TestWhatAnOwnerChoseAfterARetirementOutranksTheRetiredDevicesWord(t *testin
 		t.Errorf("the limit is %d days, and the owner's name for the group holds: %t", days, named("neutral"))
 	}
 }
+
+func TestALimitThatWasLiftedOfflineOutlastsChangesThatHadNotSeenIt(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	laptop := linkedDevice(t, n.editor)
+	keep := func(p *testnet.Peer, days int) {
+		must(p.SetRetention(ctx, client.Retention{Space: "paper", Days: days}))(t)
+	}
+	keeps := func(days int) {
+		t.Helper()
+		for _, p := range []*testnet.Peer{n.editor, laptop} {
+			until(t, fmt.Sprint("a limit of ", days), func() bool { limit, err := p.Retention(ctx, "paper"); return err == nil && limit.Days == days })
+		}
+	}
+	keep(n.editor, 365)
+	keeps(365)
+	laptop.Stop()
+	keep(n.editor, 90)
+	keep(n.editor, 1)
+	n.editor.Stop()
+	n.host.Stop()
+	n.reporter.Stop()
+	n.intern.Stop()
+	keep(laptop.Start(), 0)
+	n.host.Start()
+	n.editor.Start().Write("paper:after", "It follows the limits.", client.Saved)
+	laptop.AwaitText("paper:after", "It follows the limits.")
+	keeps(0)
+	keep(n.editor, 7)
+	keeps(7)
+}

@@ -87,3 +87,28 @@ func TestAnAdminWithoutHistoryErasesAVersionFromTheGuestsCopyToo(t *testing.T) {
 	until(t, "the version to leave the copy", func() bool { return len(must(hal.Log(ctx, testnet.Doc(his.copy)))(t)) == 2 })
 	his.wantNeverSent(t, "Ines")
 }
+
+func TestAnEndThatDoesNotCountEndsNoShare(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Read)
+	s.editor.Write("paper:later.md", "It follows the share.", client.Replicated)
+	s.reporter.AwaitText("paper:later.md", "It follows the share.")
+	s.reporter.Stop()
+	must(s.editor.Revoke(ctx, client.RevokeRequest{Who: s.reporter.Self.Person, Scope: "paper"}))(t)
+	others := []*testnet.Peer{s.hosts[0], s.editor, s.gus}
+	for _, p := range others {
+		p.Stop()
+	}
+	at := located(t, s.reporter.Start(), storyDoc)
+	must(s.reporter.Remove(ctx, testnet.Doc(storyDoc), local))(t)
+	_ = s.reporter.Running.Guests.Tend(ctx, at) // it must give up
+	if shares := must(s.reporter.Shares(ctx, client.Doc{Scope: "paper"}))(t); len(shares) != 1 {
+		t.Errorf("with no word from the hosts, the shares are %+v", shares)
+	}
+	for _, p := range others {
+		p.Start()
+	}
+	until(t, "the writer to learn of the removal", func() bool { return len(must(s.reporter.Blobs(ctx))(t)) == 0 })
+	s.editor.Write(storyDoc, "Still for Gus.\n", client.Saved)
+	s.gus.AwaitText(s.copy, "Still for Gus.\n")
+}

@@ -2,12 +2,14 @@ package guests
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Any writer can delete a shared document, and only an admin can end its share. So an admin's device signs
@@ -63,10 +65,51 @@ func (s *Service) prepareEnd(l link, grants []authority.Grant) error {
 	return err
 }
 
-// endAsWriter hands in a share's revocations if its document has been deleted, moved away or erased.
-func (s *Service) endAsWriter(l link) error {
-	current, _ := s.Vault.Stat(l.team, l.Resource, item.ID{}) // one that has yet to arrive has not ended
-	if (!current.Deleted || !s.wasDeleted(l)) && s.Vault.Trail(l.original()).Fate != vault.FateErased {
+// hasEnded reports whether a share's document has been deleted, moved away or erased. It returns any version that deleted it.
+func (s *Service) hasEnded(l link) (deletion item.ID, ended bool) {
+	if current, _ := s.Vault.Stat(l.team, l.Resource, item.ID{}); current.Deleted && s.wasDeleted(l) { // one that has yet to arrive has not ended
+		return current.Version, true
+	}
+	return item.ID{}, s.Vault.Trail(l.original()).Fate == vault.FateErased
+}
+
+// awaitEnd waits until the hosts have what ended a document, and this device has every removal that could void it.
+func (s *Service) awaitEnd(ctx context.Context, l link, deletion item.ID) error {
+	if !s.Node.Freshness(l.team.Space, l.team.ID).State.Current() {
+		return errNotCurrent
+	}
+	ctx, cancel := context.WithTimeout(ctx, cutsWait)
+	defer cancel()
+	if deletion != (item.ID{}) {
+		if _, err := s.Node.Writes.Await(ctx, l.team.Space, deletion, replicate.Saved); err != nil {
+			return errNotCurrent
+		}
+	}
+	decided := func(p replicate.Progress) bool { return p.Confirmed || p.Refused || p.Disputed }
+	for _, p := range s.Node.Eraser.Erasures(l.team.Space) {
+		if p.Scope == l.team.ID && p.Resource == l.Resource {
+			if p, _ := s.Node.Eraser.AwaitErasure(ctx, l.team.Space, p.Scope, p.Erasure, decided); !decided(p) {
+				return errNotCurrent
+			}
+		}
+	}
+	if s.Node.AwaitCuts(ctx, l.team.Space, l.team.ID) != nil {
+		return errNotCurrent
+	}
+	return nil
+}
+
+// endAsWriter hands in a share's revocations once its document has ended for everyone. They cannot be taken back.
+func (s *Service) endAsWriter(ctx context.Context, l link) error {
+	deletion, ended := s.hasEnded(l)
+	if !ended || len(s.grantsOf(l)) == 0 {
+		return nil
+	} else if err := s.awaitEnd(ctx, l, deletion); err != nil {
+		return err
+	}
+	if level, _ := s.Catalog.LevelIn(l.team); level < authority.Write { // an unknown space gives no rights
+		return nil
+	} else if still, ended := s.hasEnded(l); !ended || still != deletion { // The change is an event.
 		return nil
 	}
 	ready := s.readyEnds(l)

@@ -150,7 +150,7 @@ func (s *Service) Tend(ctx context.Context, at locate.Document, named ...item.ID
 // The copy is erased with the document, wherever that has been moved to since.
 func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID) error {
 	if !s.mayTend(l.team) {
-		return s.endAsWriter(l)
+		return s.endAsWriter(ctx, l)
 	}
 	if err := s.turns.Lock(ctx, l.Resource); err != nil {
 		return err

@@ -1,6 +1,10 @@
 package note
 
-import "fmt"
+import (
+	"fmt"
+
+	"harborline/internal/identity"
+)
 
 // Retention limits how long superseded versions are kept. An owner writes it on the space itself.
 type Retention struct {
@@ -8,12 +12,15 @@ type Retention struct {
 	Days uint32 `cbor:"1,keyasint,omitempty"`
 	// Revision grows with each change, so that no clock picks the limit.
 	Revision uint64 `cbor:"2,keyasint,omitempty"`
+	// By is the device that first said it, and Seen has the latest revision by each that it knew then. Earlier releases wrote neither.
+	By   identity.DeviceID            `cbor:"3,keyasint,omitzero"`
+	Seen map[identity.DeviceID]uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Topic implements [Note]. Each word has a topic of its own, so a device that has forgotten what it said cannot replace that with an older word.
 // Earlier releases wrote them all under that of the zero value.
 func (r Retention) Topic() string {
-	if r == (Retention{}) {
+	if r.Revision == 0 && r.Days == 0 {
 		return "retention"
 	}
 	return fmt.Sprintf("retention/%d/%d", r.Revision, r.Days)

@@ -7,6 +7,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/schema"
 )
 
@@ -28,6 +29,7 @@ func (s *Service) limit(space authority.SpaceID) (note.Retention, error) {
 
 // inForce returns the latest word of an owner. That of a device which is no longer an owner's can lift or lengthen
 // a limit, but not set or shorten one: nothing shows that it was written in time, and what a limit erases is gone.
+// Of words that were written apart, the one that keeps most counts.
 func inForce(g *authority.Graph, words []word) (latest note.Retention) {
 	var former, unnumbered []word
 	for _, w := range words {
@@ -44,16 +46,33 @@ func inForce(g *authority.Graph, words []word) (latest note.Retention) {
 			unnumbered = append(unnumbered, w)
 		}
 	}
+	outlived := func(w word) bool {
+		return slices.ContainsFunc(unnumbered, func(later word) bool { return !g.OwnerAt(w.Author, slices.Concat(w.Heads, later.Heads)) })
+	}
 	least := latest.Revision
 	for _, w := range former {
-		outlived := slices.ContainsFunc(unnumbered, func(later word) bool { return !g.OwnerAt(w.Author, slices.Concat(w.Heads, later.Heads)) })
-		if !outlived && w.Note.Revision >= least && w.Note.Revision < note.RevisionBound {
+		if !outlived(w) && w.Note.Revision >= least && w.Note.Revision < note.RevisionBound {
 			if latest.Revision = max(latest.Revision, w.Note.Revision); w.Note.KeepsMore(latest) {
 				latest.Days = w.Note.Days
 			}
 		}
 	}
+	for _, w := range traceable(g, words) {
+		seen := slices.ContainsFunc(words, func(later word) bool {
+			return g.IsOwner(later.Author) && later.Note.Seen[w.Note.By] >= w.Note.Revision
+		})
+		if !seen && !outlived(w) && w.Note.KeepsMore(latest) {
+			latest.Days = w.Note.Days
+		}
+	}
 	return latest
+}
+
+// traceable returns the words of which it can be told whether another was written knowing them.
+func traceable(g *authority.Graph, words []word) []word {
+	return slices.DeleteFunc(slices.Clone(words), func(w word) bool {
+		return w.Note.By != w.Author || w.Note.Days > maxKeepDays || w.Note.Revision >= note.RevisionBound || !g.OwnerAt(w.Author, w.Heads)
+	})
 }
 
 // Adopt repeats a limit that another of this owner's devices has set. That shows it to have been set in time, so it outlasts that device.
@@ -69,7 +88,7 @@ func (s *Service) Adopt(space authority.SpaceID) error {
 	own, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
 		limit = inForce(g, words)
 		return limit.Days != 0 && slices.ContainsFunc(words, func(w word) bool {
-			return w.Note == limit && g.IsOwner(w.Author) && g.SamePerson(w.Author, s.Catalog.Device.ID())
+			return w.Note.Topic() == limit.Topic() && g.IsOwner(w.Author) && g.SamePerson(w.Author, s.Catalog.Device.ID())
 		}), nil
 	})
 	if !own {
@@ -105,11 +124,20 @@ func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Re
 	req.Space = space.String()
 	s.setting.Lock()
 	defer s.setting.Unlock()
-	old, err := s.limit(space)
+	words, err := s.words(space)
 	if err != nil {
 		return req, err
 	}
-	if err := s.Catalog.WriteNote(catalog.RootOf(space), note.Retention{Days: uint32(req.Days), Revision: old.Revision + 1}); err != nil {
+	next := note.Retention{Days: uint32(req.Days), By: s.Catalog.Device.ID(), Seen: map[identity.DeviceID]uint64{}}
+	if err := s.Node.Graph(space, func(g *authority.Graph) {
+		next.Revision = inForce(g, words).Revision + 1
+		for _, w := range traceable(g, words) {
+			next.Seen[w.Author], next.Revision = max(next.Seen[w.Author], w.Note.Revision), max(next.Revision, w.Note.Revision+1)
+		}
+	}); err != nil {
+		return req, err
+	}
+	if err := s.Catalog.WriteNote(catalog.RootOf(space), next); err != nil {
 		return req, err
 	}
 	return req, s.Node.Sync(ctx)
