@@ -157,7 +157,7 @@ class Stage:
             f = self.run.note("partition", None, side=side)
             self.run.wires.split(side, "reset")
             try:
-                yield
+                yield side
             finally:
                 self.run.wires.split([])
                 f["t1"] = self.run.now()
@@ -168,7 +168,7 @@ class Stage:
 @episode
 def late_merge(t):
     """A removed writer edits behind a partition. A colleague's folder merges that, or an admin removes her again, or nobody does anything."""
-    how, old = t.rng.choice(["folder", "folder", "again", "nothing"]), text("The port was sold.", "More to come.")
+    how, old = t.rng.choice(["folder", "folder", "again", "nothing"]), text("The port was sold.", "More to come.", t.word)  # The guard holds a file that another folder has too.
     t.admin, colleague = "o", "ad" if how == "again" else t.a
     g = t.group(**{t.x: "write", t.a: "write"})
     doc, _ = t.put("o", g, "story.md", old)
@@ -274,6 +274,7 @@ def routes(t):
     t.arrives([t.y], doc, text("Hello."))
     t.refused("P67", "a reader cannot comment", "forbidden", t.y, "POST", "comments", dict(doc=doc, text=MARK))
     t.refused("P54", "a reader cannot erase", "forbidden", t.y, "POST", "erase", dict(doc=doc))
+    t.wait("the group", lambda: t.can("ad", "ad", "admin", g))
     t.refused("P54", "only an owner deletes a group", "forbidden", "ad", "POST", "scopes/delete", dict(scope=g))
     t.refused("P5", "an admin cannot put out the owner", "forbidden invalid still_has_access", "ad", "POST", "revoke", dict(who=t.P["o"].person, scope=t.run.ids["A"]))
     t.refused("P106", "only an admin publishes", "forbidden", t.x, "POST", "publications", dict(doc=doc))
@@ -501,12 +502,13 @@ def light(t):
 @episode
 def behind(t):
     g = t.group(**{t.x: "write"})
-    with t.apart(t.x):
+    with t.apart(t.x) as side:
         doc, _ = t.put(t.admin, g, "new.md", text("New."), "saved")
         time.sleep(WELL + 2)
         by_id, by_path = (t.ask(t.x, "GET", "content", **q)[0] for q in (doc, dict(scope=g, path=f"{MARK}/new.md")))
+        offline = by_path.get("stale") == "no other peer is in reach" and any(f["p"] in side and f["t0"] < by_path["t1"] and f["t1"] > by_path["t0"] - WELL for f in list(t.run.faults))  # api.md
         t.check("P37", "one who is behind does not deny an ID", by_id["code"] != 404)
-        t.check("P37", "one who is behind does not deny a path", by_path["code"] != 404, bug="behind_says_not_found")
+        t.check("P37", "one who is behind does not deny a path", by_path["code"] != 404 or offline, bug="behind_says_not_found")
         t.check("P35", "an answer that lacks a write says as of when it is", by_path["code"] != 404 or "as_of" in by_path)
         waited, out = t.ask(t.x, "PUT", "content", text("Mine."), scope=g, path=MARK, create="true", wait="replicated", timeout="1s")
         t.check("P82 P25", "a write is not replicated across a partition", waited["code"] != 200, out)

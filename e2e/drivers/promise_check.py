@@ -1297,7 +1297,9 @@ class Judge:
             elif e["op"] == "blobs" and e["code"] == 200:
                 last, before[name] = before.get(name), e
                 if last and last["gen"] == e["gen"]:  # the earliest that it can have been sent
-                    sent = [(w, max(last["t0"], w["t0"]), True) for w in filter(None, map(owner.get, e["new"])) if w["p"] != name]
+                    # What came during a pause waits in the socket, and can be stored just after the first poll that follows it.
+                    since = min([last["t0"]] + [f["t0"] for f in self.during(name, last["t0"] - 1, last["t0"], "stop")])
+                    sent = [(w, max(since, w["t0"]), True) for w in filter(None, map(owner.get, e["new"])) if w["p"] != name]
             for w, t, got in sent if name not in HOSTS else []:
                 s, text = w["scope"], f"{e['op']} gave {self.story(w)}" + f" from {e.get('source')}" * ("source" in e)
                 given = self.at(self.given[s[0]], e["t1"])
