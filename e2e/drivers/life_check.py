@@ -160,7 +160,7 @@ class Life:
                         if code == 200 and (out not in share.may or out not in [v.text for v in doc.versions]):
                             yield f"P13 P52 reads {out[:20]} of {doc.path}, which is earlier or erased"
                 if share.open and doc.versions[-1].text in share.may and [ask(device, "content", scope=share.scope, resource=c["resource"])[1] for c in listed] != [doc.versions[-1].text]:
-                    yield f"P13 lacks the current text of {doc.path}"
+                    yield f"P13 lacks the current text of {doc.path}: {brief(ask(device, 'documents', scope=share.scope)[1])}"
 
     def agree(self, name, differences):
         """The device that is away may have the only key, so it returns before anything is held against the others."""
@@ -384,7 +384,7 @@ class Life:
     def revoke(self):
         person = self.pick(p for p in self.people if p.grants and p is not self.owner and self.free(p, removal=True))
         scope = self.pick(person.grants) if self.level(person, "paper") < ADMIN else "paper"
-        self.do(self.actor(lambda p: self.over(p, person))[1], "revoke", person.id, self.scopes[scope], "--keep-invitees", "--yes")
+        self.do(self.actor(lambda p: self.over(p, person))[1], "revoke", person.id, self.scopes[scope], "--keep-invitees", "--yes", ok=(int(scope == "g" and self.routed(person)),))
         person.touched = time.time()
         person.grants = {s: g for s, g in person.grants.items() if scope not in (s, "paper")}
 
@@ -505,8 +505,9 @@ class Life:
     @step(3)
     def restart(self):
         device = self.pick([d for p in self.people + [self.guest] for d in p.devices if d not in self.asleep] + self.hosts + ([self.away.device] * 4 if self.away else []))
-        self.say(f"{device.name} is killed and started")
-        device.kill()
+        gently = self.away and device is self.away.device and not self.away.wrote  # A kill takes what it has just received, which the model counts on.
+        self.say(f"{device.name} is {'stopped' if gently else 'killed'} and started")
+        device.stop() if gently else device.kill()
         device.start()
 
     @step(1)
@@ -570,7 +571,7 @@ class Life:
         person, device = self.actor(lambda p: p.grants or p is self.owner)
         docs = [d for d in self.docs if d.there and not d.origin and self.level(person, d.scope) >= WRITE]
         taken = self.rng.sample(docs, min(len(docs), 2))
-        self.away = Thing(person=person, device=device, taken=taken, docs=copy.deepcopy(taken), works=self.rng.random() < 0.8, changed=None, began=time.time())
+        self.away = Thing(person=person, device=device, taken=taken, docs=copy.deepcopy(taken), works=self.rng.random() < 0.8, changed=None, wrote=False, began=time.time())
         self.away.readers = [(p, s) for p in self.people for s in self.scopes if self.level(p, s)]
         self.away.left = [(d, d.versions[-1].at) for d in self.docs if d.there]
         time.sleep(1)
@@ -586,6 +587,7 @@ class Life:
         online, self.docs, self.alone = self.docs, self.away.docs, True
         try:
             getattr(self, self.rng.choice(OFFLINE))()
+            self.away.wrote = True
             self.due()
             for person, scope in self.away.readers:  # They have the old key, which is all that she has (documents.md, the second limit).
                 person.may |= {(d.id, v.text) for d in self.docs if d.scope == scope for v in d.versions if v.at > self.away.began}
