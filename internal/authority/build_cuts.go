@@ -29,7 +29,7 @@ func (g *Graph) draftRevoke(signer *identity.Device, id RecordID, keepInvitees b
 	if !ok {
 		return Draft{}, forbidden("only an owner, someone up the grant's chain, or for read and write an admin, can revoke it")
 	}
-	d.Target, d.Via, d.Keep = id, via.id(), g.adoptedBelow(e, x)
+	d.Target, d.Via, d.Keep, d.Heritable = id, via.id(), g.adoptedBelow(e, x), true
 	if keepInvitees {
 		d.Keep = append(d.Keep, survivors(x)...)
 	}
@@ -95,7 +95,7 @@ func (g *Graph) Remove(signer *identity.Device, who Audience, from ScopeID, keep
 	}
 	b := batch{g: g}
 	if who.Scope == (ScopeID{}) {
-		d.Person, d.Scope = who.Person, from
+		d.Person, d.Scope, d.Heritable = who.Person, from, true
 		b.removePerson(d, signer, e, grants)
 	} else {
 		for _, x := range grants {

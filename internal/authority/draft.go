@@ -34,6 +34,7 @@ type Draft struct {
 	Learner       bool
 	Until         EndDate
 	OverridesPast bool
+	Heritable     bool
 	Overrides     []RecordID
 	Keep          []RecordID
 	Follows       []RecordID
@@ -79,6 +80,7 @@ type body struct {
 	Until         EndDate      `cbor:"24,keyasint,omitempty"`
 	Learner       bool         `cbor:"25,keyasint,omitempty"`
 	Among         []byte       `cbor:"26,keyasint,omitempty"`
+	Heritable     bool         `cbor:"27,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -94,7 +96,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows), pack(d.Policy.Replaceable)),
 		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
 		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need + d.Policy.Hosts),
-		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among),
+		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among), Heritable: d.Heritable,
 	}
 	if d.Kind == KindSuccession {
 		b.Owners = pack(d.Owners)

@@ -65,7 +65,7 @@ func (g *Graph) Expire(signer *identity.Device, id RecordID) (*Record, error) {
 	if !ok {
 		return nil, forbidden("only a host, or someone who may revoke a grant, can end it")
 	}
-	d.Target, d.Via = x.id(), via.id()
+	d.Target, d.Via, d.Heritable = x.id(), via.id(), true
 	return d.Sign(signer)
 }
 

@@ -67,7 +67,10 @@ func (g *Graph) inheritedRoute(named []*grant, p *person, s *scope, want Level) 
 	if !slices.ContainsFunc(last, func(x *grant) bool { return !x.live() }) {
 		return last
 	}
-	ends := g.firstKillers(named...)
+	ends, heritable := g.firstKillers(named...)
+	if !heritable {
+		return last
+	}
 	stood := func(y *grant) bool { return g.liveInAll(y, ends) && !g.endedBefore(y, named...) }
 	other := routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return stood(y) && heir(y).live() })
 	if other == nil && slices.Equal(last, named) {
@@ -112,7 +115,11 @@ func (g *Graph) lastHeir(x *grant, tried map[*grant]bool, serves func(*grant) bo
 		return x
 	}
 	tried[x] = true
-	last, ends, others := x, g.firstKillers(x), x.tally.grants
+	ends, heritable := g.firstKillers(x)
+	if !heritable && x.level != Hold {
+		return x
+	}
+	last, others := x, x.tally.grants
 	if x.to != nil {
 		others = x.to.grants
 	}
@@ -127,8 +134,8 @@ func (g *Graph) lastHeir(x *grant, tried map[*grant]bool, serves func(*grant) bo
 	return last
 }
 
-// firstKillers returns the past of each cut that kills one of some grants, and follows no other that does.
-func (g *Graph) firstKillers(grants ...*grant) (pasts []view) {
+// firstKillers returns the past of each cut that kills one of some grants, and follows no other that does. It reports whether they are all heritable.
+func (g *Graph) firstKillers(grants ...*grant) (pasts []view, heritable bool) {
 	var at []position
 	for _, x := range grants {
 		for c := range g.killers(x) {
@@ -142,7 +149,7 @@ func (g *Graph) firstKillers(grants ...*grant) (pasts []view) {
 			first, pasts = append(first, c), append(pasts, past)
 		}
 	}
-	return pasts
+	return pasts, !slices.ContainsFunc(g.idsAt(first), func(id RecordID) bool { return !g.Record(id).Heritable() })
 }
 
 // hostGrant returns the grant by which p hosts, or else the last by which they did, or nil.

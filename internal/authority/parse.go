@@ -45,6 +45,7 @@ const (
 	hasUntil
 	hasLearner
 	hasAmong
+	hasHeritable
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -55,8 +56,8 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindDevice:     {hasSpace | hasChain, hasSeen | hasTarget},
 	KindGroup:      {byMember | hasScope, hasSeen | hasVia | hasNonce},
 	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasNonce | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals},
-	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals},
-	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList},
+	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals | hasHeritable},
+	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList | hasHeritable},
 	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
 	KindSetting:    {byMember | hasLease, hasSeen},
 	KindHorizon:    {byMember | hasScope, hasSeen},
@@ -162,7 +163,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		start := s.Offset()
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasAmong) {
+		if !s.Require(field > r.fields && field <= hasHeritable) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -173,7 +174,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasLevel:
 			level = s.Uint()
 			s.Require(level > 0)
-		case hasCanShare, hasNoHistory, hasRelay, hasOverridesPast, hasLearner:
+		case hasCanShare, hasNoHistory, hasRelay, hasOverridesPast, hasLearner, hasHeritable:
 			s.True()
 		case hasChain:
 			rare.chain = filled()

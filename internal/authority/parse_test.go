@@ -192,17 +192,17 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
 		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(), r.OverridesPast(),
-		rare.owners, rare.trustees, rare.need, rare.approvals, EndDate(rare.until), r.Learner(), rare.among,
+		rare.owners, rare.trustees, rare.need, rare.approvals, EndDate(rare.until), r.Learner(), rare.among, r.fields&hasHeritable != 0,
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
 		t.Fatalf("%x was read as %+v", encoded, got)
 	}
 }
 
-// fullBody lacks only the nonce, the person, the target and the scope, since the size of a map of 24 takes a second byte. No kind has so many fields.
+// fullBody lacks only the via, the nonce, the person, the target and the scope, since the size of a map of 24 takes a second byte. No kind has so many fields.
 func fullBody() []byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
-	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), id(4), nil, nil, nil, nil, id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13)})
+	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), nil, nil, nil, nil, nil, id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), true})
 }
 
 func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {
