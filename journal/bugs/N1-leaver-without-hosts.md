@@ -8,8 +8,6 @@
 
 **Fix.** With no hosts, a writer's device vouches for all that it had before a cut which no host could have confirmed. With hosts, a device keeps its view until it is in step with one of them.
 
-**What is left.** A device that restarts while the hosts are out of reach lists that work as set aside until it meets one.
-
 **Tests.** `TestALeaversWorkStaysWhereThereAreNoHostsAnyMore`, `TestALeaversWorkStaysInViewWhileTheHostsAreOutOfReach`.
 
 **Cost.** None.

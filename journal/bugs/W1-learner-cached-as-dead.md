@@ -11,6 +11,8 @@ under its learner's grant, when it is no host, so the answer was no. Once promot
 **Fix.** The answer is now `Graph.Speaks`, and it is asked again after every change that can alter it: a cut, a new host, a record found void or put back in force, and
 a lost record that returns. A host also names the grant that makes it one.
 
+A device that it hit under 0.4.0 is right after the upgrade, as a run on real processes showed: the wrong answer was only in memory.
+
 **Tests.** `TestAHostThatReportedAnErasureAsALearnerIsBelievedWhenItVouches`. Every fault schedule now ends by restarting each member, which must change no document's heads.
 
 **Cost.** One pass over the signers that do not count, when a space gains a host.

@@ -8,7 +8,7 @@
 that it named, so no successor could show that it had the vouch in time.
 
 **Fix.** `Graph.Proof` names the grant that makes a host. For vouches that are already stored, `Graph.CutsEnding` adds the cuts that ended the signer's hosting.
-A host that still has such a vouch from before the dismissal vouches again at its next start. If those hosts have gone too, the story waits under `set-aside`.
+A story that 0.4.0 has already set aside usually stays under `set-aside`, as it did in two runs on real processes. The hosts got the vouch as learners, so their stores have no date for it.
 
 **Test.** `TestADepartedWritersWorkOutlivesGenerationsOfHosts`, which replaces a host every few seconds.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It vouches only along first parents. Erasing a decline that has no other parent is refused, unless the edit goes too.
 
+**A home that it has hit** cannot be mended by the program. An acceptance and a decline have the same parents, and which it was stood only in the erased version. `restore` brings the right text back.
+
 **Test.** `TestErasingADeclineLeavesTheLateEditSetAside`.
 
 **Cost.** After a merge is erased, a departed writer's side of it counts again only if a host knows that it was in time. Otherwise it is set aside for review.

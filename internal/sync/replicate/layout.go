@@ -77,6 +77,9 @@ const (
 	tagAlleged
 	// tagRecordCopy has the Ref of a record's entry that is damaged, and that record as its body.
 	tagRecordCopy
+	// tagViewKept has a scope and a signer that was cut, whose earlier items stay in view until a tagViewEnded for that scope.
+	tagViewKept
+	tagViewEnded
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -143,6 +143,10 @@ func (n *Node) replay() error {
 			put(&s.blobs.pinned, id, r.Bool())
 		case tagJoin:
 			s.routes.seeds = flat.Keys[identity.DeviceID](&r)
+		case tagViewKept:
+			s.recounts.kept.note(r.Key(), r.Rest(), ref)
+		case tagViewEnded:
+			delete(s.recounts.kept.byScope, r.Key())
 		case tagUnchecked:
 			s.unchecked.restore(&r)
 		case tagWitness:

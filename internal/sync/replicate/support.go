@@ -45,9 +45,13 @@ type signer struct {
 	number uint32
 }
 
+func appendSignerKey(b []byte, device identity.DeviceID, grants []authority.RecordID) []byte {
+	return flat.AppendKeys(flat.AppendKey(b, device), grants)
+}
+
 func (sc *scope) signer(it *item.Item) *signer {
 	var buf [128]byte
-	key := flat.AppendKeys(flat.AppendKey(buf[:0], it.Author), it.Grants)
+	key := appendSignerKey(buf[:0], it.Author, it.Grants)
 	sg := sc.bySigner[string(key)]
 	if sg == nil {
 		sg = &signer{device: it.Author, grants: it.Grants}
@@ -167,6 +171,7 @@ func (sc *scope) recount() [][]*entry {
 // recountAndTell recounts, and tells the observer of the documents that changed. Given a test of
 // which items were in time, it first vouches for what those supported and nothing else does.
 func (sc *scope) recountAndTell(inTime func(*entry) bool) {
+	sc.endKeptView()
 	former := sc.recount()
 	if inTime != nil {
 		sc.owesVouches = false
@@ -252,11 +257,11 @@ func (sc *scope) vouchLevel() authority.Level {
 	return authority.None
 }
 
-// retireSigners notes the signers that are no longer live, and reports whether there were any.
-func (sc *scope) retireSigners() (retired bool) {
+// retireSigners notes the signers that are no longer live, and returns them.
+func (sc *scope) retireSigners() (retired []*signer) {
 	for _, sg := range sc.signers {
 		if sg.live && !sc.counts(sg) {
-			sg.live, retired = false, true
+			sg.live, retired = false, append(retired, sg)
 		}
 	}
 	return retired
@@ -297,14 +302,15 @@ func (sc *scope) addSupport() {
 func (s *space) afterCut(revoker bool) {
 	some := false
 	for _, sc := range s.scopes {
-		switch {
-		case !sc.retireSigners() && !sc.heldOver:
+		switch retired := sc.retireSigners(); {
+		case len(retired) == 0 && !sc.heldOver:
 			continue
 		case sc.held && (s.host || revoker && sc.vouchLevel() != authority.None):
 			sc.recountAndTell(sc.inTime())
 		default:
 			sc.staleSupport = true
 			sc.askForVouches()
+			sc.keepView(retired)
 			s.recounts.at = s.wakeIn(recountAfter)
 		}
 		some = true
@@ -334,6 +340,9 @@ func (sc *scope) vouchAgain(docs []*document) {
 
 // resumeVouching follows a start. The last run may have ended before it could vouch.
 func (s *space) resumeVouching() {
+	for _, sc := range s.scopes {
+		sc.resumeKeptView()
+	}
 	s.arrivals.resume()
 	s.evidence.resume()
 	s.vouchForWhatIsSetAside()
@@ -355,6 +364,7 @@ type recounts struct {
 	at time.Time
 	// confirmed is set if one of this device's own cuts has just been.
 	confirmed bool
+	kept      keptViews
 }
 
 func (rc *recounts) tick() {
