@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 )
 
 func TestAVersionThatIsDamagedEverywhereHidesNoLaterOne(t *testing.T) {
@@ -167,5 +168,27 @@ func TestErasingASalvageLeavesNoLaterVersionInDoubtAfterARestart(t *testing.T) {
 	host.restart()
 	if d.w.run(time.Minute); host.node.Eraser.InDoubt(d.id, last.entry.Version) {
 		t.Error("a host that restarts doubts what no other peer does")
+	}
+}
+
+func TestADocumentWhoseVersionsHaveYetToComeIsNotTakenForErased(t *testing.T) {
+	for erased := range 2 {
+		d := newDesk(t, 1)
+		writes := []*write{d.story(d.ann, 100), d.story(d.ann, 100)}
+		d.converge(10 * time.Second)
+		d.w.within(10*time.Second, "the erasure is confirmed", d.erase(d.admin, writes[erased], false).isConfirmed)
+		newcomer, resource := d.w.person("newcomer"), writes[0].entry.Resource
+		d.w.net.withhold = func(from *end, frame []byte) bool {
+			m, ok := decoded[*protocol.Item](frame)
+			return ok && from.other.owner == newcomer && m.Item.Kind == item.Version
+		}
+		d.w.must(d.grant(d.owner, newcomer, d.root, authority.Write))
+		d.w.within(10*time.Second, "the order comes", func() bool { return newcomer.node.Eraser.ErasedIn(d.id, d.root)[resource] })
+		if d.w.run(5 * time.Second); newcomer.node.Eraser.WasErased(d.id, d.root, resource) {
+			t.Errorf("with version %d erased, the newcomer takes the document for erased", erased)
+		}
+		d.w.net.withhold = nil
+		d.w.within(10*time.Second, "the second erasure is confirmed", d.erase(d.admin, writes[1-erased], false).isConfirmed)
+		d.w.within(time.Minute, "nothing is left", func() bool { return newcomer.node.Eraser.WasErased(d.id, d.root, resource) })
 	}
 }

@@ -226,7 +226,22 @@ func (er *Eraser) WasErased(space authority.SpaceID, scope authority.ScopeID, re
 		return false
 	}
 	d := sc.s.documents[resource]
-	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.versions) == 0 && (len(d.whole) > 0 || d.haunted())
+	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.versions) == 0 && (len(d.whole) > 0 || d.erasedOneByOne())
+}
+
+// erasedOneByOne reports whether versions were erased, and the orders name none before or after those that is left. An order can come ahead of such a one.
+func (d *document) erasedOneByOne() (erased bool) {
+	left := func(id item.ID) bool { return d.ghost(id) == nil && d.find(id) == nil }
+	for _, o := range d.orders {
+		if o.Extent != item.Listed || o.stage < hidden {
+			continue
+		}
+		if slices.ContainsFunc(o.Spared, left) || slices.ContainsFunc(o.Targets, func(t item.Target) bool { return slices.ContainsFunc(t.Parents, left) }) {
+			return false
+		}
+		erased = true
+	}
+	return erased
 }
 
 // Fate is what erasures have done to a version.
