@@ -27,9 +27,9 @@ type boot struct {
 type saver struct {
 	*peer
 	at time.Time
-	// hosting is set if it was a host, and disksThen counts the disks that it had lost.
-	hosting   bool
-	disksThen int
+	// hosting is set if it was a host, writing if it could write there, and disksThen counts the disks that it had lost.
+	hosting, writing bool
+	disksThen        int
 	// witness is set if it had lost no disk and knew that. A new host does not, until it has the word of the others.
 	witness bool
 	// heads are those of its records.
@@ -91,7 +91,7 @@ func (p *peer) noteHistory(a replicate.Audit) {
 	case a.Kind == replicate.AuditItem:
 		compared := maps.Clone(p.compared)
 		maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
-		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), p.disks, p.disks == 0 && p.past.witness, slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
+		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), g.DeviceLevel(p.id, a.Scope) >= authority.Write, p.disks, p.disks == 0 && p.past.witness, slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
 	}
 }
 
@@ -116,7 +116,7 @@ func (p *peer) resets(from time.Time) (jumps []time.Duration) {
 }
 
 // knownBefore reports whether the peers can know that a write was saved before a cut: on the word
-// of the peer that saved it, of any host that had it, or of the owner who made the cut.
+// of the peer that saved it, of any host or writer that had it, or of the owner who made the cut.
 func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 	truth, made := r.owner.graphs[r.id], r.watched.madeAt[cut]
 	hosts := truth.HostingAt(cut).Hosts
@@ -128,7 +128,7 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 			return false
 		case p == r.owner && truth.Record(cut).Signer() == p.id && p.disks == 0 && !p.everFilled:
 			return true
-		case !first && !s.hosting || !r.saverRemains(wr, s):
+		case !first && !s.hosting && !s.writing || !r.saverRemains(wr, s) && !(first && r.replacedUnheard(s, cut)):
 			return false
 		case r.leaseFollowed(s, cut, hosts):
 			return true
@@ -153,6 +153,18 @@ func (r *schedule) saverRemains(wr *write, s saver) bool {
 		!slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool {
 			return g.EndedBy != nil && (s.community || g.Level >= authority.Write) && !truth.Covers(s.heads, g.EndedBy.ID)
 		})
+}
+
+// replacedUnheard reports whether a saver was a host at a cut, and the other hosts replaced it before it had voted for that.
+func (r *schedule) replacedUnheard(s saver, cut authority.RecordID) bool {
+	truth := r.owner.graphs[r.id]
+	grants := slices.DeleteFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool { return g.Relay || truth.Record(g.ID).Learner() })
+	if !s.hosting || len(grants) != 1 || grants[0].EndedBy == nil || !slices.Contains(truth.HostingAt(cut).Hosts, s.id) {
+		return false
+	}
+	byPerson := func(id authority.RecordID) bool { return !truth.Record(id).ByHosts() }
+	return !slices.ContainsFunc(truth.CutsEnding(s.id, r.root, []authority.RecordID{grants[0].ID}), byPerson) &&
+		!slices.ContainsFunc(s.past.votes.FirstWith(truth, cut), func(v *votes.Vote) bool { return !v.Covers(truth, grants[0].EndedBy.ID) })
 }
 
 // dateSurvives reports whether some peer still has a date for a write that says enough. Its author has only that of the first receipt.
