@@ -10,6 +10,9 @@ About once in a hundred runs his edit became a conflict copy too. The folder had
 
 **Fix.** Versions that are set aside have had no path (`loadPast`). A pass asks for its level first, and for the freshness after that.
 
+The conflict copy was seen once more, in 300 runs, and has not been reproduced in some 2,000 since. Its name shows that the folder gave up the file's record, which it does only if it finds no version to build on.
+One way there was found by reading: a scope can be current before its keys have come, and a version that could not be opened yet counted as gone. `checkFooting` now waits for those. No test shows that this was the cause.
+
 **Test.** `TestRevocationTakesSyncedFilesAndLeavesUnsentWork`.
 
 **Cost.** None.

@@ -198,13 +198,15 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 		return true, nil
 	}
 	// The scope may have been lost during this pass, and its versions with it.
-	if level, _ := f.access(); level < authority.Read || !f.standing.State.Current() {
+	if level, _ := f.access(); level < authority.Read || !f.standing.State.Current() || !f.caughtUp || f.vault().AwaitsKey(f.scope) {
 		return false, errAwaited
 	}
 	base := r.Anchor
 	if len(entry.Parents) > 0 {
 		base = entry.Parents[0]
-	} else if _, lacks := f.vault().Stat(f.scope, r.Resource, base); lacks != nil || base == (item.ID{}) {
+	} else if _, lacks := f.vault().Stat(f.scope, r.Resource, base); base != (item.ID{}) && lacks != nil && !errors.Is(lacks, vault.ErrNotFound) {
+		return false, lacks // What cannot be read yet has not gone.
+	} else if lacks != nil || base == (item.ID{}) {
 		base = f.sureAncestor(r)
 	}
 	if base != r.Version && base != (item.ID{}) {

@@ -161,11 +161,12 @@ func describeHit(doc document, terms []wordindex.Term) (hit schema.Hit, ok bool)
 	if !ok {
 		return hit, false
 	}
-	if entry.Version == doc.version {
-		entry.Path = doc.path
-	} else if _, err := library.Vault.Stat(in, doc.resource, doc.version); err != nil {
-		return hit, false
+	if entry.Version != doc.version {
+		if _, err := library.Vault.Stat(in, doc.resource, doc.version); err != nil {
+			return hit, false
+		}
 	}
+	entry.Path = library.Vault.NameOf(entry) // which changes with no new version, as a namesake comes or goes
 	hit = schema.Hit{
 		Document: library.Finder.DescribeDocument(entry, library.Catalog.AuthorsIn(in.Space)), ScopePath: library.Catalog.ScopePath(in),
 		Snippet: []schema.Span{}, Skipped: doc.skipped, SkippedPart: doc.skippedPart,

@@ -109,6 +109,24 @@ func (v *Vault) lookup(in Scope, name string) (_ Entry, live bool, _ error) {
 	return entry, shown.live(), nil
 }
 
+// NameOf returns the name under which a document's current version is listed. That is not its path if another had the path first.
+func (v *Vault) NameOf(current Entry) string {
+	name := current.Path
+	if s, err := v.scope(current.Scope); err == nil {
+		s.withPaths(func(x *pathIndex) {
+			if _, clashes := x.clashes[current.Path]; !clashes {
+				return
+			}
+			for given, loser := range x.renames() {
+				if loser.resource == current.Resource {
+					name = given
+				}
+			}
+		})
+	}
+	return name
+}
+
 // Namesakes returns the documents that have a path or ended with it, the listed one first.
 func (v *Vault) Namesakes(in Scope, path string) (resources []item.ResourceID) {
 	if s, err := v.scope(in); err == nil {

@@ -79,6 +79,26 @@ func TestAPublishedStorySaysSoUntilItIsDeleted(t *testing.T) {
 	}
 }
 
+func TestATextThatChangesBehindThePublishDialogIsNotPublished(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	n.editor.Write("Courier:dredging.md", sourceName+" spoke.\n", client.Saved)
+	a := open(t, n.editor)
+	a.click("dredging.md")
+	a.click("Publish")
+	a.seeIn("dialog", "Publish for anyone to read?")
+	n.editor.Write("Courier:dredging.md", "A clerk spoke.\n", client.Saved)
+	a.click("Publish")
+	a.seeIn("dialog", "has been changed since")
+	if got := must(n.editor.Publications(t.Context(), ""))(t); len(got) > 0 {
+		t.Fatalf("public: %+v", got)
+	}
+	a.submit("Cancel")
+	a.click("Publish")
+	a.submit("Publish")
+	n.editor.AwaitText("Courier/@public:dredging.md", "A clerk spoke.\n")
+}
+
 func TestCancelDuringASlowPublishPublishesNothing(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)

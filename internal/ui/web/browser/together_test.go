@@ -200,6 +200,17 @@ func TestAReaderWatchesPeopleType(t *testing.T) {
 	reader.see("Read only", "Saved")
 }
 
+// typeAcrossMove types while the draft is moved to Investigations, with no word of that until afterwards.
+func (who typist) typeAcrossMove(n newsroom, after, keys string) {
+	t := who.t
+	who.caretAfter(after)
+	mend := who.cut()
+	must(n.editor.Move(t.Context(), testnet.Doc(draft), testnet.Doc("Courier/Investigations:draft.md"), client.WriteOptions{}))(t)
+	who.press(keys)
+	mend()
+	who.see("What you had typed follows it")
+}
+
 func TestTypingInAMovedDocumentFollowsItAndDoesNotBringItBack(t *testing.T) {
 	t.Parallel()
 	n, ctx := newNewsroom(t), t.Context()
@@ -207,14 +218,13 @@ func TestTypingInAMovedDocumentFollowsItAndDoesNotBringItBack(t *testing.T) {
 	must(n.editor.CreateGroup(ctx, "Courier/Investigations"))(t)
 	n.editor.Share(a.peer, "Courier/Investigations", client.Write)
 	const there = "Courier/Investigations:draft.md"
-	a.caretAfter("One.")
-	must(n.editor.Move(ctx, testnet.Doc(draft), testnet.Doc(there), client.WriteOptions{}))(t)
-	a.see("What you type follows it")
-	a.press(" Two.")
+	a.typeAcrossMove(n, "One.", " Two.")
 	n.editor.AwaitText(there, "One. Two.\n")
+	// Anything more would be saved where the whole space reads it.
+	a.until(inEditor(`view.focus(); return true`))
 	a.press(" Three.")
-	n.editor.AwaitText(there, "One. Two. Three.\n")
-	a.editorReads("One. Two. Three.\n")
+	a.press("z", chromedp.ModifierCtrl)
+	a.editorReads("One. Two.\n")
 	a.seeNo("body", "Not saved")
 	a.seeNo(".badge", "1")
 	a.inspect("moved-while-typing")
@@ -229,10 +239,7 @@ func TestTypingThatCannotFollowAMoveWaitsForReviewUntilTheDocumentIsErased(t *te
 	a := n.typists(t, "One.\n", 0, "Courts desk")[0]
 	must(n.editor.CreateGroup(ctx, "Courier/Investigations"))(t)
 	there := testnet.Doc("Courier/Investigations:draft.md")
-	a.caretAfter("One.")
-	must(n.editor.Move(ctx, testnet.Doc(draft), there, client.WriteOptions{}))(t)
-	a.see("What you type follows it")
-	a.press(" Two.")
+	a.typeAcrossMove(n, "One.", " Two.")
 	b := open(t, n.editor)
 	for _, who := range []*tab{a.tab, b} {
 		who.click("To review")

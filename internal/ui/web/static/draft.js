@@ -84,7 +84,7 @@ export class Draft extends EventTarget {
     return this.unsent && Boolean(this.failure || this.orphaned);
   }
 
-  /** Set while the document is deleted. One that has moved still takes the typing, which the peer passes on. */
+  /** Set while the document is deleted. One that has moved still takes what was typed before the tab knew, which the peer passes on. */
   get orphaned() {
     return Boolean(this.doc.deleted && !this.doc.moved);
   }

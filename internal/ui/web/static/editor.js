@@ -51,7 +51,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
     fill(notes,
       problem && banner('bad', draft.unsent ? `Your latest typing is not saved. ${problem} Keep this tab open.` : problem, draft.unsent && rescue()),
       orphaned && banner('bad', 'Someone deleted this while you were writing. Your text is still here.', button('Bring it back with my text', () => draft.sync({ revive: true })), rescue()),
-      moved && banner('note', ['Someone moved this while you were writing. What you type follows it, or waits under ', link('#/review', 'To review'), ' if it cannot.']),
+      moved && banner('warn', ['Someone moved this, so open it in its new place to go on writing. What you had typed follows it, or waits under ', link('#/review', 'To review'), ' if it cannot.']),
       notice && banner('warn', notices[notice], link(docHref(doc, 'history'), 'Open history', '.button'), button('Dismiss', () => {
         notice = null;
         drawNotes();

@@ -16,6 +16,7 @@ export class Sheet {
   #replica = null;
   #run = new Run();
   #spelling = false;
+  #writable = false;
   #draft;
   #options;
 
@@ -39,14 +40,15 @@ export class Sheet {
     });
   }
 
-  /** Shows the draft's replica, if it is a new one. */
+  /** Shows the draft's replica, if it is a new one. Once the document has moved it takes no more keys: they would be saved for the readers of its old place. */
   bind() {
-    const { replica, text } = this.#draft;
-    if (!replica || replica === this.#replica) return;
-    const { writable } = this.#options;
+    const { replica, text, doc } = this.#draft;
+    const writable = this.#options.writable && !doc.moved;
+    if (!replica || (replica === this.#replica && (writable === this.#writable || this.view.composing))) return;
+    if (!writable) replica.undoer.clear(); // it changes the text behind the field's back
     const untouched = !this.#replica && writable && /^(#.*)?\s*$/.test(text); // only a title, ready to be written
     const caret = untouched ? text.length : this.#replica ? carry(this.view.state.selection.main.head, this.view.state.doc.toString(), text) : 0;
-    [this.#replica, this.#run, this.#draft.caret] = [replica, new Run(), caret];
+    [this.#replica, this.#run, this.#draft.caret, this.#writable] = [replica, new Run(), caret, writable];
     const command = (/** @type {() => unknown} */ action) => () => (action(), true);
     this.#steadily(() => this.view.setState(EditorState.create({
       doc: text,
