@@ -78,6 +78,8 @@ type SpaceStatus struct {
 	Released bool `json:"released,omitempty"`
 	// Damaged names the documents that await repair, by path or else by ID.
 	Damaged []string `json:"damaged,omitempty"`
+	// Unerased names the documents, as SCOPE:PATH, that still have a text which was erased where they were moved from or to.
+	Unerased []string `json:"unerased,omitempty"`
 	// Problems are conditions that need a person's attention, in words.
 	Problems []string `json:"problems,omitempty"`
 }

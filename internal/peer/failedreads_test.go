@@ -10,15 +10,15 @@ import (
 	"harborline/tools/testnet"
 )
 
-// unreadableDisk fails every read while fails is set.
+// unreadableDisk fails every read of which fails says so.
 type unreadableDisk struct {
 	store.FS
-	fails *atomic.Bool
+	fails func() bool
 }
 
 type unreadableFile struct {
 	store.File
-	fails *atomic.Bool
+	fails func() bool
 }
 
 func (d unreadableDisk) Open(name string) (store.File, error) {
@@ -27,7 +27,7 @@ func (d unreadableDisk) Open(name string) (store.File, error) {
 }
 
 func (f unreadableFile) ReadAt(p []byte, off int64) (int, error) {
-	if f.fails.Load() {
+	if f.fails() {
 		return 0, syscall.EMFILE
 	}
 	return f.File.ReadAt(p, off)
@@ -40,7 +40,7 @@ func TestAFailedReadHidesNoPublicCopyFromAWithdrawal(t *testing.T) {
 	n.serves(link, "It names the source.")
 	story := must(n.editor.Stat(ctx, testnet.Doc("paper:story.md")))(t)
 	n.editor.Stop()
-	n.editor.Config.FS = unreadableDisk{store.OS, fails}
+	n.editor.Config.FS = unreadableDisk{store.OS, fails.Load}
 	n.editor.Start()
 	n.editor.AwaitText("paper:story.md", "It names the source.")
 
@@ -52,4 +52,30 @@ func TestAFailedReadHidesNoPublicCopyFromAWithdrawal(t *testing.T) {
 	fails.Store(false)
 	must(n.editor.Withdraw(ctx, request))(t)
 	n.serves(link, "")
+}
+
+// Each read of the request fails in its turn.
+func TestAFailedReadHidesNoPublicCopyFromAnErasureOrAMove(t *testing.T) {
+	n, ctx, untilFailure := newPaper(t), t.Context(), new(atomic.Int64)
+	newSpace(t, n.editor, "archive", n.host)
+	n.editor.Write("paper:story.md", "It names the source.", client.Replicated)
+	n.publish("paper:story.md")
+	n.editor.Stop()
+	n.editor.Config.FS = unreadableDisk{store.OS, func() bool { return untilFailure.Add(-1) == 0 }}
+	n.editor.Start().AwaitText("paper:story.md", "It names the source.")
+
+	for read := range int64(40) {
+		untilFailure.Store(read + 1)
+		told, err := n.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("paper:story.md"), DryRun: true})
+		if err == nil && len(told.Withdrawn) == 0 {
+			t.Errorf("if read %d fails, the preview of an erasure is %+v", read, told)
+		}
+	}
+	for read := range int64(40) {
+		untilFailure.Store(read + 1)
+		moved, err := n.editor.Move(ctx, testnet.Doc("paper:story.md"), testnet.Doc("archive:story.md"), confirmed)
+		if err == nil && moved.Takedown == nil {
+			t.Errorf("if read %d fails, a move is silent about the public copy", read)
+		}
+	}
 }

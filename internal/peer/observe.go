@@ -62,6 +62,9 @@ func (p *Peer) observeVault(e vault.Event) {
 	if e.Kind == vault.Erased || e.Scope.ID == e.Scope.Space.Public() { // Neither changes a trail.
 		p.originals.Review(e.Scope.Space)
 	}
+	if e.Kind == vault.Erased && p.node.Eraser.WasErased(e.Scope.Space, e.Scope.ID, e.Resource) {
+		p.erased.Review(e.Scope.Space)
+	}
 	p.pinned.Handle(e)
 	p.folders.HandleVault(e)
 	p.everyday().searching.HandleVault(e)

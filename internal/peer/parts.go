@@ -75,6 +75,7 @@ type parts struct {
 	guestKeeper *guests.Keeper
 	originals   *trails.Watcher
 	pinned      *trails.Watcher
+	erased      *trails.Watcher
 	Erasing     *erasing.Service
 	Retention   *retention.Service
 	Following   *following.Service
@@ -99,6 +100,7 @@ func newParts() parts {
 		guestKeeper: guests.NewKeeper(shares),
 		originals:   trails.NewWatcher(),
 		pinned:      trails.NewWatcher(),
+		erased:      trails.NewWatcher(),
 		Self:        new(self.Self),
 		ownList:     new(ownlist.List),
 		catalog:     new(catalog.Catalog),
@@ -215,7 +217,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Access = access.Service{
 		Device: p.device, Counters: p.counters, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
-		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting,
+		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting, Moving: kept.moves,
 		Holder: func(space authority.SpaceID) *access.Service { return p.holder(space).Access },
 		Guests: p.Guests.Readers,
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/trails"
 	"harborline/internal/base/await"
 )
@@ -14,6 +15,11 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
+	p.watchTrails(p.erased, "noting erased documents' histories", leftovers.Finder{Catalog: p.catalog}.NoteHistories)
+	for _, space := range p.node.Spaces() {
+		p.erased.Review(space)
+	}
+	p.life.LogFailure("repeating erasures under a new key", p.Devices.RepeatErasures(ctx))
 	p.AccessLog.Clerk.Resume()
 	p.life.LogFailure("listing withdrawn invitations", p.Invitations.ListWithdrawals())
 	p.Spaces.ForgetIntroductions()

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMoveThatCrossedAnErasureListsNothing`.
 
-**Cost.** The copy is deleted and not erased, so its text stays in the history there: the eraser may have seen both documents and meant to keep one. It is listed for a moment.
+**Cost.** The copy is deleted and not erased, so its text stays in the history there: the eraser may have seen both documents and meant to keep one. It is listed for a moment. [Its admins are asked to erase it](erasure-stops-at-a-move.md).

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMoveIsFollowedAfterItsFirstVersionIsErased`.
 
-**Cost.** If the mover has no version left there, the old history is only named. The old place's admins are still not asked when the eraser has no right there.
+**Cost.** If the mover has no version left there, the old history is only named. Where the eraser has no right at the old place, [its admins are asked](erasure-stops-at-a-move.md).

@@ -6,4 +6,5 @@
 - **Fix.** `Vault.WithEveryRead` fails a search during which any read failed. A withdrawal, the takedown before a deletion and the background withdrawal search under it. The last is tried again.
 - **Test.** `TestAFailedReadHidesNoPublicCopyFromAWithdrawal`, which covers the first of those.
 - **Cost.** A read that fails elsewhere on the device at that moment also refuses the request.
-- **Left.** Guests' copies, and what `mv` and `erase` say about copies in other spaces, do not use it yet.
+- **The same elsewhere.** `erase` and `mv` look for public copies under it, and for guests' copies and groups, before they change anything. If a read fails later in an erasure, it says that a copy may have been overlooked.
+  `TestAFailedReadHidesNoPublicCopyFromAnErasureOrAMove` fails each read in turn. The guests' half has no test.

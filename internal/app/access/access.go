@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/joining"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
@@ -44,6 +45,7 @@ type Service struct {
 	Names    *naming.Resolver
 	Ledger   *records.Ledger
 	Hosting  *hosting.Service
+	Moving   *moves.Open
 
 	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
 	Holder func(space authority.SpaceID) *Service

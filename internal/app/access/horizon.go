@@ -34,6 +34,9 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 		if opening.Same && !s.Vault.LacksInventory(in) { // The new grant may come to be their only one, and must not rest on that.
 			continue
 		}
+		if err := s.awaitMoves(ctx, in, asked.Add(arrival.JoinWait)); err != nil {
+			return err
+		}
 		// What is still on its way may be a deletion.
 		whole := func(r freshness.Report) bool { return arrival.Settled(r) && !r.HistoryToCome }
 		if r := s.Arrival.AwaitReport(in, asked.Add(arrival.JoinWait), whole); r.HistoryToCome || r.State == freshness.Fetching || r.State == freshness.FetchingRecords {
@@ -45,6 +48,15 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 		} else if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// awaitMoves fails unless this device's moves out of a scope end in time. Until its copy is saved, a moved document is listed where it was, for every reader.
+func (s *Service) awaitMoves(ctx context.Context, in vault.Scope, deadline time.Time) error {
+	if s.Life.Poll(ctx, time.Until(deadline), func() bool { return !s.Moving.AnyLeaving(in) }); s.Moving.AnyLeaving(in) {
+		return schema.Errorf(schema.CodeUnavailable, "nothing was granted: a document that you moved out of %s is still there until its copy is saved, and would be opened too", s.Catalog.ScopePath(in)).
+			WithHint("try again once this device has reached the hosts of the place that you moved it to")
 	}
 	return nil
 }

@@ -62,9 +62,19 @@ func (c *Catalog) GuestGroup(scope vault.Scope) *GuestGroup {
 	known := &c.catalogEntry(scope.Space).guestGroups
 	group, read := known.Load(scope.ID)
 	if !read {
-		group, _ = known.LoadOrStore(scope.ID, c.readGuestGroup(scope))
+		if c.Vault.WithEveryRead(func() { group = c.readGuestGroup(scope) }) == nil {
+			group, _ = known.LoadOrStore(scope.ID, group)
+		} else {
+			c.catalogEntry(scope.Space).paths.Delete(scope.ID)
+		}
 	}
 	return group.(*GuestGroup)
+}
+
+// isGuestGroup fails if a failed read may have hidden that a scope is one.
+func (c *Catalog) isGuestGroup(scope vault.Scope) (is bool, _ error) {
+	err := c.Vault.WithEveryRead(func() { is = c.GuestGroup(scope) != nil })
+	return is, err
 }
 
 func (c *Catalog) readGuestGroup(scope vault.Scope) *GuestGroup {
@@ -144,8 +154,8 @@ func guestCopyPath(team string, held schema.GuestCopy) string {
 
 // CheckNotGuestGroup refuses to put anything new in a guest group, where the team would never see it.
 func (c *Catalog) CheckNotGuestGroup(scope vault.Scope, what string) error {
-	if c.GuestGroup(scope) == nil {
-		return nil
+	if is, err := c.isGuestGroup(scope); !is {
+		return err
 	}
 	return schema.Errorf(schema.CodeForbidden, "only the shared document's text passes between a guest and the team, and %s would not", what).
 		WithHint("write it in the document, or send it another way")
@@ -153,8 +163,8 @@ func (c *Catalog) CheckNotGuestGroup(scope vault.Scope, what string) error {
 
 // CheckNotGuestCopy refuses to do with a guest's copy what would leave it, or a copy of it, out of its original's reach.
 func (c *Catalog) CheckNotGuestCopy(scope vault.Scope, done string) error {
-	if c.GuestGroup(scope) == nil {
-		return nil
+	if is, err := c.isGuestGroup(scope); !is {
+		return err
 	}
 	return schema.Errorf(schema.CodeForbidden, "this is a guest's copy, which cannot be %s", done).WithHint("the team can do that with their own document")
 }

@@ -161,7 +161,7 @@ func (s *Service) ReplaceKeyAfter(ctx context.Context, req schema.RecoveryReques
 	}
 	// Their acceptances would be sealed to the old key.
 	withdrawing := s.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(invitations.Invitation) bool { return true })
-	if err := cmp.Or(withdrawing, s.Node.Sync(ctx)); err != nil {
+	if err := cmp.Or(withdrawing, s.Node.Sync(ctx), s.listPendingErasures()); err != nil {
 		return schema.Device{}, err
 	}
 	if err := s.Home.SetDevice(successor); err != nil {

@@ -129,6 +129,9 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	if err := cmp.Or(s.Names.Require(at.Scope, authority.Write), s.Catalog.CheckNotGuestGroup(to, anotherDocument)); err != nil {
 		return vault.Entry{}, err
 	}
+	if _, err := s.Publishing.Publications().AllCopies(at.Doc()); err != nil { // What becomes of those has to be told.
+		return vault.Entry{}, err
+	}
 	if old, ok := s.Publishing.Publications().Claimed(at.Doc()); ok && !old.Deleted && old.Scope != at.Scope && to == publication.ScopeOf(to.Space) {
 		return vault.Entry{}, schema.Errorf(schema.CodeExists, "this document is public already, as %q", old.Path).
 			WithHint("`harborline publish` updates that copy, at the same link")

@@ -108,18 +108,16 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 	j := s.begin(progress.Patient(ctx, time.Duration(req.Timeout)), at.Scope, req.DryRun)
 	j.out.Resource, j.out.Path = at.Resource.String(), req.Doc.Path
 	only, err := s.versionsMeant(at, req)
-	if err == nil {
-		err = s.checkNotGuestCopy(at, only)
-	}
 	var twins []item.ID
 	if err == nil {
-		twins, err = s.Guests.Twins(j.ctx, at, only)
+		twins, err = j.findGuestCopies(at, only)
 	}
-	if err == nil {
-		err = j.erase(at, only)
-	}
-	if err == nil {
-		j.eraseGuestCopies(at, twins...)
+	if err == nil && s.Vault.WithEveryRead(func() {
+		if err = j.erase(at, only); err == nil {
+			j.eraseGuestCopies(at, twins...)
+		}
+	}) != nil {
+		j.stays("any copy that was overlooked, since some of this device's store could not be read meanwhile")
 	}
 	if errors.Is(err, replicate.ErrNotAlone) {
 		err = schema.Errorf(schema.CodeForbidden, "%q has other people's work in it, so only an admin can erase this", input.Clip(req.Doc.String())).
@@ -272,7 +270,10 @@ func (j *job) deleteScope(top vault.Scope) error {
 	for _, in := range published {
 		for _, doc := range j.Node.Latest.Documents(in.Space, in.ID) {
 			at := locate.Document{Scope: in, Resource: doc.Resource}
-			if j.Publishing.Publications().IsPublicElsewhere(at.Doc()) {
+			var elsewhere bool
+			if err := j.Vault.WithEveryRead(func() { elsewhere = j.Publishing.Publications().IsPublicElsewhere(at.Doc()) }); err != nil {
+				return err
+			} else if elsewhere {
 				foreign = append(foreign, at)
 			} else if whole && in != public {
 				continue

@@ -1,6 +1,7 @@
 package erasing
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/app/catalog"
@@ -19,6 +20,16 @@ func (s *Service) checkNotGuestCopy(at locate.Document, only []item.ID) error {
 	}
 	return schema.Errorf(schema.CodeForbidden, "nothing was erased: this is a guest's copy, and all that is written in it is passed on to the team's document").
 		WithHint("save the text without those words, and have an admin of the team erase the version there; that erases it here too")
+}
+
+// findGuestCopies comes before an erasure, and returns the guests' versions that it will have to reach. It fails if a failed read may have hidden one.
+func (j *job) findGuestCopies(at locate.Document, only []item.ID) (twins []item.ID, err error) {
+	unread := j.Vault.WithEveryRead(func() {
+		if err = j.checkNotGuestCopy(at, only); err == nil && len(j.Guests.GroupsOf(at)) > 0 {
+			twins, err = j.Guests.Twins(j.ctx, at, only)
+		}
+	})
+	return twins, cmp.Or(err, unread)
 }
 
 // eraseGuestCopies carries an erasure into the guests' copies of a document, so that the request waits for that too.

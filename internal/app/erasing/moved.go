@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
@@ -18,16 +19,9 @@ import (
 // movedInto returns the deleted documents that say they went on as another, in every scope that this device reads, and those that are about to.
 func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
 	if j.moves == nil {
-		j.moves = map[item.ResourceID][]vault.Entry{}
-		for _, space := range j.Node.Spaces() {
-			for _, id := range j.Catalog.ReadableScopes(space) {
-				deleted, _ := j.Vault.ListDeleted(vault.Scope{Space: space, ID: id}) // a scope that was just lost has none
-				for _, old := range deleted {
-					if old.Action == document.MovedAway {
-						j.moves[old.Successor] = append(j.moves[old.Successor], old)
-					}
-				}
-			}
+		var err error
+		if j.moves, err = (leftovers.Finder{Catalog: j.Catalog}).Departures(); err != nil {
+			j.stays("any history that a move left behind, which could not be looked for")
 		}
 	}
 	earlier := slices.Clip(j.moves[resource])

@@ -122,10 +122,19 @@ func (s *Service) List(text string) ([]schema.ListedErasure, error) {
 		return nil, err
 	}
 	list := []schema.ListedErasure{}
-	for _, p := range s.Node.Eraser.Erasures(space) {
+	erasures, repeated := s.Node.Eraser.Erasures(space), map[string]bool{}
+	for _, p := range slices.Backward(erasures) {
+		if it, err := s.Vault.ErasureItem(vault.Scope{Space: space, ID: p.Scope}, p.Erasure); err == nil {
+			order := string(p.Scope[:]) + string(it.Sealed)
+			if repeated[order] && !p.Confirmed && !p.Refused { // A device that took a new key has signed it again.
+				continue
+			}
+			repeated[order] = true
+		}
 		list = append(list, schema.ListedErasure{
 			Scope: p.Scope.String(), ScopePath: s.Catalog.ScopePath(vault.Scope{Space: space, ID: p.Scope}), Erasure: s.describe(space, p),
 		})
 	}
+	slices.Reverse(list)
 	return list, nil
 }

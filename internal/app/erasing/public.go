@@ -20,7 +20,11 @@ import (
 // erasePublic deals with a document's public copies, one of which may be the document itself.
 func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error {
 	register := j.Publishing.Publications()
-	for _, c := range register.Copies(at.Doc()) {
+	var own, former []publication.Copy
+	if err := j.Vault.WithEveryRead(func() { own, former = register.Copies(at.Doc()), register.Former(at.Doc()) }); err != nil {
+		return err
+	}
+	for _, c := range own {
 		switch {
 		case !c.Remote():
 			if err := j.eraseCopy(at, c, only, whole, item.ID{}); err != nil {
@@ -33,7 +37,7 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 			j.stays("a public copy in the space that it was moved from, which only an admin there can withdraw")
 		}
 	}
-	for _, c := range register.Former(at.Doc()) {
+	for _, c := range former {
 		if c.Link.Version == (item.ID{}) || c.Link.Version == c.Public.Version {
 			continue
 		} else if err := j.eraseCopy(at, c, only, whole, c.Link.Version); err != nil {
@@ -69,7 +73,9 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	var doomed []item.ID
 	isCopy := func(vault.Revision) bool { return false }
 	if !whole && public.Scope != at.Scope {
-		isCopy = j.copiesOf(at, only, c)
+		if err := j.Vault.WithEveryRead(func() { isCopy = j.copiesOf(at, only, c) }); err != nil {
+			return err
+		}
 	}
 	for _, r := range log {
 		if !r.Deleted && (whole || slices.Contains(only, r.Version) || isCopy(r)) {

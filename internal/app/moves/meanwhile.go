@@ -17,6 +17,18 @@ func (s Service) IsLeaving(original item.ResourceID) bool {
 	return open
 }
 
+// AnyLeaving reports whether a scope still lists a document that this device has moved out of it, or may have.
+func (o *Open) AnyLeaving(from vault.Scope) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range o.records() {
+		if r.Move != nil && r.Move.From.Scope == from || r.Plan != nil && r.Plan.From.Scope == from {
+			return true
+		}
+	}
+	return false
+}
+
 // Into returns the open moves of which a document is the copy.
 func (s Service) Into(copied item.ResourceID) []Move {
 	return slices.DeleteFunc(s.Open.list(), func(m Move) bool { return m.To.Resource != copied })
@@ -43,15 +55,25 @@ func (s Service) EndOnto(ctx context.Context, original item.ResourceID, versions
 }
 
 // Abandoned returns the copy that this device made of a document at a path, if a crash came before the move was stored.
+// Either may have been edited since, so it looks for the version that the copy began as.
 func (s Service) Abandoned(ctx context.Context, from vault.Doc, to vault.Scope, path string) (m Move, copied vault.Entry, found bool) {
 	v := s.Settler.Vault
-	copied, err := v.Lookup(to, path)
-	if err != nil || to == from.Scope || copied.Action != document.MovedHere || copied.Author != s.Settler.Device || len(s.Into(copied.Resource)) > 0 {
+	there, err := v.Lookup(to, path)
+	history := s.Settler.Node.Reader.History(to.Space, there.Resource)
+	if err != nil || to == from.Scope || len(history) == 0 || history[0].Author != s.Settler.Device || len(s.Into(there.Resource)) > 0 {
 		return m, copied, false
 	}
-	original, err := v.Stat(from.Scope, from.Resource, item.ID{})
-	m = Move{From: from, Seen: []item.ID{original.Version}, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version}
-	return m, copied, err == nil && !original.Deleted && original.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, original, copied)
+	copied, err = v.Stat(to, there.Resource, history[0].ID)
+	original, errOriginal := v.Stat(from.Scope, from.Resource, item.ID{})
+	if err != nil || errOriginal != nil || copied.Action != document.MovedHere || original.Deleted {
+		return m, copied, false
+	}
+	for _, r := range slices.Backward(s.Settler.Node.Reader.History(from.Scope.Space, from.Resource)) {
+		if source, err := v.Stat(from.Scope, from.Resource, r.ID); err == nil && !r.SetAside && source.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, source, copied) {
+			return Move{From: from, Seen: []item.ID{r.ID}, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version}, copied, true
+		}
+	}
+	return m, copied, false
 }
 
 // Vacate gives an original another name if it has a path, so that a write there begins a new document.

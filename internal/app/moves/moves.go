@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline/internal/app/home"
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/settle"
@@ -189,18 +190,6 @@ func (s Service) awaited(m Move) item.ID {
 	return now.Version
 }
 
-// copyIsGone reports whether no version of the copy counts any more, and whether that is because it was erased, and not set aside or lost.
-func (s Service) copyIsGone(m Move) (gone, erased bool) {
-	doc, _ := s.Settler.Node.Latest.Document(m.To.Scope.Space, m.To.Resource)
-	gone = len(doc.Heads) == 0 && !doc.Previewed
-	return gone, gone && s.wasErased(m.To, m.Copy)
-}
-
-func (s Service) wasErased(doc vault.Doc, version item.ID) bool {
-	fate, _ := s.Settler.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, version)
-	return fate == replicate.Erased
-}
-
 // IsAlone reports whether no other peer may hold a scope, so that nothing written there is ever saved.
 func IsAlone(node *replicate.Node, self identity.DeviceID, in vault.Scope) (alone bool) {
 	_ = node.Graph(in.Space, func(g *authority.Graph) { // In an unknown space it is not.
@@ -225,7 +214,7 @@ func (s Service) advance(ctx context.Context, original item.ResourceID, now bool
 	if !gone && !now && !s.mayEnd(m) {
 		return nil
 	} else if !gone || erased {
-		if err := s.end(ctx, m); err != nil && !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, replicate.ErrErased) {
+		if err := s.end(ctx, m); err != nil && !isFinal(err) {
 			return err
 		}
 	}
@@ -233,34 +222,11 @@ func (s Service) advance(ctx context.Context, original item.ResourceID, now bool
 	return nil
 }
 
-// erasedByAnother reports whether someone else has erased a document.
-func (s Service) erasedByAnother(doc vault.Doc) bool {
-	eraser := s.Settler.Node.Eraser
-	return eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) && !slices.ContainsFunc(eraser.Erasures(doc.Scope.Space), func(p replicate.Progress) bool {
-		return p.Scope == doc.Scope.ID && (p.Resource == doc.Resource || p.Resource == item.ResourceID{})
-	})
-}
-
-// lastRenaming returns the copy or, if it has only been renamed since, the version that did so last.
-func (s Service) lastRenaming(m Move) item.ID {
-	last := m.Copy
-	log, _ := s.Settler.Vault.Log(m.To.Scope, m.To.Resource) // The deletion reports a failure.
-	for _, r := range log {
-		if r.Action == document.Renamed && slices.Equal(r.Parents, []item.ID{last}) {
-			last = r.Version
-		}
-	}
-	return last
-}
-
-// end can be repeated after a crash. If the original, or the version that was copied, was erased meanwhile, it deletes the copy. It does
-// not erase that, since the eraser may have seen the document in both places, and meant to keep one.
+// end can be repeated after a crash.
 func (s Service) end(ctx context.Context, m Move) error {
 	v, from := s.Settler.Vault, m.From
-	if s.erasedByAnother(from) || !s.Settler.Node.Eraser.WasErased(from.Scope.Space, from.Scope.ID, from.Resource) &&
-		slices.ContainsFunc(m.Seen, func(version item.ID) bool { return s.wasErased(from, version) }) {
-		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{s.lastRenaming(m)})
-		return err
+	if s.crossedErasure(m) {
+		return s.dropCopies(ctx, m)
 	}
 	if now, err := v.Stat(from.Scope, from.Resource, item.ID{}); err != nil {
 		return err
@@ -274,6 +240,9 @@ func (s Service) end(ctx context.Context, m Move) error {
 	}
 	if _, err := v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
 		return err
+	}
+	if s.Settler.Node.Eraser.WasErased(m.To.Scope.Space, m.To.Scope.ID, m.To.Resource) {
+		s.Life.LogFailure("noting an erased document's history", leftovers.Note(v, from, leftovers.History))
 	}
 	// What fails here stays for review.
 	s.Life.LogFailure("moving concurrent versions", s.Settler.Follow(ctx, from.Scope, from.Resource, func(vault.Entry) bool { return true }))

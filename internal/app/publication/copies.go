@@ -172,5 +172,5 @@ func (r Register) isDue(link Link, c Copy, trail vault.Trail) bool {
 	} else if link.Serial == 0 {
 		return r.wasAsked(link, c, trail) || trail.Ended() && (c.Remote() || !r.withdrawnSince(link, c.Public))
 	}
-	return trail.Ended() || trail.Last().Scope.Space != link.Original.Scope.Space || link.Version == c.Public.Version && r.sourceErased(link)
+	return trail.Ended() || trail.Last().Scope.Space != link.Original.Scope.Space || link.Version == c.Public.Version && r.Vault.ErasedAlong(trail, link.Source)
 }

@@ -5,7 +5,6 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 )
 
 // A recall is a writer's word that all of a document's public copies must come down, those that the writer
@@ -40,11 +39,4 @@ func (r Register) recalls(doc Doc) (inForce, latest uint64) {
 		}
 	}
 	return inForce, latest
-}
-
-// sourceErased reports whether someone has erased the version that was published.
-func (r Register) sourceErased(link Link) bool {
-	in := link.Original.Scope
-	fate, _ := r.Node.Eraser.Fate(in.Space, in.ID, link.Original.Resource, link.Source)
-	return fate == replicate.Erased
 }

@@ -15,8 +15,12 @@ func (s *Service) Moved(ctx context.Context, from, to vault.Doc) (*schema.Takedo
 		return nil, nil
 	}
 	register := s.Publications()
+	copies, err := register.AllCopies(from)
+	if err != nil {
+		return nil, err
+	}
 	var left []publication.Copy
-	for _, c := range register.Copies(from) {
+	for _, c := range copies {
 		if c.Public.Scope.Space != to.Scope.Space {
 			left = append(left, c)
 		} else if err := register.Carry(c, to); err != nil {

@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/devices"
 	"harborline/internal/app/health"
 	"harborline/internal/app/joining"
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/naming"
@@ -156,6 +157,10 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	}
 	for _, resource := range status.Incomplete {
 		out.Damaged = append(out.Damaged, r.documentName(space, resource))
+	}
+	out.Unerased = leftovers.Finder{Catalog: r.Catalog}.In(space)
+	if n := len(out.Unerased); n > 0 {
+		problem("%d documents still have a text that was erased where they were moved from or to; see `harborline erasures %.12s`", n, space)
 	}
 	if status.Problem != nil {
 		problem("%v", status.Problem)

@@ -55,6 +55,32 @@ func (v *Vault) MayErase(ctx context.Context, in Scope, resource item.ResourceID
 	return err
 }
 
+// ErasureItem returns the item of an erasure. It must not be modified.
+func (v *Vault) ErasureItem(in Scope, erasure item.ID) (*item.Item, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil, err
+	}
+	return s.item(item.Erasure, erasure)
+}
+
+// RepeatErasure signs the order of an erasure with this device's key, unless that has signed it.
+func (v *Vault) RepeatErasure(in Scope, erasure item.ID) error {
+	s, err := v.scope(in)
+	if err != nil {
+		return err
+	}
+	it, err := s.item(item.Erasure, erasure)
+	if err != nil || it.Author == v.me {
+		return err
+	}
+	order, err := item.ParseOrder(it.Sealed)
+	if err == nil {
+		_, err = s.publishOrder(order, slices.Clone(it.Needs))
+	}
+	return err
+}
+
 func revisionIDs(history []replicate.Revision) (list []item.ID) {
 	for _, r := range history {
 		list = append(list, r.ID)

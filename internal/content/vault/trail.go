@@ -80,6 +80,43 @@ func (v *Vault) Trail(doc Doc) (t Trail) {
 	return t
 }
 
+// TextOf returns the version that first had another's text, looking back through renames and the ends of moves.
+func (v *Vault) TextOf(doc Doc, version item.ID) item.ID {
+	for {
+		entry, err := v.Stat(doc.Scope, doc.Resource, version)
+		if err != nil || len(entry.Parents) == 0 || entry.Action != document.Renamed && entry.Action != document.MovedAway {
+			return version
+		}
+		version = entry.Parents[0]
+	}
+}
+
+// FirstErased reports whether a document goes on without its first version, which someone has erased.
+func (v *Vault) FirstErased(doc Doc) bool {
+	history := v.node.Reader.History(doc.Scope.Space, doc.Resource)
+	return len(history) > 0 && history[0].AfterGap && v.node.Eraser.RootErased(doc.Scope.Space, doc.Scope.ID, doc.Resource, history[0].ID)
+}
+
+// ErasedAlong reports whether someone has erased a version of a trail's first document, or a copy that its moves made of that text.
+func (v *Vault) ErasedAlong(t Trail, version item.ID) bool {
+	if fate, _ := v.node.Eraser.Fate(t.Docs[0].Scope.Space, t.Docs[0].Scope.ID, t.Docs[0].Resource, version); fate == replicate.Erased {
+		return true
+	}
+	for i, to := range t.Docs[1:] {
+		from := t.Docs[i]
+		end, err := v.Stat(from.Scope, from.Resource, item.ID{})
+		if err != nil || v.TextOf(from, end.Version) != v.TextOf(from, version) {
+			return false
+		}
+		there := v.node.Reader.History(to.Scope.Space, to.Resource)
+		if len(there) == 0 || there[0].AfterGap {
+			return v.FirstErased(to)
+		}
+		version = there[0].ID
+	}
+	return false
+}
+
 // Successor describes a document that moved away as it is now. It reports false if this device cannot read it there.
 func (v *Vault) Successor(moved Entry) (Entry, bool) {
 	next, found := v.movedTo(moved)

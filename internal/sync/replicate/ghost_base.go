@@ -64,6 +64,29 @@ func (er *Eraser) Unspared(space authority.SpaceID, scope authority.ScopeID, res
 	})
 }
 
+// RootErased reports whether a version leads back, through erased and thinned ones alone, to a first version that was erased.
+func (er *Eraser) RootErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil || sc.s.documents[resource] == nil {
+		return false
+	}
+	d := sc.s.documents[resource]
+	e := d.find(version)
+	if e == nil {
+		return false
+	}
+	_, passed, _ := d.lineage(d.parentsOf(e))
+	for id := range passed {
+		if d.isGhost(id) && len(d.ghost(id).parents) == 0 && slices.ContainsFunc(d.ghost(id).by, func(o *order) bool { return o.Extent == item.Listed }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Any reports whether anything in a scope has been erased or thinned.
 func (er *Eraser) Any(space authority.SpaceID, scope authority.ScopeID) bool {
 	n := er.node

@@ -142,9 +142,32 @@ func (x erasuresCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return list(e, erasures, "You have erased nothing there.", func(x client.ListedErasure) []string {
-		return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure, "carried it out")}
+	unerased, err := unerasedIn(ctx, c, x.Space)
+	if err != nil {
+		return err
+	}
+	return e.result(erasures, func() {
+		table(e, erasures, "You have erased nothing there.", func(x client.ListedErasure) []string {
+			return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure, "carried it out")}
+		})
+		for _, doc := range unerased {
+			e.say("%q still has a text that was erased where it was moved from or to. `harborline erase` destroys it here too.", doc)
+		}
 	})
+}
+
+func unerasedIn(ctx context.Context, c *client.Client, name string) ([]string, error) {
+	scope, err := c.Resolve(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	status, err := c.Status(ctx)
+	for _, space := range status.Spaces {
+		if space.Space == scope.Space {
+			return space.Unerased, nil
+		}
+	}
+	return nil, err
 }
 
 type keepCmd struct {

@@ -1,0 +1,183 @@
+package peer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/app/moves"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/tools/testnet"
+)
+
+var confirmedLocally = client.WriteOptions{Wait: client.Local, Consent: client.Consent{Confirmed: true}}
+
+// withGroups makes groups of the space in which Ben can write.
+func (c *colleagues) withGroups(names ...string) {
+	for _, name := range names {
+		must(c.ana.CreateGroup(c.Context(), "news/"+name))(c.T)
+		c.ana.Share(c.ben, "news/"+name, client.Write)
+		c.ana.Write("news/"+name+":welcome", "welcome", client.Saved)
+		c.ben.AwaitText("news/"+name+":welcome", "welcome")
+	}
+}
+
+func (c *colleagues) awaitUnerased(p *testnet.Peer, want ...string) {
+	c.Helper()
+	p.AwaitStatus(fmt.Sprintf("to name %q as unerased", want), func(s client.Status) bool {
+		var got []string
+		for _, space := range s.Spaces {
+			got = append(got, space.Unerased...)
+		}
+		return slices.Equal(got, want)
+	})
+}
+
+func TestNobodyIsLetInWhereAMovedDocumentIsStillListed(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	dan := testnet.Device(t, "Dan", c.host)
+	c.ana.Write("news:welcome", "welcome", client.Saved)
+	host, _ := c.openMove()
+	_, err := c.ana.Grant(ctx, client.GrantRequest{Who: dan.Self.Card, Scope: "news", Level: client.Read})
+	wantCode(t, err, client.CodeUnavailable)
+
+	host.Start()
+	c.awaitPaths(c.ana, "news", "welcome")
+	c.ana.Share(dan, "news", client.Read)
+	dan.AwaitText("news:welcome", "welcome")
+	if text, err := dan.ReadAll(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}, c.story.Version); err == nil {
+		t.Errorf("the newcomer reads %q", text)
+	}
+}
+
+func TestAMoveIntoAGroupThatIsDeletedMeanwhileIsCalledOff(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("old")
+	c.apart(func() { must(c.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "news/old"}))(t) }, func() {
+		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/old:story.md"), confirmedLocally))(t)
+	})
+	original := must(item.ParseResourceID(c.story.Resource))(t)
+	until(t, "the move to be over", func() bool { return !c.ben.Running.Documents.Moves().IsLeaving(original) })
+	c.awaitPaths(c.ben, "news", "story.md")
+}
+
+func TestTheCopiesOfMovesThatCrossedAnErasureAreDeletedAndNamed(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("desk", "old")
+	c.apart(func() { must(c.ana.Erase(ctx, eraseOf("news:story.md", "")))(t) }, func() {
+		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedLocally))(t)
+		must(c.ben.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news/old:story.md"), confirmedLocally))(t)
+	})
+	c.awaitPaths(c.ben, "news/old", "welcome")
+	c.awaitUnerased(c.ana, "news/desk:story.md", "news/old:story.md")
+	c.awaitPaths(c.ana, "news/old", "welcome")
+	until(t, "the second move to end", func() bool {
+		deleted := must(c.ana.List(ctx, "news/desk", client.ListOptions{Deleted: true}))(t)
+		return slices.ContainsFunc(deleted, func(doc client.Document) bool { return doc.Moved })
+	})
+	must(c.ana.Erase(ctx, eraseOf("news/old:story.md", "")))(t)
+	c.awaitUnerased(c.ana)
+}
+
+func TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach(t *testing.T) {
+	for name, moverAway := range map[string]bool{"at once": false, "when the mover returns": true} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newColleagues(t), t.Context()
+			dan := testnet.Device(t, "Dan", c.host)
+			newSpace(t, dan, "legal", c.host)
+			dan.Write("legal:welcome", "welcome", client.Saved)
+			dan.Share(c.ben, "legal", client.Write)
+			c.ben.AwaitText("legal:welcome", "welcome")
+			must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("legal:story.md"), client.WriteOptions{Consent: confirmedLocally.Consent}))(t)
+			dan.AwaitText("legal:story.md", draft)
+			c.ana.Write("news:next.md", "next", client.Saved)
+			if moverAway {
+				c.ben.Stop()
+			}
+			must(dan.Erase(ctx, eraseOf("legal:story.md", "")))(t)
+			if moverAway {
+				c.ben.Start()
+			}
+			c.awaitUnerased(c.ana, "news:story.md")
+			c.awaitUnerased(c.cat)
+			must(c.ana.Erase(ctx, eraseOf("news:story.md", "")))(t)
+			c.awaitUnerased(c.ana)
+		})
+	}
+}
+
+func TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater(t *testing.T) {
+	for want, erasesPublished := range map[string]bool{"": true, "Ines told us.": false} {
+		t.Run(fmt.Sprint(erasesPublished), func(t *testing.T) {
+			n, ctx, story, moved := twoPublishers(t), t.Context(), "paper:story.md", "paper/probe:story.md"
+			n.editor.Write(story, "Ines told us.", client.Replicated)
+			n.reporter.AwaitText(story, "Ines told us.")
+			var link string
+			n.whileAlone(func() {
+				link = must(n.reporter.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Local}))(t).Link
+			})
+			if !erasesPublished {
+				n.editor.Write(story, "Ines and Omar told us.", client.Replicated)
+			}
+			first := must(n.editor.Move(ctx, testnet.Doc(story), testnet.Doc(moved), client.WriteOptions{Consent: confirmedLocally.Consent}))(t).Version
+			n.editor.Write(moved, "A clerk told us.", client.Saved)
+			must(n.editor.Erase(ctx, eraseOf(moved, first)))(t)
+			n.reporterReturns()
+			n.serves(link, want)
+		})
+	}
+}
+
+func TestAMoveThatACrashCutShortIsFinishedThoughAColleagueHasEdited(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("old")
+	documents, old, story := c.ana.Running.Documents, must(c.ana.Running.Names.Scope("news/old"))(t), located(t, c.ana, "news:story.md")
+	must(documents.Moves().Announce(ctx, moves.Plan{From: story.Doc(), To: old, Path: "story.md"}))(t)
+	if _, _, err := documents.Vault.Copy(ctx, story.Scope, story.Resource, old, "story.md"); err != nil {
+		t.Fatal(err)
+	}
+	c.ben.Write("news:story.md", bensEdit, client.Saved)
+	c.ana.AwaitText("news:story.md", bensEdit)
+	c.ana.Stop()
+	c.ana.Start()
+	c.awaitPaths(c.ben, "news")
+	c.ben.AwaitText("news/old:story.md", bensEdit)
+}
+
+func TestAPendingErasureOutlastsItsDevicesKey(t *testing.T) {
+	for name, whole := range map[string]bool{"document": true, "version": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, hosts, key := t.Context(), testnet.Community(t, 1), identity.NewRecovery()
+			laptop, ben := deviceOf(t, key, hosts), testnet.Device(t, "Ben", hosts...)
+			newSpace(t, laptop, "news", hosts[0])
+			named := laptop.Write("news:tip.md", "The clerk.", client.Saved)
+			laptop.Write("news:tip.md", "A source.", client.Saved)
+			laptop.Share(ben, "news", client.Write)
+			ben.AwaitText("news:tip.md", "A source.")
+			ben.Stop()
+			hosts[0].Stop()
+
+			erasure, oldKey := eraseOf("news:tip.md", named.Version), laptop.Self.Device
+			if erasure.NoWait = true; whole {
+				erasure.Version = ""
+			}
+			must(laptop.Erase(ctx, erasure))(t)
+			must(laptop.Running.Devices.ReplaceKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
+			laptop.Stop()
+			must(laptop.Start().RetireDevice(ctx, client.RetireRequest{Device: oldKey, Recovery: key.Secret(), Waiting: client.Waiting{NoWait: true}}))(t)
+			hosts[0].Start()
+			ben.Start()
+			until(t, "the erasure to reach Ben", func() bool {
+				_, err := ben.ReadAll(ctx, client.Doc{Scope: "news", Resource: named.Resource}, named.Version)
+				return client.CodeOf(err) == client.CodeNotFound
+			})
+			until(t, "one erasure to be listed, as confirmed", func() bool {
+				listed := must(laptop.Erasures(ctx, "news"))(t)
+				return len(listed) == 1 && listed[0].Confirmed
+			})
+		})
+	}
+}

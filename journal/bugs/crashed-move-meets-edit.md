@@ -1,0 +1,8 @@
+# A move that a crash cut short stayed in both places after a colleague's edit
+
+- **Found by** a model tester.
+- **How it showed.** A peer was killed while it moved a folder. The documents that a colleague edited before its next start stayed listed in both places.
+- **Cause.** A planned move was taken up only if its copy had the original's current bytes.
+- **Fix.** The copy's first version is looked for in the original's history. Later edits follow the move, as any that crossed it do.
+- **Test.** `TestAMoveThatACrashCutShortIsFinishedThoughAColleagueHasEdited`.
+- **Left.** A copy that the guard cleaned, or that someone has renamed since, is not recognised, and both documents stay listed.

@@ -1,0 +1,12 @@
+# An erasure stopped at a move that it had not seen, or could not follow
+
+- **Found by** model testers.
+- **How it showed.** A copy that was moved twice while offline stayed listed. The deleted copy of a single move kept the text, and nothing named it. History stayed at an old place where the eraser had no right, and nobody there was told.
+  A version that an offline admin had published stayed public, though the copy that a move had made of it was erased.
+- **Cause.** A move makes a new document, and each of these looked at one end only.
+- **Fix.** Each now follows the moves. `Vault.TextOf` says which version a move carried, so a publication is due once any copy of its version is erased, and a move that crossed an erasure deletes every unedited copy down the line.
+  What cannot be destroyed from where the erasure was ordered gets a note in its own scope, from a device that sees both ends. `status` and `erasures` show that to the scope's admins until they erase it.
+- **What was not done.** The mover's device could erase the rest by itself. But the eraser may have seen a document in both places and meant to keep one, and nothing stored says whether she had. Nor should a right in one space destroy history in another.
+- **Tests.** `TestTheCopiesOfMovesThatCrossedAnErasureAreDeletedAndNamed`, `TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach` and `TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater`.
+- **Cost.** The text stays in a deleted document until an admin acts. A device that knows of an erased document goes through its deleted ones at each start and each such erasure. The old place's readers can learn that the document was erased where it went.
+- **Left.** Nobody is asked if nobody reads both places any more, or if a whole group or space was deleted. An admin who wants to keep such a history cannot dismiss the request.
