@@ -107,7 +107,8 @@ func playMove(t *testing.T, seed uint64) {
 		p.setQuota(0)
 	}
 	m.passTime(time.Minute, m.old)
-	if crossed { // The hosts that could confirm one dismissal may have been dismissed by the other.
+	m.mustGoOn()
+	if crossed { // A dismissed host never hears of the other dismissal, and may wait for the votes of the hosts that it ended.
 		w.must(m.owner.node.Cuts.Override(m.id, m.ownersKey))
 		m.owner.settle()
 	}
@@ -126,6 +127,37 @@ func playMove(t *testing.T, seed uint64) {
 		return !slices.ContainsFunc(m.next, func(p *peer) bool { return !m.holdsAll(p) })
 	})
 	m.owner.setBudget(0)
+	m.converge(time.Minute)
+}
+
+// mustGoOn requires the new hosts to be at work, with no override.
+func (m move) mustGoOn() {
+	m.w.t.Helper()
+	for _, p := range append([]*peer{m.owner}, m.next...) {
+		st, _ := p.node.SpaceStatus(m.id)
+		if p.settle(); len(st.Pending) > 0 || !p.node.RecordFreshness(m.id).State.UpToDate() {
+			m.w.t.Fatalf("%s is %v, with %d changes pending", p, st.Freshness.State, len(st.Pending))
+		}
+	}
+}
+
+func TestASpaceGoesOnAfterAResignationHasCrossedTheOtherDismissals(t *testing.T) {
+	w, m := newMove(t, 1)
+	w.net.split(m.owner)
+	w.must(m.remove(m.old[2], m.old[2], m.root))
+	if m.passTime(5*time.Second, m.old); m.old[2].running() {
+		t.Fatal("the host that resigned is still needed")
+	}
+	w.net.heal()
+	for _, p := range m.old[:2] {
+		w.must(m.remove(m.owner, p, m.root))
+	}
+	m.passTime(15*time.Second, m.old)
+	for _, p := range m.next {
+		w.must(m.grant(m.owner, p, m.root, authority.Hold))
+	}
+	m.passTime(time.Minute, m.old)
+	m.mustGoOn()
 	m.converge(time.Minute)
 }
 

@@ -14,4 +14,22 @@ Taking the owner's signature alone was rejected: a stolen device could then make
 
 **Cost.** A former member sees those grants, and the times of those votes. An appointment that most hosts first got along with later records has no such votes, and is not shown.
 
-**Still open.** `playMove` in the simulation still uses the owner's override after crossed dismissals, and adds again a host that knew no successor. Without both, seeds 128, 131, 136 and 138 of 120 to 139 leave a host needed.
+## Crossed dismissals stopped the space
+
+**Found by** playing `playMove` without the owner's override. Of 3,000 seeds, 24 left the new hosts without a lease and 37 left an old host needed.
+
+**Cause.** A host resigned, the other two confirmed that, and it was switched off. The owner had dismissed those two without having seen it. To her and the new hosts, the resignation then needed the answer of the host that had gone.
+
+**Fix.** For a change of hosts that another has crossed, a former host's latest signed vote counts. All 24 seeds pass. Counting it only where no voter is still a host left 10 failing.
+It is not counted for other changes, since a signed vote outlives a lost disk. That risk is left for a crossed change, if the host is wiped, catches up without the change, and is cut off before anyone has its next vote.
+
+**Test.** `TestASpaceGoesOnAfterAResignationHasCrossedTheOtherDismissals`. `playMove` now requires the new hosts to be at work before any override.
+
+## Still open
+
+| Case | Why | Script |
+|---|---|---|
+| The hosts were named by hand, and all that a former member knew have gone | It has nobody to call. Only an owner's device dials a former host, and it names no successors | e2e/known/removed_device_outlives_named_hosts.py and dismissed_host_stays_needed.py |
+| The earlier hosts were dismissed before they could vote on a successor, as in 27 of those seeds | It sees an owner's appointment with too few votes, which is what a thief's looks like | `playMove` keeps its override, and adds such a host again |
+
+Neither is shown to be impossible. A notice could name the new hosts to removed people. A lineage could carry the dismissals with their votes, so that fewer are needed. Both tell a removed person more, and neither was tried.

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
+	"harborline/internal/sync/votes"
 )
 
 // pendingRecords are the records that this node is waiting to see confirmed: durable on a
@@ -306,9 +307,23 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
 	if !p.change.IsZero() {
-		return voters.Prevails(slices.Concat(kept, ps.space.voting.pastAsking(p.id), ps.space.voting.knownToBeOut(p)))
+		return voters.Prevails(slices.Concat(kept, ps.space.voting.pastAsking(p.id), ps.space.voting.knownToBeOut(p), ps.leftOnTheirWord(p)))
 	}
 	return voters.Majority(kept)
+}
+
+// leftOnTheirWord returns the former hosts that have signed a vote for a change of hosts which another has crossed.
+// They may have seen it confirmed by hosts that the other has dismissed, and have switched off, so that nobody is left to ask.
+func (ps *pendingRecords) leftOnTheirWord(p *pending) []identity.DeviceID {
+	s := ps.space
+	g := s.graph
+	crosses := func(t votes.Term) bool {
+		return !g.Covers([]authority.RecordID{t.EndedBy}, p.id) && !g.Covers([]authority.RecordID{p.id}, t.EndedBy)
+	}
+	if !slices.ContainsFunc(s.voting.past.terms, crosses) {
+		return nil
+	}
+	return slices.DeleteFunc(s.voting.book.Supporters(g, p.id), func(voter identity.DeviceID) bool { return g.Membership(voter) != authority.Former })
 }
 
 // reachedDevices reports, for a space without hosts, whether every other member in reach has a record, and one does at least.
