@@ -222,14 +222,16 @@ func TestLoweringGivesNoMoreOfThePast(t *testing.T) {
 func TestAnotherOwnersDeviceLeavesARemovalOfAHostAlone(t *testing.T) {
 	t.Parallel()
 	ctx, peers := t.Context(), testnet.Community(t, 4)
-	ana, ben := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...)
+	key := identity.NewRecovery()
+	ana, ben := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: key}, peers...).Start(), testnet.Device(t, "Ben", peers...)
+	ana.AwaitStatus("to attach to a home peer", func(s client.Status) bool { return s.Attached })
 	space := must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", Owners: []string{ben.Self.Card}}))(t)
 	must(ben.Join(ctx, space.Link))(t)
 	ana.Write("desk:a", "text", client.Saved)
 	ben.AwaitText("desk:a", "text")
 	ana.Stop()
 	ana.Config.Network, ana.Config.Listen = unplugged{}, peer.Off
-	must(ana.Start().RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: space.Hosts[0], Waiting: client.Waiting{NoWait: true}}))(t)
+	must(ana.Start().AbandonHosts(ctx, client.AbandonRequest{Space: "desk", Hosts: space.Hosts[:1], Recovery: key.Secret(), AcceptCost: true}))(t)
 	var records bytes.Buffer
 	if err := ana.ExportRecords(ctx, "desk", &records); err != nil {
 		t.Fatal(err)
@@ -240,4 +242,31 @@ func TestAnotherOwnersDeviceLeavesARemovalOfAHostAlone(t *testing.T) {
 	if hosts := must(ben.Hosts(ctx, "desk"))(t); len(hosts) != 2 {
 		t.Errorf("the hosts are %+v", hosts)
 	}
+}
+
+// The others may have appointed a host that the dismissal would end.
+func TestAHostIsNotDismissedWhileMostHostsAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 3)
+	ana := testnet.Device(t, "Ana", peers...)
+	newSpace(t, ana, "desk")
+	ana.Write("desk:a", "text", client.Replicated)
+	until(t, "three hosts", func() bool { return len(must(ana.Hosts(ctx, "desk"))(t)) == 3 })
+	ana.Stop()
+	for _, p := range peers {
+		p.Stop()
+	}
+	peers[0].Start()
+	ana.Start()
+	until(t, "one host to be in reach", func() bool {
+		return slices.ContainsFunc(must(ana.Hosts(ctx, "desk"))(t), func(h client.Host) bool { return h.Connected })
+	})
+	req := client.HostRequest{Space: "desk", Host: peers[1].Self.Card}
+	for _, req.Waiting = range []client.Waiting{{NoWait: true}, {Timeout: client.Duration(time.Second)}} {
+		_, err := ana.RemoveHostWith(ctx, req)
+		wantCode(t, err, client.CodeUnavailable)
+	}
+	peers[2].Start()
+	req.Waiting = client.Waiting{Timeout: client.Duration(testnet.Patience)}
+	must(ana.RemoveHostWith(ctx, req))(t)
 }

@@ -77,3 +77,29 @@ func TestAnExpiryWithoutHostsIsLoggedOnceAndWithItsTime(t *testing.T) {
 		t.Errorf("the log has %+v", ends)
 	}
 }
+
+func TestALaptopFromABackupWipesNoTimesFromTheLog(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, cleo, dan := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo"), testnet.Device(t, "Dan")
+	newSpace(t, ana, "desk", host)
+	ana.Share(dan, "desk", client.Admin)
+	timed := func(who *testnet.Peer) bool {
+		return slices.ContainsFunc(must(dan.AccessLog(ctx, "desk"))(t), func(c client.AccessChange) bool { return c.Person == who.Self.Person && !c.Time.IsZero() })
+	}
+	putBack := snapshotHome(t, ana)
+	nextSecond()
+	ana.Share(ben, "desk", client.Read)
+	until(t, "Ben's grant to have a time", func() bool { return timed(ben) })
+
+	ana.Config.Network, ana.Config.Listen = unplugged{}, "off"
+	putBack()
+	nextSecond()
+	must(ana.Grant(ctx, client.GrantRequest{Who: cleo.Self.Card, Scope: "desk", Level: client.Read}))(t)
+	must(ana.AccessLog(ctx, "desk"))(t) // It writes the times that wait.
+	offline(ana)()
+	until(t, "Cleo's grant to have a time", func() bool { return timed(cleo) })
+	if !timed(ben) {
+		t.Error("Ben's grant has lost its time")
+	}
+}

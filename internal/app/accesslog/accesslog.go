@@ -71,7 +71,10 @@ func (s *Service) ask(ctx context.Context, target string) (q question, err error
 	if err != nil {
 		return q, err
 	}
-	said := s.claims(space, records)
+	said, err := s.claims(space, records)
+	if err != nil {
+		return q, err
+	}
 	q.line, q.names = newTimeline(records, said.made), s.Names.In(space)
 	for _, m := range q.line {
 		m.void, m.pendingUntil, m.expiry = slices.Contains(void, m.ID()), said.of(m.Record).last, said.isExpiry(m.Record)

@@ -32,21 +32,31 @@ func (s span) with(at int64) span {
 	return span{min(s.first, at), max(s.last, at)}
 }
 
-func (s *Service) claims(space authority.SpaceID, records []*authority.Record) claims {
+// claims reads every version of every page, since the latest may have been written from an old backup.
+func (s *Service) claims(space authority.SpaceID, records []*authority.Record) (claims, error) {
 	c := claims{make(map[authority.RecordID]*authority.Record, len(records)), map[claim]span{}, map[note.ShortID]span{}, time.Now().Unix()}
 	for _, r := range records {
-		c.records[r.ID()] = r
+		c.records[r.ID()], c.byAnyone[shorten(r.ID())] = r, span{}
 	}
 	for _, scope := range s.Catalog.ReadableScopes(space) {
-		for _, page := range pagesFrom(s.Vault, vault.Scope{Space: space, ID: scope}, 0) {
-			for _, t := range page.Note.Records {
-				if by := (claim{t.Record, page.Author}); t.Unix > 0 && t.Unix <= c.now+int64(clockSlack.Seconds()) {
-					c.byAuthor[by], c.byAnyone[t.Record] = c.byAuthor[by].with(t.Unix), c.byAnyone[t.Record].with(t.Unix)
-				}
-			}
+		if err := s.Vault.EachNote(vault.Scope{Space: space, ID: scope}, vault.TimesTopic, c.add); err != nil {
+			return c, err
 		}
 	}
-	return c
+	return c, nil
+}
+
+func (c claims) add(n vault.Note) {
+	page, err := note.Unmarshal[note.Times](n.Value)
+	if err != nil {
+		return
+	}
+	for _, t := range page.Records {
+		if anyone, known := c.byAnyone[t.Record]; known && t.Unix > 0 && t.Unix <= c.now+int64(clockSlack.Seconds()) {
+			by := claim{t.Record, n.Author}
+			c.byAuthor[by], c.byAnyone[t.Record] = c.byAuthor[by].with(t.Unix), anyone.with(t.Unix)
+		}
+	}
 }
 
 // of returns what is said of a record, or the zero span. Only its signer's word counts, if that is a device that could write a note.

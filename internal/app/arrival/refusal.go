@@ -22,15 +22,24 @@ func (a *Waiter) ExplainSearch(refusal error, s Search, mail mesh.Mail) error {
 	if s.Space == catalog.AnySpace && mail != mesh.MailRead {
 		return doubt(refusal, "no home peer has answered, so it may not have heard of a grant")
 	}
-	if a.Role == mesh.RoleCommunity || s.Space == catalog.AnySpace && !s.ByID {
+	if a.Role == mesh.RoleCommunity {
 		return refusal
 	}
+	byName := s.Space == catalog.AnySpace && !s.ByID
 	for _, status := range a.Node.Status() {
-		if (s.Space == catalog.AnySpace || s.Space == status.Space) && mayBeOld(status) {
+		switch {
+		case byName && a.awaitsName(status):
+			return doubt(refusal, "the name of the space %.12s has not arrived", status.Space)
+		case !byName && (s.Space == catalog.AnySpace || s.Space == status.Space) && mayBeOld(status):
 			return doubt(refusal, "%s has not been compared with another peer since the start", a.Catalog.ScopePath(catalog.RootOf(status.Space)))
 		}
 	}
 	return refusal
+}
+
+// awaitsName reports whether a space is still being fetched, and its name is among what is to come.
+func (a *Waiter) awaitsName(status replicate.SpaceStatus) bool {
+	return status.Membership == authority.Member && !status.Listed && a.Catalog.LastName(status.Space) == "" && !a.Catalog.KnowsNames(status.Space)
 }
 
 func mayBeOld(status replicate.SpaceStatus) bool {

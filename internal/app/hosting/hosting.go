@@ -194,8 +194,8 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 		return nil, schema.Errorf(schema.CodeConflict, "nothing was changed, because the host is still needed: neither this device nor another host in reach holds all of the space").
 			WithHint("add a host that has room with `harborline host add`, and try again once it has caught up")
 	}
-	if !req.NoWait && !s.awaitStatus(ctx, space, patience, s.knowsPresentHosts) {
-		return nil, schema.Errorf(schema.CodeUnavailable, "nothing was changed, because this device reaches no host, and they may have replaced each other meanwhile").
+	if !s.awaitStatus(ctx, space, patience, s.knowsPresentHosts) {
+		return nil, schema.Errorf(schema.CodeUnavailable, "nothing was changed, because this device reaches too few hosts, and the others may have replaced each other meanwhile").
 			WithHint("try again once it is online; if the hosts are gone for good, see `harborline host abandon`")
 	}
 	cuts, err := s.dismiss(space, host)
@@ -215,13 +215,17 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 	return s.hostsAfter(space, err)
 }
 
-// knowsPresentHosts reports whether this device hears from a host, or the hosts do not change by themselves.
+// knowsPresentHosts reports whether this device hears from one host of every majority, or the hosts do not change by themselves.
 // A dismissal would end the hosts that the dismissed one had helped to appoint unseen.
 func (s *Service) knowsPresentHosts(status replicate.SpaceStatus) bool {
-	repairs, _ := catalog.InGraph(s.Node, status.Space, func(g *authority.Graph) (bool, error) {
-		return g.Policy().InForce() && len(g.Hosts()) >= authority.MinApprovals && g.IsOwner(s.Device.ID()), nil
+	unheard, _ := catalog.InGraph(s.Node, status.Space, func(g *authority.Graph) (bool, error) {
+		away := slices.DeleteFunc(slices.Clone(g.Hosts()), func(host identity.DeviceID) bool {
+			return status.Freshness.State != freshness.FetchingRecords &&
+				slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Device == host && p.Connected && !p.Heard.IsZero() })
+		})
+		return g.Policy().InForce() && g.IsOwner(s.Device.ID()) && len(away) >= authority.MinApprovals && 2*len(away) > len(g.Hosts()), nil
 	})
-	return !repairs || status.Freshness.State != freshness.FetchingRecords && slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Host && p.Connected })
+	return !unheard || s.Node.RecordFreshness(status.Space).State.UpToDate()
 }
 
 // isLastCopy reports whether a host may be the only peer in reach that holds all of a space.

@@ -173,6 +173,28 @@ func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
 	return notes, err
 }
 
+// EachNote visits every note whose topic has a prefix, even one that its author has replaced since.
+// A device that was put back from a backup replaces notes that it has never seen.
+func (v *Vault) EachNote(in Scope, prefix string, visit func(Note)) error {
+	s, err := v.scope(in)
+	if err != nil || s.public {
+		return err
+	}
+	for _, id := range v.node.Reader.Items(s.Space, s.ID, item.Note) {
+		var note seal.Note
+		it, err := s.item(item.Note, id)
+		if err == nil {
+			note, err = s.openNote(it)
+		}
+		if isPassing(err) || errors.Is(err, errInventoryUnread) {
+			return err
+		} else if err == nil && strings.HasPrefix(note.Topic, prefix) {
+			visit(Note{it.Author, note.Value, time.UnixMilli(note.Time), it.Heads})
+		}
+	}
+	return nil
+}
+
 // SetNote sets this device's note on a topic, and returns its item. If the note
 // has that value already, nothing is written.
 func (v *Vault) SetNote(in Scope, topic string, value []byte) (item.ID, error) {
