@@ -67,6 +67,8 @@ The 329 seeds below were too few. In 1,000 seeds of every schedule, 11 set a sav
   On 150 seeds with removals and a wrong clock it excused 416 of 697 saved writes before, and 186 of 702 after. It at once found a receipt that was dropped because its signer's appointment was still pending.
   Few excused writes are really set aside: 57 of 5,255 saved writes, in 200 seeds of most schedules. In a smaller sample, most had a saver that was dismissed or removed.
 
+Two excuses have since gone: the check asks every writer that had a write, and a host that was replaced before it had heard of the cut. The others stay, and were not all tried.
+
 The remover does not date the cut. [W6](bugs/W6-saved-write-outlives-its-hosts.md) says what replaced that plan, and [W10](bugs/W10-crossing-removals.md) how its word is used where cuts cross.
 
 ## Results

@@ -128,7 +128,7 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 			return false
 		case p == r.owner && truth.Record(cut).Signer() == p.id && p.disks == 0 && !p.everFilled:
 			return true
-		case !first && !s.hosting && !s.writing || !r.saverRemains(wr, s) && !(first && r.replacedUnheard(s, cut)):
+		case !first && !s.hosting && !s.writing || !r.saverRemains(wr, s) && (!first || !r.replacedUnheard(s, cut)):
 			return false
 		case r.leaseFollowed(s, cut, hosts):
 			return true
