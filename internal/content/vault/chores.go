@@ -15,11 +15,11 @@ import (
 // owed is the work that one scope has left for Run.
 type owed struct {
 	queued bool
-	// everyone and devices are the readers to check for missing envelopes.
+	// devices are readers to check for missing envelopes. backlog is the rest of a long list, and yields to devices and requests.
+	devices, backlog []identity.DeviceID
+	// everyone asks for this device's own epochs to go to all readers, and fanOut has those who are left.
 	everyone bool
-	devices  []identity.DeviceID
-	// backlog is the rest of a fan-out. It yields to devices and requests.
-	backlog  []identity.DeviceID
+	fanOut   []identity.DeviceID
 	requests []request
 	// newcomers are the devices that this one admitted last.
 	newcomers []identity.DeviceID
@@ -100,17 +100,12 @@ func (v *Vault) step() bool {
 	for _, r := range work.requests {
 		v.report("answer a request for keys", s.answer(r))
 	}
-	backlog := work.backlog
 	if work.everyone {
-		backlog = s.readers()
+		work.fanOut = s.readers()
 	}
-	if len(work.devices) > 0 {
-		backlog = slices.Concat(work.devices, backlog)
-	}
-	n := min(len(backlog), envelopeRun)
-	v.report("supply keys", s.cover(backlog[:n], len(backlog) > n))
-	if n < len(backlog) {
-		s.later(func(o *owed) { o.backlog = append(backlog[n:], o.backlog...) })
+	backlog, fanOut := s.coverSome(slices.Concat(work.devices, work.backlog), s.tips), s.coverSome(work.fanOut, s.ownTips)
+	if len(backlog)+len(fanOut) > 0 {
+		s.later(func(o *owed) { o.backlog, o.fanOut = append(backlog, o.backlog...), fanOut })
 	}
 	if work.share {
 		v.report("share publishing keys", s.sharePublishing())
@@ -134,6 +129,13 @@ func (v *Vault) step() bool {
 		s.refreshPaths()
 	}
 	return true
+}
+
+// coverSome is cover for one turn's worth of devices, and returns the rest.
+func (s *scope) coverSome(devices []identity.DeviceID, tips func() []*tip) (rest []identity.DeviceID) {
+	n := min(len(devices), envelopeRun)
+	s.v.report("supply keys", s.cover(devices[:n], tips, len(devices) > n))
+	return devices[n:]
 }
 
 // report logs a failure of background work. A device that still lacks a key asks again.

@@ -286,3 +286,38 @@ func TestPublicDocumentsAreSignedByAdminsOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestEachOfSeveralNewEpochsIsSealedToEveryoneOnlyByItsMaker(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		makers := []*member{r.hire(authority.Write), r.hire(authority.Write), r.hire(authority.Write)}
+		for range maxInlineReaders {
+			r.owner.grantCard(identity.NewDevice(identity.NewRecovery()).Card(), r.root, authority.Read)
+		}
+		r.settle()
+		for _, m := range makers {
+			m.setOffline(true)
+			m.stop()
+			m.mute = true
+			m.start()
+			m.put(r.root, m.me.String(), "text")
+		}
+		for _, m := range makers { // Each has the others' epochs before its own fan-out.
+			m.setOffline(false)
+		}
+		r.settle()
+		for _, m := range makers {
+			r.check(m.Supply(r.root.Space, []identity.DeviceID{makers[0].me, makers[1].me, makers[2].me}))
+		}
+		r.settle()
+		for _, m := range makers {
+			m.stop()
+			m.mute = false
+			m.start()
+		}
+		r.settle()
+		epochs, readers := r.host.count(r.root, item.Epoch), len(ok(r.owner.scope(r.root)).readers())
+		if envelopes := r.host.count(r.root, item.Envelope); epochs != len(makers) || envelopes > epochs*(readers+len(makers)) {
+			t.Errorf("%d epochs for %d readers have %d envelopes", epochs, readers, envelopes)
+		}
+	})
+}

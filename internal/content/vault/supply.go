@@ -38,7 +38,7 @@ func (v *Vault) Supply(space authority.SpaceID, devices []identity.DeviceID) err
 }
 
 func (s *scope) supply(devices []identity.DeviceID) error {
-	if err := cmp.Or(s.cover(devices, false), s.bequeathToOwners()); err != nil {
+	if err := cmp.Or(s.cover(devices, s.tips, false), s.bequeathToOwners()); err != nil {
 		return err
 	}
 	if s.isRoot() && slices.ContainsFunc(devices, s.isAdmin) {
@@ -80,12 +80,7 @@ func (s *scope) keysOpened(toEveryone bool) {
 // granted without knowledge of an epoch that this device made, and devices that
 // come without a grant, whose records may be from a peer that has no keys.
 func (s *scope) admitted(records []*authority.Record) {
-	var mine []*tip
-	for _, t := range s.tips() {
-		if t.maker == s.v.me {
-			mine = append(mine, t)
-		}
-	}
+	mine := s.ownTips()
 	var devices []identity.DeviceID
 	var everyone, share bool
 	root := s.isRoot()
@@ -133,8 +128,14 @@ func knew(g *authority.Graph, r *authority.Record, t *tip) bool {
 	return !slices.ContainsFunc(t.heads, func(head authority.RecordID) bool { return !g.Covers(past, head) })
 }
 
-// cover seals each tip to those of the devices that have no envelope for it.
-func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
+// ownTips are those that this device made. No device sees what another has sealed, so if each
+// of many makers gave everyone the others' epochs too, the envelopes would grow with their square.
+func (s *scope) ownTips() []*tip {
+	return slices.DeleteFunc(slices.Clone(s.tips()), func(t *tip) bool { return t.maker != s.v.me })
+}
+
+// cover seals some tips to those of the devices that have no envelope for them.
+func (s *scope) cover(devices []identity.DeviceID, tips func() []*tip, bulk bool) error {
 	devices = slices.DeleteFunc(slices.Clone(devices), func(d identity.DeviceID) bool { return s.v.level(s.Scope, d) < authority.Read })
 	if devices = slices.Compact(codec.SortIDs(devices)); len(devices) == 0 {
 		return nil
@@ -143,7 +144,7 @@ func (s *scope) cover(devices []identity.DeviceID, bulk bool) error {
 	if len(devices) <= fewDevices && !bulk {
 		inUse = sync.OnceValue(s.epochsInUse)
 	}
-	for _, t := range s.tips() {
+	for _, t := range tips() {
 		sealed, err := s.sealedEpoch(t.id)
 		if err != nil {
 			return err

@@ -39,6 +39,7 @@ func (a *asking) tick() {
 	if !s.due(a.table.Next()) {
 		return
 	}
+	s.swamp.consider()
 	ready := a.table.Ask(s.n.now, a.sources(), s.blobs.absent > 0 && s.fresh.Overall(s.n.now).State.InProgress())
 	s.wakeAt(a.table.Next())
 	a.sendForItems(ready.Items)
@@ -194,7 +195,7 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	s := a.space
 	sc := s.byScope[m.Scope]
 	switch {
-	case sc == nil || !c.shares(sc.main) || s.previews.covers(sc):
+	case sc == nil || !c.shares(sc.main) || s.previews.covers(sc) || s.swamp.on:
 		return
 	case s.room.short():
 		sc.fresh.Refused = sc.fresh.Refused || len(s.entries(m.IDs)) < max(1, len(m.IDs))

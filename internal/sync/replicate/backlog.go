@@ -313,7 +313,7 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 		if f.preview != nil {
 			o.queuedAt, o.history = c.link.n.now, history
 		}
-		if (f.large && !f.whole || light) && c.shed.mayList(o) || c.shed.leavesToRelay(o) {
+		if (f.large && !f.whole && !c.goesWhole(o) || light) && c.shed.mayList(o) || c.shed.leavesToRelay(o) {
 			c.shed.list(o)
 		}
 	}

@@ -261,7 +261,7 @@ func (c *channel) standing() protocol.Standing {
 	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
 		st |= protocol.Newcomer
 	}
-	if c.space.overloaded && !c.host {
+	if c.space.overloaded && !c.host || c.space.swamp.on && c.opener {
 		st |= protocol.Overloaded
 	}
 	if c.lag.reasons != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
@@ -285,6 +285,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
 	if (st^was)&protocol.NoRoom != 0 {
 		c.publicNews.restart()
+	}
+	if gained(protocol.Overloaded) && c.swamped() {
+		c.leaveToRounds()
 	}
 	if gained(protocol.Light) || gained(protocol.NoRoom) {
 		c.backlog.forgetBlobs()

@@ -190,7 +190,7 @@ func (cs *comparisons) settled() bool {
 // noteSync follows the end of a comparison. What it brought counts once the observer has heard of it.
 func (cs *comparisons) noteSync() {
 	c := cs.channel
-	if c.mode != protocol.Full || !cs.settled() {
+	if c.mode != protocol.Full || !cs.settled() || c.space.swamp.endRound(c) {
 		return
 	}
 	s := c.space
@@ -402,7 +402,7 @@ func (e *entry) urgency() uint64 {
 
 // listing reports whether the other end is still telling this node what exists.
 func (cs *comparisons) listing() bool {
-	return !cs.channel.closed && cs.channel.link.well() && cs.underWay() && !cs.settled()
+	return !cs.channel.closed && cs.channel.link.well() && cs.underWay() && !cs.settled() && !cs.channel.space.swamp.on
 }
 
 // awaitAnswer follows a question that a catch-up waits on.

@@ -1,8 +1,10 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
@@ -52,6 +54,9 @@ func (q *sendQueue) advance() {
 	for lane := controlLane; lane < laneCount && first.item == nil; lane++ {
 		first = front{q.head(lane), lane}
 	}
+	if first.item != nil && q.owesAsked && (first.lane == liveLane || first.lane == largeLane) {
+		first = cmp.Or(q.askedFor(), first)
+	}
 	if first.item == nil {
 		c.backlog.refill() // What it held may all have gone just now.
 	}
@@ -60,6 +65,22 @@ func (q *sendQueue) advance() {
 	}
 	q.front = first
 	q.setLaden(!c.closed && (first.item != nil || c.records.owesMany()))
+}
+
+// askedFor returns the first item that was asked for, if it can go. It passes the small messages of its lane, which may have to follow live writes.
+func (q *sendQueue) askedFor() front {
+	queue := q.lanes[storedLane]
+	i := slices.IndexFunc(queue, (*outgoing).isItem)
+	if i < 0 {
+		return front{}
+	}
+	o := queue[i]
+	if o.pushed || q.channel.space.outbox.awaitsWarning(storedLane, o.entry) || q.foresee(q.channel.view(), o) != gate.Send {
+		return front{}
+	}
+	copy(queue[1:], queue[:i])
+	queue[0] = o
+	return front{o, storedLane}
 }
 
 func (q *sendQueue) setLaden(laden bool) {
@@ -279,6 +300,7 @@ func (wr *writer) takeTurn(w *write) turnResult {
 		return mustWait
 	}
 	wr.queue.Serve(r)
+	c.queue.owesAsked = was.item != nil && was.lane < storedLane && n.now.Sub(was.item.queuedAt) >= freshness.LagAfter/3
 	w.class = max(w.class, r.Class)
 	if was.item == nil {
 		c.markReady() // What follows the last of them is urgent.

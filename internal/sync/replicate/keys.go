@@ -40,12 +40,13 @@ func (n *Node) NeedKeys(space authority.SpaceID, scope authority.ScopeID, epochs
 
 func (sc *scope) tickKeys() {
 	s, k := sc.s, &sc.keys
-	if !s.due(k.retry.at) {
+	if k.retry.at.IsZero() || !s.due(k.retry.at.Add(s.n.slack())) {
 		return
 	}
 	m := &protocol.WantKeys{Scope: sc.id, Device: s.n.self, Again: k.retry.wait > 0, Epochs: k.epochs}
 	// An envelope that is only late must not be made again: in a crowd, that would make all of them later.
 	m.Useless = k.retry.wait == maxRetry || m.Again && slices.ContainsFunc(s.entries(k.epochs), func(e *entry) bool { return len(s.envelopes[address{e, s.n.self}]) > 0 })
+	m.Useless = m.Useless && !s.swamp.on
 	k.retry.again(s)
 	for _, c := range s.channels {
 		// A standby has other readers connected, so it is asked if the first try failed.

@@ -50,6 +50,9 @@ const (
 	noteBytesPerVersion = 128
 	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
 	upkeepShare = 2
+	// A device takes a space's writes in rounds once manyLate are late, or manyParked wait for their parents.
+	manyLate   = 64
+	manyParked = 256
 	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.

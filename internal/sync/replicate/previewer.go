@@ -63,7 +63,7 @@ func (b *backlog) worthPreviewing(f *shortfall) bool {
 	c, sc := b.channel, f.set.scope
 	s := c.space
 	switch {
-	case !s.host || c.host || c.mode != protocol.Full || sc.id == s.id.Public() || len(sc.documents) > maxPreviewed:
+	case !s.host || c.host || c.swamped() || c.mode != protocol.Full || sc.id == s.id.Public() || len(sc.documents) > maxPreviewed:
 		return false
 	case f.sorted == nil:
 		return f.set.digest.Len() > 2*len(sc.documents)

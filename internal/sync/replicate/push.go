@@ -28,6 +28,9 @@ func (c *channel) wayOf(m *protocol.Item, from *channel) way {
 	s, it := c.space, m.Item
 	sc := s.byScope[it.Scope]
 	feeds := goesByFeed(m) && c.feed.takesFeed()
+	if it.Kind.Carried() && c.swamped() && c.backlog.previewOf(sc) == nil { // A preview that has begun is kept up to date.
+		return needless
+	}
 	if s.relaying {
 		if feeds && c.link.peer != it.Author && s.holds(c.link.peer, sc) {
 			return byPush

@@ -18,6 +18,8 @@ type sendQueue struct {
 	laden bool
 	front front
 	flow  uplink.Flow
+	// owesAsked is set after the turn of a live write that was late. What was asked for has the next: the others may build on it, and need never end.
+	owesAsked bool
 }
 
 // resend pushes a recent write of this node's to one more peer.
@@ -140,8 +142,25 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 	n.queuedItems++
 	o.queuedAt, o.serial, o.lane = n.now, n.queuedItems, lane
 	c.link.writer.heldBytes += o.held
-	q.lanes[lane] = append(q.lanes[lane], o)
+	at := len(q.lanes[lane])
+	if lane == liveLane && o.ofKeys() && c.feed.isReader() {
+		if at = q.placeForKeys(); at < len(q.lanes[lane]) {
+			o.queuedAt = q.lanes[lane][at].queuedAt // The lane's age is read off its head.
+		}
+	}
+	q.lanes[lane] = slices.Insert(q.lanes[lane], at, o)
 	c.wake()
+}
+
+// placeForKeys returns where an epoch or an envelope goes in the live lane: ahead of all else that has yet to begin.
+// A cut passes every queue, and each reader who wrote before its new key came would make one more for everybody.
+func (q *sendQueue) placeForKeys() int {
+	for i, o := range q.lanes[liveLane] {
+		if !o.ofKeys() && q.channel.link.writer.offsetOf(liveLane, o) == 0 {
+			return i
+		}
+	}
+	return len(q.lanes[liveLane])
 }
 
 // length counts what is queued in a lane.

@@ -51,6 +51,10 @@ type outgoing struct {
 
 func (o *outgoing) isItem() bool { return o.serial != 0 }
 
+func (o *outgoing) ofKeys() bool {
+	return o.entry != nil && (o.entry.kind == item.Epoch || o.entry.kind == item.Envelope)
+}
+
 // isNews reports whether the other end is behind for as long as this waits.
 func (o *outgoing) isNews() bool {
 	_, hint := o.message.(*protocol.Hint)

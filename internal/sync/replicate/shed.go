@@ -83,7 +83,7 @@ func (sh *shedder) book() {
 // unless another host can send it.
 func (sh *shedder) maySpare(o *outgoing) bool {
 	c := sh.channel
-	if !sh.mayList(o) || c.link.writer.offsetOf(o.lane, o) > 0 {
+	if !sh.mayList(o) || c.goesWhole(o) || c.link.writer.offsetOf(o.lane, o) > 0 {
 		return false
 	}
 	return o.flags&protocol.Live == 0 || len(c.space.graph.Hosts()) > 1 && !c.withRelay()

@@ -101,7 +101,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	if s.membership == authority.Former { // It is owed no records beyond its removal.
 		p.Says &^= protocol.RecordsLate
 	}
-	if c.compare.awaitsBulk() || s.asking.overdueFrom(c) {
+	if c.compare.awaitsBulk() || s.asking.overdueFrom(c) || s.swamp.on {
 		p.Says |= protocol.Lagging
 	}
 	if c.link.liveness.delayed {

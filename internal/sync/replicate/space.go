@@ -75,6 +75,7 @@ type space struct {
 	rations  rations
 	parked   parking
 	asking   asking
+	swamp    swamp
 	previews previews
 	arrivals arrivals
 	evidence evidence
@@ -96,7 +97,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space = s, s, s, s
-	s.streams.space = s
+	s.streams.space, s.swamp.space = s, s
 	s.previews.space, s.evidence.space = s, s
 	return s
 }
@@ -225,6 +226,7 @@ func (s *space) tick() {
 	s.blobs.orphans.tick(s)
 	s.previews.tick()
 	s.parked.tick()
+	s.swamp.tick()
 	s.asking.tick()
 	s.evidence.tick()
 	s.outbox.tick()

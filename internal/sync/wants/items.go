@@ -123,6 +123,19 @@ func (t *Table[P]) Overdue(from P) bool {
 	return t.anyHolder(func(h holder[P]) bool { return h.peer == from && h.overdue })
 }
 
+// HintedBy counts the missing items that certain peers had hinted at by some time.
+func (t *Table[P]) HintedBy(at time.Time, counts func(P) bool) (items int) {
+	for _, row := range t.items.list {
+		if slices.ContainsFunc(row.holders, func(h holder[P]) bool { return !h.hinted.IsZero() && !h.hinted.After(at) && counts(h.peer) }) {
+			items++
+		}
+	}
+	return items
+}
+
+// ForgetItems gives up all the missing items.
+func (t *Table[P]) ForgetItems() { t.items = itemRows[P]{} }
+
 // Holders returns the peers that missing items could be asked of.
 func (t *Table[P]) Holders() (peers map[P]bool) {
 	for _, row := range t.items.list {

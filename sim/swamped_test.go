@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
+)
+
+// burst has the story's readers write 100 small versions a second for a while.
+func (s *story) burst(lasts time.Duration) {
+	w := s.w
+	for start := w.now; w.now.Sub(start) < lasts; w.run(10 * time.Millisecond) {
+		_, _ = s.tryWrite(pick(w, s.readers), s.root, fmt.Sprint("doc", w.rand.IntN(1+w.rand.IntN(60))), 1500) // One with a preview may have to wait.
+	}
+}
+
+// The links can carry the burst 16 s after it ends.
+func TestReadersThatCannotKeepUpWithABurstCatchUpWithinAMinute(t *testing.T) {
+	slow.Test(t)
+	w, s := newStory(t, 12, 0)
+	w.run(15 * time.Second)
+	for _, p := range s.readers {
+		p.downlink.rate = mbit(1)
+	}
+	lost := newsroom{space: s.space}.primaryOf(s.readers[0])
+	s.burst(10 * time.Second)
+	lost.crash()
+	s.burst(12 * time.Second)
+	lost.start()
+	s.burst(8 * time.Second)
+	for end := w.now.Add(time.Minute); !storedBy(s.writes, s.readers...)(); w.run(time.Second) {
+		if w.now.After(end) {
+			t.Fatal("a minute after the last write, some readers lack some")
+		}
+	}
+	w.run(10 * time.Second)
+	w.within(time.Second, "writes are live again", s.write(s.readers[0], s.root, "after").savedAndReaches(s.readers...))
+}
+
+func TestAReaderThatTakesWritesInRoundsIsNotCurrentAndOutlastsItsPrimary(t *testing.T) {
+	slow.Test(t)
+	w, n := newNewsroom(t, 3)
+	n.ada.downlink.rate = mbit(0.5)
+	w.run(15 * time.Second)
+	lost := n.primaryOf(n.ada)
+	n.watch()
+	rounds := false
+	w.net.withhold = func(from *end, frame []byte) bool {
+		if m, says := decoded[*protocol.Update](frame); says && from.owner == n.ada {
+			rounds = m.Standing&protocol.Overloaded != 0
+		}
+		return false
+	}
+	for i := range 1200 {
+		n.writeSized(n.ben, fmt.Sprint("doc", i%20), 1500)
+		w.run(10 * time.Millisecond)
+	}
+	if !rounds || n.ada.node.Freshness(n.id, n.root).State.UpToDate() {
+		t.Fatalf("it takes rounds: %t, and calls itself %v", rounds, n.ada.node.Freshness(n.id, n.root).State)
+	}
+	lost.crash()
+	w.run(20 * time.Second)
+	lost.start()
+	n.converge(40 * time.Second)
+	w.run(15 * time.Second)
+	if w.within(time.Second, "writes are live again", n.write(n.ben, n.root, "after").reaches(n.ada)); rounds {
+		t.Error("it still takes rounds")
+	}
+}
+
+func TestWhatIsAskedForDoesNotWaitForLiveWritesToEnd(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	n.ada.downlink.rate = mbit(1)
+	for i := range 100 { // Twice what her link can carry, for 20 s.
+		w.after(time.Duration(i)*200*time.Millisecond, func() { n.writeSized(n.cam, fmt.Sprint("photo", i), 50_000) })
+	}
+	w.net.withhold = func(from *end, frame []byte) bool {
+		m, brings := decoded[*protocol.Item](frame)
+		return brings && from.other.owner == n.ada && m.Item.Author == n.ben.id && m.Flags&protocol.Live != 0 && len(m.Item.Parents) == 0
+	}
+	w.run(2 * time.Second)
+	n.write(n.ben, n.root, "story")
+	child := n.write(n.ben, n.root, "story")
+	w.within(10*time.Second, "a write whose parent was missed is read", child.reaches(n.ada))
+}
+
+func TestANewKeyPassesTheVersionsThatAreQueuedForAReader(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	n.ada.downlink.rate = mbit(1)
+	for i := range 40 {
+		n.writeSized(n.ben, fmt.Sprint("photo", i), 50_000)
+	}
+	w.run(4 * time.Second)
+	before := len(n.hosts[0].node.Reader.Items(n.id, n.root, item.Epoch))
+	w.must(n.remove(n.owner, n.cam, n.root))
+	w.run(2 * time.Second)
+	if n.save(n.ada, n.root, "story"); len(n.hosts[0].node.Reader.Items(n.id, n.root, item.Epoch)) != before+1 {
+		t.Error("she made a key of her own, for want of the owner's")
+	}
+}
