@@ -9,7 +9,7 @@ import (
 // Pacer changes a plan by small steps. Many hosts share the same carriers, and each knows their loads
 // only as of a moment ago. If each moved to its best plan at once, they would all chase the same spare uplinks.
 type Pacer struct {
-	// surplusSince is set while the best plan has needed fewer carriers than are in use.
+	// surplusSince is set while the plan has had a surplus of carriers.
 	surplusSince time.Time
 	// capacity is what the host's uplink was taken to carry when it last took on a carrier.
 	capacity float64
@@ -22,7 +22,7 @@ type Pacer struct {
 func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan) Plan {
 	best, plan := p.Solve(), slices.Clone(present)
 	used := plan.carriers()
-	if len(used) <= best.Used() {
+	if !p.hasSurplus(plan, best) {
 		pc.surplusSince = time.Time{}
 	} else if pc.surplusSince.IsZero() {
 		pc.surplusSince = now
@@ -33,7 +33,7 @@ func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan)
 	switch {
 	case len(used) < best.Used() && (len(used) == 0 || p.left(plan)-p.left(best) > p.Readers/best.Used()):
 		plan, pc.capacity = p.deal(slices.Concat(used, spare[:best.Used()-len(used)]), plan, min(kept, p.left(best))), p.Own.Capacity
-	case len(used) > best.Used() && (p.Own.Capacity >= 2*pc.capacity || now.Sub(pc.surplusSince) >= ShrinkAfter):
+	case len(used) > best.Used() && (p.Own.Capacity >= 2*pc.capacity || !pc.surplusSince.IsZero() && now.Sub(pc.surplusSince) >= ShrinkAfter):
 		slices.SortStableFunc(used, p.byRank)
 		for _, i := range used[best.Used():] {
 			plan[i] = 0
@@ -52,6 +52,13 @@ func (pc *Pacer) Choose(now time.Time, luck *rand.Rand, p Problem, present Plan)
 	}
 	pc.kept = p.left(plan)
 	return plan
+}
+
+// hasSurplus reports whether a plan would do as well with fewer carriers. The best plan's number wavers with other hosts' loads,
+// and dropping a carrier moves all its readers at once, which sets those hosts moving theirs.
+func (p Problem) hasSurplus(plan, best Plan) bool {
+	extra, wait := plan.Used()-best.Used(), p.Wait(best)
+	return extra > 0 && (wait <= quickEnough || best.Used() == 0) || extra > 1 && wait <= p.Wait(plan)
 }
 
 // worthStarting picks the spare carriers that a step may give readers to. A plan may have one more than the best, while it leaves a busy one.

@@ -210,7 +210,7 @@ func TestHostsThatShareCarriersComeToRest(t *testing.T) {
 			}
 			next := pacers[h].Choose(time.Unix(int64(step+1), 0), luck, p, plans[h])
 			for i := range next {
-				if load[at(i)] += next[i] - plans[h][i]; step >= 220 {
+				if load[at(i)] += next[i] - plans[h][i]; step >= 100 {
 					moves += max(0, next[i]-plans[h][i])
 				}
 			}
@@ -221,7 +221,7 @@ func TestHostsThatShareCarriersComeToRest(t *testing.T) {
 		}
 	}
 	if moves > 0 {
-		t.Errorf("%d readers moved in the last 20 s", moves)
+		t.Errorf("%d readers moved after the first 100 s", moves)
 	}
 }
 
