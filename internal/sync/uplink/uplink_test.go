@@ -343,11 +343,15 @@ func TestOrderOfClasses(t *testing.T) {
 	}
 }
 
+// One write should bring the estimate to 0.9 of the uplink. The cases that miss that are one of the README's
+// known issues: each is expected to miss, and to reach what it does today.
 func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
+	const wanted = 0.9
 	for _, c := range []struct {
 		readers int
 		delay   time.Duration
-	}{{1, 0}, {3, 0}, {20, 0}, {20, 40 * time.Millisecond}} {
+		reaches float64
+	}{{1, 0, 0.4}, {3, 0, 0.7}, {20, 0, wanted}, {20, 40 * time.Millisecond, 0.3}} {
 		b := newBench(3)
 		readers := b.readers(20, Small)
 		for range 10 {
@@ -366,8 +370,10 @@ func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
 			r.trip += c.delay
 		}
 		b.fanOut(readers[:c.readers], 1)
-		if got := b.Load(b.now).Capacity / b.rate; got < 0.2 {
+		if got := b.Load(b.now).Capacity / b.rate; got < c.reaches {
 			t.Errorf("after a write to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
+		} else if got >= wanted && c.reaches < wanted {
+			t.Errorf("a write to %d readers, who are %v late, no longer misses, so ask for that here and narrow the README's known issue", c.readers, c.delay)
 		}
 		b.fanOut(readers, 10)
 		if got := b.Load(b.now).Capacity / b.rate; got < 0.9 {
