@@ -297,3 +297,11 @@ func (g *Graph) OwnerAt(id identity.DeviceID, heads []RecordID) bool {
 	past, held := g.viewOf(heads)
 	return held && slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool { return e.liveIn(past) && e.person.ownerIn(past) })
 }
+
+// OwnerSince reports whether a device is an owner's, and its person has been an owner without a break since the past of heads.
+func (g *Graph) OwnerSince(id identity.DeviceID, heads []RecordID) bool {
+	past, held := g.viewOf(heads)
+	return held && slices.ContainsFunc(g.enrolmentsOf(id), func(e *enrolment) bool {
+		return !e.dead && slices.ContainsFunc(e.person.seats, func(s *seat) bool { return s.live() && s.term.in(past) })
+	})
+}

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -339,4 +340,33 @@ func TestAChangeOfOwnersNeedsTheHostsOrSaysSo(t *testing.T) {
 	}
 	hosts[0].Start()
 	awaitPending(ana.Peer, false)
+}
+
+func TestALimitOnHistoryStaysEndedWhenItsOwnerComesBack(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 1)
+	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
+	befriend(t, ana.Peer, ben.Peer)
+	space := must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", Hosts: []string{hosts[0].Self.Card}}))(t).Space
+	ana.Share(ben.Peer, "desk", client.Admin)
+	keeps := func(days int, on ...decider) {
+		t.Helper()
+		for _, p := range on {
+			until(t, fmt.Sprint("a limit of ", days), func() bool { limit, err := p.Retention(ctx, space); return err == nil && limit.Days == days })
+		}
+	}
+	must(ana.SetRetention(ctx, client.Retention{Space: space, Days: 1}))(t)
+	keeps(1, ben)
+	ana.propose(t, client.OwnersRequest{Space: space, Remove: []string{ana.Self.Person}, Add: []string{ben.Self.Card}})
+	awaitOwners(t, ben.Peer, space, ben)
+	keeps(0, ben)
+
+	ben.propose(t, client.OwnersRequest{Space: space, Add: []string{ana.Self.Card}})
+	awaitOwners(t, ana.Peer, space, ana, ben)
+	ben.Write("desk:later", "for good", client.Saved)
+	ana.AwaitText("desk:later", "for good")
+	keeps(0, ana, ben)
+
+	must(ana.SetRetention(ctx, client.Retention{Space: space, Days: 1}))(t)
+	keeps(1, ana, ben)
 }

@@ -27,7 +27,7 @@ func (s *Service) limit(space authority.SpaceID) (note.Retention, error) {
 	return catalog.InGraph(s.Node, space, func(g *authority.Graph) (note.Retention, error) { return inForce(g, words), nil })
 }
 
-// inForce returns the latest word of an owner. That of a device which is no longer an owner's can lift or lengthen
+// inForce returns the latest word of an owner. That of a device which has not been an owner's ever since can lift or lengthen
 // a limit, but not set or shorten one: nothing shows that it was written in time, and what a limit erases is gone.
 // Of words that were written apart, the one that keeps most counts.
 func inForce(g *authority.Graph, words []word) (latest note.Retention) {
@@ -36,7 +36,7 @@ func inForce(g *authority.Graph, words []word) (latest note.Retention) {
 		switch {
 		case w.Note.Days > maxKeepDays || !g.OwnerAt(w.Author, w.Heads):
 			continue
-		case !g.IsOwner(w.Author):
+		case !g.OwnerSince(w.Author, w.Heads):
 			former = append(former, w)
 			continue
 		case w.Note.Revision > latest.Revision || w.Note.Revision == latest.Revision && w.Note.KeepsMore(latest):
@@ -59,7 +59,7 @@ func inForce(g *authority.Graph, words []word) (latest note.Retention) {
 	}
 	for _, w := range traceable(g, words) {
 		seen := slices.ContainsFunc(words, func(later word) bool {
-			return g.IsOwner(later.Author) && later.Note.Seen[w.Note.By] >= w.Note.Revision
+			return g.OwnerSince(later.Author, later.Heads) && later.Note.Seen[w.Note.By] >= w.Note.Revision
 		})
 		if !seen && !outlived(w) && w.Note.KeepsMore(latest) {
 			latest.Days = w.Note.Days
@@ -88,7 +88,7 @@ func (s *Service) Adopt(space authority.SpaceID) error {
 	own, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) {
 		limit = inForce(g, words)
 		return limit.Days != 0 && slices.ContainsFunc(words, func(w word) bool {
-			return w.Note.Topic() == limit.Topic() && g.IsOwner(w.Author) && g.SamePerson(w.Author, s.Catalog.Device.ID())
+			return w.Note.Topic() == limit.Topic() && g.OwnerSince(w.Author, w.Heads) && g.SamePerson(w.Author, s.Catalog.Device.ID())
 		}), nil
 	})
 	if !own {
