@@ -12,7 +12,7 @@ import (
 	"harborline/tools/testnet"
 )
 
-var confirmedLocally = client.WriteOptions{Wait: client.Local, Consent: client.Consent{Confirmed: true}}
+var confirmedAndSaved = client.WriteOptions{Consent: confirmed.Consent}
 
 // withGroups makes groups of the space in which Ben can write.
 func (c *colleagues) withGroups(names ...string) {
@@ -56,7 +56,7 @@ func TestAMoveIntoAGroupThatIsDeletedMeanwhileIsCalledOff(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	c.withGroups("old")
 	c.apart(func() { must(c.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "news/old"}))(t) }, func() {
-		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/old:story.md"), confirmedLocally))(t)
+		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/old:story.md"), confirmed))(t)
 	})
 	original := must(item.ParseResourceID(c.story.Resource))(t)
 	until(t, "the move to be over", func() bool { return !c.ben.Running.Documents.Moves().IsLeaving(original) })
@@ -67,8 +67,8 @@ func TestTheCopiesOfMovesThatCrossedAnErasureAreDeletedAndNamed(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	c.withGroups("desk", "old")
 	c.apart(func() { must(c.ana.Erase(ctx, eraseOf("news:story.md", "")))(t) }, func() {
-		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedLocally))(t)
-		must(c.ben.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news/old:story.md"), confirmedLocally))(t)
+		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmed))(t)
+		must(c.ben.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news/old:story.md"), confirmed))(t)
 	})
 	c.awaitPaths(c.ben, "news/old", "welcome")
 	c.awaitUnerased(c.ana, "news/desk:story.md", "news/old:story.md")
@@ -90,7 +90,7 @@ func TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach(t *testing.T) 
 			dan.Write("legal:welcome", "welcome", client.Saved)
 			dan.Share(c.ben, "legal", client.Write)
 			c.ben.AwaitText("legal:welcome", "welcome")
-			must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("legal:story.md"), client.WriteOptions{Consent: confirmedLocally.Consent}))(t)
+			must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("legal:story.md"), confirmedAndSaved))(t)
 			dan.AwaitText("legal:story.md", draft)
 			c.ana.Write("news:next.md", "next", client.Saved)
 			if moverAway {
@@ -121,7 +121,7 @@ func TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater(t *testing.
 			if !erasesPublished {
 				n.editor.Write(story, "Ines and Omar told us.", client.Replicated)
 			}
-			first := must(n.editor.Move(ctx, testnet.Doc(story), testnet.Doc(moved), client.WriteOptions{Consent: confirmedLocally.Consent}))(t).Version
+			first := must(n.editor.Move(ctx, testnet.Doc(story), testnet.Doc(moved), confirmedAndSaved))(t).Version
 			n.editor.Write(moved, "A clerk told us.", client.Saved)
 			must(n.editor.Erase(ctx, eraseOf(moved, first)))(t)
 			n.reporterReturns()
@@ -180,4 +180,41 @@ func TestAPendingErasureOutlastsItsDevicesKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestErasingOneOfTwoMovesThatWereMadeApartNamesTheOther(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("desk", "legal")
+	c.apart(func() {
+		must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
+	}, func() {
+		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmed))(t)
+	})
+	c.ana.AwaitText("news/desk:story.md", draft)
+	until(t, "both ends to reach Ana", func() bool {
+		return len(must(c.ana.Log(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}))(t)) == 3
+	})
+	for _, place := range []string{"news/desk", "news/legal"} {
+		if told := must(c.ana.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(place + ":story.md"), DryRun: true}))(t); len(told.Stays) != 1 {
+			t.Errorf("erasing it in %s names %q", place, told.Stays)
+		}
+	}
+}
+
+func TestAnAdminWhoCameAfterAMoveErasesTheHistoryAtTheOldPlace(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("legal")
+	must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
+	c.ana.Write("news:next.md", "next", client.Saved)
+	dan := testnet.Device(t, "Dan", c.host)
+	c.ana.Share(dan, "news", client.Admin)
+	dan.AwaitText("news/legal:story.md", draft)
+	erasure := client.EraseRequest{Doc: testnet.Doc("news/legal:story.md"), DryRun: true}
+	until(t, "Dan to find the old place", func() bool { told, _ := dan.Erase(ctx, erasure); return len(told.MovedFrom) == 1 })
+	erasure.DryRun = false
+	must(dan.Erase(ctx, erasure))(t)
+	until(t, "the history to be erased", func() bool {
+		_, err := c.cat.ReadAll(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}, c.story.Version)
+		return client.CodeOf(err) == client.CodeNotFound
+	})
 }

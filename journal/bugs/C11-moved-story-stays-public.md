@@ -6,3 +6,4 @@
 - **Fix.** A move to another space withdraws the copy, and says so.
 - **Test.** `TestAMoveToAnotherSpaceWithdrawsThePublicCopy`.
 - **Cost.** Archiving a story in another space ends its link. A story that an earlier release moved stays up as before: taking those down at the upgrade would end links with nobody told.
+- **Left.** For such a story no fix was found that keeps its link. The admins who remain cannot tell a move to another space from one to a group that they may not read, and neither from an original that has ended.

@@ -6,6 +6,7 @@
 - **Fix.** Heads whose base is gone are always joined, so the eraser's side keeps the name. A rename now says that it is one, so it can stand in for its erased parent, and gives its path with no conflict copy of the erased text.
   The fix's own tester, a model, found two more ways. The eraser need not be the redactor, so the side that the erasure had seen wins. And an unseen rename of an erased current version is the only head, so it is followed by the text from before, under the new name.
   A second tester showed that a redaction which was renamed and then erased passed for a mere rename, and was dropped. So only a rename that the eraser had not seen gives nothing but its name, and it does so whether or not the base is there (`TestARenameStandsInOnlyForTheVersionThatItWasMadeFrom`, `TestAnUnseenRenameOfAnErasedVersionGivesAMergeOnlyItsName`).
-  If the erased version was a merge, its parents are joined again, so that neither drops from view. Only that tester's script showed this, and it has no Go test.
+  If the erased version was a merge, its parents are joined again, so that neither drops from view (`TestBothSidesOfAnErasedMergeOutlastAnUnseenRename`).
+  A rename by 0.4.0 does not say that it is one, so after the upgrade its erased text stayed current, or became a conflict copy. Where its parent is erased, it is now known by having a new path and no bytes of its own (`TestARenameThatDoesNotSaySoBringsNoErasedTextBack`, and a run from that release's program).
 - **Test.** `TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart`, `TestARedactionOutlastsALaterEditThoughSomeoneElseErasedTheOldText`, `TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt`.
-- **Cost.** A rename that 0.4.0 made still gives a conflict copy. Until the join, a few seconds after both heads have met, either can be current.
+- **Cost.** Until the join, a few seconds after both heads have met, either can be current.

@@ -114,11 +114,11 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 }
 
 // copyCleaned begins a move with the cleaned copy that the guard made.
-func (s *Service) copyCleaned(ctx context.Context, to vault.Scope, path string, cleaned io.Reader) (vault.Entry, error) {
+func (s *Service) copyCleaned(ctx context.Context, original item.ResourceID, to vault.Scope, path string, cleaned io.Reader) (vault.Entry, error) {
 	if _, err := s.Vault.Lookup(to, path); err == nil {
 		return vault.Entry{}, vault.ErrExists
 	}
-	return s.Vault.Put(ctx, to, vault.Write{Path: path, New: true, Action: document.MovedHere}, cleaned)
+	return s.Vault.Put(ctx, to, vault.Write{Path: path, New: true, Action: document.MovedHere, Origin: original}, cleaned)
 }
 
 // moveGuarded renames a document, or begins its move to another scope if the guard lets it.
@@ -155,7 +155,7 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	case to == publication.ScopeOf(to.Space):
 		copied, err = s.Publishing.MoveToPublic(ctx, to, path, passed.Content)
 	case passed.Cleaned:
-		copied, err = s.copyCleaned(ctx, to, path, passed.Content)
+		copied, err = s.copyCleaned(ctx, at.Resource, to, path, passed.Content)
 	default:
 		copied, seen, err = s.Vault.Copy(ctx, at.Scope, at.Resource, to, path)
 	}

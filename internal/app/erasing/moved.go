@@ -37,8 +37,13 @@ func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
 func (j *job) eraseEarlier(at locate.Document) error {
 	earlier := j.movedInto(at.Resource)
 	delete(j.moves, at.Resource) // Writers can make the moves go round.
-	if !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) && j.first(at).Action == document.MovedHere {
-		j.stays(staysWhereItWas)
+	if first := j.first(at); first.Action == document.MovedHere && !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) {
+		origin, found := j.Vault.WithheldOrigin(first)
+		if was := (locate.Document{Scope: origin.Scope, Resource: origin.Resource}); !found || !j.mayEraseWhole(was) {
+			j.stays(staysWhereItWas)
+		} else if err := j.eraseOld(was, at); err != nil {
+			return err
+		}
 	}
 	for _, old := range earlier {
 		was := locate.Document{Scope: old.Scope, Resource: old.Resource}
@@ -47,7 +52,7 @@ func (j *job) eraseEarlier(at locate.Document) error {
 		case old.Scope == at.Scope: // Any writer can say that a document went on as this one, so it is named and not erased.
 			j.stays(staysTakenIn, old.Path)
 		case at.Scope != publication.ScopeOf(at.Scope.Space) && j.isMove(was, at) && j.mayEraseWhole(was):
-			err = j.eraseOld(was)
+			err = j.eraseOld(was, at)
 		default:
 			j.stays("its history in %s, until an admin erases the deleted document %q there", j.Catalog.ScopePath(old.Scope), old.Path)
 			err = j.eraseEditsAfterMove(was.Doc())
@@ -98,8 +103,36 @@ func (j *job) mayEraseWhole(at locate.Document) bool {
 		cmp.Or(j.Names.Require(at.Scope, authority.Write), j.Vault.MayErase(j.ctx, at.Scope, at.Resource, nil), j.mayEraseMargin(at)) == nil
 }
 
-func (j *job) eraseOld(was locate.Document) error {
-	if err := j.eraseEarlier(was); err != nil {
+// noteOtherMoves tells of the documents besides one that an original was moved to, by people who were apart. Nothing leads to them once it is erased.
+func (j *job) noteOtherMoves(was, erased locate.Document) error {
+	log, _ := j.Vault.Log(was.Scope, was.Resource) // One that is withheld has none.
+	told := map[item.ResourceID]bool{erased.Resource: true}
+	for _, r := range log {
+		if r.Action != document.MovedAway || r.SetAside {
+			continue
+		}
+		end, err := j.Vault.Stat(was.Scope, was.Resource, r.Version)
+		if err != nil {
+			return err
+		} else if told[end.Successor] {
+			continue
+		}
+		told[end.Successor] = true
+		there, found := j.Vault.Successor(end)
+		if !found {
+			j.stays("any copy in a second place that it was moved to from %s", j.Catalog.ScopePath(was.Scope))
+			continue
+		}
+		j.stays("the document %q in %s, which it was moved to as well", there.Path, j.Catalog.ScopePath(there.Scope))
+	}
+	return nil
+}
+
+// eraseOld erases the original of a moved document.
+func (j *job) eraseOld(was, moved locate.Document) error {
+	if err := j.noteOtherMoves(was, moved); err != nil {
+		return err
+	} else if err := j.eraseEarlier(was); err != nil {
 		return err
 	}
 	history := j.Node.Reader.History(was.Scope.Space, was.Resource)

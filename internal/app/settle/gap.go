@@ -78,7 +78,7 @@ func (j *joiner) renames(side, other []item.ID) (some, only bool) {
 	only = true
 	j.history.Walk(side, other, func(r replicate.Revision) ancestry.Next {
 		d, err := j.load(r.ID)
-		is := err == nil && d.Action == document.Renamed && len(r.Parents) < 2
+		is := err == nil && j.Vault.IsRename(d.Entry) && len(r.Parents) < 2
 		some, only = some || is, only && is
 		return ancestry.Follow
 	})

@@ -3,7 +3,6 @@ package settle
 import (
 	"context"
 
-	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -38,7 +37,7 @@ func (s Settler) revived(in vault.Scope, resource item.ResourceID) (head vault.E
 	if err != nil || len(head.Heads) != 1 {
 		return head, first, false
 	}
-	for v := head; err == nil && v.Action == document.Renamed && len(v.Parents) == 1; v, err = s.Vault.Stat(in, resource, v.Parents[0]) {
+	for v := head; err == nil && s.Vault.IsRename(v); v, err = s.Vault.Stat(in, resource, v.Parents[0]) {
 		if s.Node.Eraser.Unspared(in.Space, in.ID, resource, v.Version) {
 			return head, v.Version, true
 		}

@@ -46,23 +46,42 @@ type Provenance struct {
 	// Successor, with [MovedAway], is the document's new resource.
 	// It tells nothing to someone who cannot see the scope that holds it.
 	Successor item.ResourceID
+	// Origin, with [MovedHere], is the resource that it came from, or zero. It tells as little.
+	Origin item.ResourceID
 	// Edits is an editor's own record of what was typed. It means nothing here.
 	Edits []byte
 }
 
+// movedHereFrom is how [MovedHere] is stored if it has an origin.
+const movedHereFrom = MovedHere | 0x80
+
 func (p *Provenance) append(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(append(b, byte(p.Action)), uint64(p.Written.UnixNano()))
+	action := p.Action
+	if action == MovedHere && p.Origin != (item.ResourceID{}) {
+		action = movedHereFrom
+	}
+	b = binary.BigEndian.AppendUint64(append(b, byte(action)), uint64(p.Written.UnixNano()))
 	b = binary.BigEndian.AppendUint64(b, uint64(p.Since))
-	if p.Action == MovedAway {
+	switch action {
+	case MovedAway:
 		b = flat.AppendKey(b, p.Successor)
+	case movedHereFrom:
+		b = flat.AppendKey(b, p.Origin)
+	default:
 	}
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(p.Edits))), p.Edits...)
 }
 
 func parseProvenance(r *flat.Reader) (p Provenance) {
 	p.Action, p.Written, p.Since = Action(r.Uint8()), time.Unix(0, int64(r.Uint64())), int64(r.Uint64())
-	if p.Action == MovedAway {
+	switch p.Action {
+	case MovedAway:
 		p.Successor = r.Key()
+	case movedHereFrom:
+		if p.Origin = r.Key(); p.Origin != (item.ResourceID{}) {
+			p.Action = MovedHere
+		}
+	default:
 	}
 	if n := min(r.Uint32(), MaxEdits+1); n > 0 {
 		p.Edits = r.Take(int(n))

@@ -39,7 +39,7 @@ func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, 
 		if err := e.current(); err != nil {
 			return document.Written{}, err
 		}
-		w := Write{Path: path, New: true, Action: document.MovedHere}
+		w := Write{Path: path, New: true, Action: document.MovedHere, Origin: resource}
 		if !target.s.public {
 			w.Mode, w.Time = e.base.Mode, e.base.Time
 		}

@@ -68,5 +68,23 @@ func (v *Vault) AvailableOffline(entry Entry) bool {
 		return !entry.Partial
 	}
 	s, ver, _, err := v.pick(entry.Scope, entry.Resource, entry.Version)
-	return err == nil && s.firstAbsent(ver) == item.ID{}
+	return err == nil && s.firstAbsent(ver) == item.ID{} && s.holdsSalvaged(ver)
+}
+
+// holdsSalvaged reports whether the blobs are here that a version has from erased items. Only a read tells which salvage has one.
+func (s *scope) holdsSalvaged(ver *version) bool {
+	eraser, src := &s.v.node.Eraser, &heldBlobs{blobs: blobs{s, ver.item.Resource}}
+	if eraser.Any(s.Space, s.ID) {
+		var last item.ID
+		_ = ver.EachRef(src, func(ref *document.Ref) (err error) { // Any other failure is for the reader to meet.
+			if ref.Item != last {
+				if fate, _ := eraser.Fate(s.Space, s.ID, ver.item.Resource, ref.Item); fate != replicate.Untouched {
+					_, err = src.Blob(ref)
+				}
+			}
+			last = ref.Item
+			return err
+		})
+	}
+	return src.absent == item.ID{}
 }

@@ -113,3 +113,13 @@ func (s *scope) repeatsErased(shown *version) bool {
 	stale, err := s.belated(shown.item.Resource, []*version{shown}, nil)
 	return err != nil || len(stale) > 0
 }
+
+// IsRename reports whether a version has only given its parent's text another path. Release 0.4.0 did not say so,
+// but such a version of its own took its path as it was written, and brought no bytes.
+func (v *Vault) IsRename(e Entry) bool {
+	if e.Action != document.Saved || e.Deleted || len(e.Parents) != 1 || e.Size == 0 || e.Since != e.Written.UnixNano() {
+		return e.Action == document.Renamed && len(e.Parents) == 1
+	}
+	it, err := v.node.Latest.Item(e.Scope.Space, e.Version)
+	return err == nil && len(it.Blobs) == 0 && len(it.Needs) == 0
+}

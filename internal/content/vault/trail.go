@@ -1,10 +1,12 @@
 package vault
 
 import (
+	"errors"
 	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/content/seal"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -139,6 +141,36 @@ func (v *Vault) movedTo(moved Entry) (Doc, bool) {
 		}
 		if scope, erased := v.erasedFrom(space, moved.Successor); erased {
 			return Doc{Scope{space, scope}, moved.Successor}, true
+		}
+	}
+	return Doc{}, false
+}
+
+// WithheldOrigin returns the document that a version was moved from, if that was before this device was let in there.
+// As any writer can name any resource, it counts only if the same device moved that one away.
+func (v *Vault) WithheldOrigin(first Entry) (Doc, bool) {
+	copied, err := v.scope(first.Scope)
+	if err != nil || first.Action != document.MovedHere {
+		return Doc{}, false
+	}
+	ver, err := copied.version(first.Resource, first.Version)
+	if err != nil {
+		return Doc{}, false
+	}
+	for _, space := range v.node.Spaces() {
+		doc, held := v.node.Reader.Document(space, ver.Origin)
+		if !held {
+			continue
+		}
+		s, err := v.scope(Scope{space, doc.Scope})
+		if err != nil {
+			break
+		}
+		// With another head, it may have been moved to a second place, or hold an edit that waits.
+		if _, err := s.show(doc); errors.Is(err, ErrWithheld) && len(doc.Heads) == 1 {
+			why, _ := s.whyWithheld(doc.Heads[0])
+			end, err := s.item(item.Version, doc.Heads[0])
+			return Doc{s.Scope, doc.Resource}, err == nil && why == seal.Departure && end.Author == first.Author
 		}
 	}
 	return Doc{}, false

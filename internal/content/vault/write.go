@@ -37,6 +37,8 @@ type Write struct {
 	Mode   fs.FileMode
 	Time   time.Time
 	Action document.Action
+	// Origin goes with [document.MovedHere].
+	Origin item.ResourceID
 	// Edits is an editor's state. No later version inherits it, and a public one has none.
 	Edits []byte
 	// Bulk yields to live edits.
@@ -274,7 +276,7 @@ func (e *edit) describe(w Write) (err error) {
 	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.public || e.s.v.config.HideFileTimes {
 		e.meta.Time = now
 	}
-	e.meta.Provenance = document.Provenance{Action: w.Action, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
+	e.meta.Provenance = document.Provenance{Action: w.Action, Origin: w.Origin, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
 	if err := e.meta.Check(); err != nil || !e.s.public {
 		return err
 	} else if len(w.Edits) > 0 {
