@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/settle"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
@@ -111,4 +112,46 @@ func TestAnEndThatDoesNotCountEndsNoShare(t *testing.T) {
 	until(t, "the writer to learn of the removal", func() bool { return len(must(s.reporter.Blobs(ctx))(t)) == 0 })
 	s.editor.Write(storyDoc, "Still for Gus.\n", client.Saved)
 	s.gus.AwaitText(s.copy, "Still for Gus.\n")
+}
+
+func TestAnErasedVersionLeavesTheGuestsConflictCopyToo(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Write)
+	const his, theirs = "One, says Ines.\n\nTwo.\n\nThree.\n", "One, and Ines agrees.\n\nTwo.\n\nThree.\n"
+	s.guestWritesApart(his)
+	s.editor.Write(storyDoc, theirs, client.Saved)
+	s.editor.AwaitText(s.copy, theirs)
+	s.editor.Stop()
+	listed := func() []client.Document { return must(s.gus.List(ctx, s.group, client.ListOptions{Deleted: true}))(t) }
+	s.gus.Start()
+	until(t, "the guest's conflict copy", func() bool { return len(listed()) == 2 })
+	s.editor.Start()
+	s.awaitConflictCopy(t, his)
+	s.tend(t)
+	s.editor.Write(storyDoc, "Nobody says.\n", client.Saved)
+	s.gus.AwaitText(s.copy, "Nobody says.\n")
+	for _, v := range must(s.editor.Log(ctx, testnet.Doc(storyDoc)))(t) {
+		if strings.Contains(string(must(s.editor.ReadAll(ctx, testnet.Doc(storyDoc), v.Version))(t)), "Ines") {
+			must(s.editor.Erase(ctx, eraseOf(storyDoc, v.Version)))(t)
+		}
+	}
+	until(t, "the conflict copy to go", func() bool { return len(listed()) == 1 })
+}
+
+func TestAnEditThatCrossedAMoveIsNotShownToAGuestThere(t *testing.T) {
+	t.Parallel()
+	ctx, s, there := t.Context(), shareStory(t, client.Read), testnet.Doc("paper/done:plan.md")
+	must(s.editor.CreateGroup(ctx, "paper/done"))(t)
+	s.editor.Share(s.reporter, "paper/done", client.Write)
+	s.reporter.Stop()
+	old := located(t, s.editor, "paper:secret-plan.md")
+	before := must(s.editor.Running.Guests.Vault.Stat(old.Scope, old.Resource, item.ID{}))(t).Version
+	must(s.editor.Move(ctx, testnet.Doc("paper:secret-plan.md"), there, client.WriteOptions{}))(t)
+	must(s.editor.ShareDocument(ctx, client.ShareRequest{Doc: there, Who: "gus", Level: client.Read}))(t)
+	shares := s.editor.Running.Guests
+	must(shares.Vault.Put(ctx, old.Scope, vault.Write{Resource: old.Resource, Parents: []item.ID{before}}, strings.NewReader("Ines knows.")))(t)
+	must(0, settle.Settler{Vault: shares.Vault, Node: shares.Node, Device: shares.Device.ID()}.Follow(ctx, old.Scope, old.Resource, func(vault.Entry) bool { return true }))(t)
+	if text := must(s.editor.ReadAll(ctx, there, ""))(t); strings.Contains(string(text), "Ines") {
+		t.Errorf("the shared document has become %q", text)
+	}
 }

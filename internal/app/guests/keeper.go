@@ -22,7 +22,7 @@ type Keeper struct {
 	sums    sums
 
 	mu sync.Mutex
-	// watched has each share under its copy, its original, and whatever that has become through moves.
+	// watched has each share under its group, its original, and whatever that has become through moves.
 	watched map[item.ResourceID][]link
 	due     map[link]time.Time
 	// writes has the scopes in which this device is no admin, and so has no work that another could do first.
@@ -46,7 +46,7 @@ func (k *Keeper) Review(space authority.SpaceID) {
 		k.mu.Lock()
 		k.writes[team] = level < authority.Admin
 		for _, l := range links {
-			k.watch(l, l.Resource, l.copyID())
+			k.watch(l, l.Resource, item.ResourceID(l.group.ID))
 			k.schedule(l, 0)
 		}
 		k.mu.Unlock()
@@ -71,7 +71,7 @@ func (s *Service) mayTend(team vault.Scope) bool {
 func (k *Keeper) Handle(e vault.Event) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, l := range k.watched[e.Resource] {
+	for _, l := range slices.Concat(k.watched[e.Resource], k.watched[item.ResourceID(e.Scope.ID)]) {
 		k.schedule(l, 0)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/locate"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -71,4 +72,51 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 	}
 	_, err := r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
 	return err
+}
+
+// conflictCopies returns those in the share's group that were made of erased versions. Only the guest is shown them.
+func (r *round) conflictCopies() (unchanged, edited []vault.Entry, _ error) {
+	for _, version := range r.Node.Eraser.ErasedItems(r.group.Space, r.copyID()) {
+		made, err := r.settler().ConflictCopy(r.group, version)
+		if errors.Is(err, vault.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		log, err := r.Vault.Log(r.group, made.Resource)
+		if err != nil {
+			return nil, nil, err
+		}
+		if slices.ContainsFunc(log, func(v vault.Revision) bool {
+			return !v.Deleted && !slices.Contains([]document.Action{document.Conflicted, document.Joined, document.Renamed}, v.Action)
+		}) {
+			edited = append(edited, made)
+		} else {
+			unchanged = append(unchanged, made)
+		}
+	}
+	return unchanged, edited, nil
+}
+
+// eraseConflictCopies spares those that the guest has edited, since the team does not have that work.
+func (r *round) eraseConflictCopies() error {
+	unchanged, _, err := r.conflictCopies()
+	for _, made := range unchanged {
+		if _, err := r.Vault.EraseDocument(r.ctx, r.group, made.Resource); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// EditedCopies returns the conflict copies of a document's erased versions that its guests have edited, and that stay.
+func (s *Service) EditedCopies(ctx context.Context, at locate.Document) (all []vault.Entry, _ error) {
+	for _, l := range s.linksOf(at) {
+		_, edited, err := s.newRound(ctx, l, new(sums)).conflictCopies()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, edited...)
+	}
+	return all, nil
 }

@@ -22,7 +22,7 @@ import (
 //     Without those twins it becomes a conflict copy.
 //  2. The original's current text goes into the copy, unless it has metadata or is an earlier draft, and nobody has agreed to that.
 //     The copy of an ended share is deleted instead.
-//  3. A version of the copy whose twin is gone has been erased by the team, and is erased too.
+//  3. A version of the copy whose twin is gone has been erased by the team, and is erased too, with any conflict copy that was made of it.
 type round struct {
 	*Service
 	link
@@ -60,7 +60,7 @@ func (r *round) run(agreed item.ID) error {
 	} else {
 		err = r.removeCopy(settled)
 	}
-	return errors.Join(err, r.eraseOrphans(settled)) // 3
+	return errors.Join(err, r.eraseOrphans(settled), r.eraseConflictCopies()) // 3
 }
 
 func (r *round) load() (err error) {

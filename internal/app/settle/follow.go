@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -18,7 +20,7 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	if err != nil || len(moved.LeftBehind) == 0 {
 		return err
 	}
-	if there, found := s.Vault.Successor(moved); !found || s.Widens(in, there.Scope) {
+	if there, found := s.Vault.Successor(moved); !found || s.Widens(in, there.Scope) || s.widensToGuests(in, there) {
 		return nil
 	}
 	for _, version := range moved.LeftBehind {
@@ -43,4 +45,16 @@ func (s Settler) Widens(from, to vault.Scope) bool {
 		})
 	}
 	return wider
+}
+
+// widensToGuests reports whether a document has a guest who may not read from. In doubt it has.
+func (s Settler) widensToGuests(from vault.Scope, doc vault.Entry) bool {
+	return slices.ContainsFunc(s.Vault.Topics(doc.Scope, note.ShareTopic), func(topic string) bool {
+		group, invalid := authority.ParseScopeID(topic[len(note.ShareTopic):])
+		notes, err := s.Vault.Notes(doc.Scope, topic)
+		return err != nil || invalid == nil && slices.ContainsFunc(notes, func(n vault.Note) bool {
+			var share note.Share
+			return codec.Unmarshal(n.Value, &share) == nil && share.Resource == doc.Resource && s.Widens(from, vault.Scope{Space: doc.Scope.Space, ID: group})
+		})
+	})
 }

@@ -20,3 +20,18 @@ func (er *Eraser) ErasedIn(space authority.SpaceID, scope authority.ScopeID) map
 	}
 	return erased
 }
+
+// ErasedItems returns the items of a document that someone has named in an erasure which is in force here.
+func (er *Eraser) ErasedItems(space authority.SpaceID, resource item.ResourceID) (erased []item.ID) {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	if d := n.anyDocument(space, resource); d != nil {
+		for _, o := range d.orders {
+			if o.Extent == item.Listed && o.stage >= hidden {
+				erased = append(erased, targetIDs(o.Targets)...)
+			}
+		}
+	}
+	return erased
+}
