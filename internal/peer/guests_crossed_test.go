@@ -121,12 +121,19 @@ func TestAnErasedVersionLeavesTheGuestsConflictCopyToo(t *testing.T) {
 	s.guestWritesApart(his)
 	s.editor.Write(storyDoc, theirs, client.Saved)
 	s.editor.AwaitText(s.copy, theirs)
+	s.editor.Write("paper:later.md", "It follows the copy.", client.Replicated)
 	s.editor.Stop()
 	listed := func() []client.Document { return must(s.gus.List(ctx, s.group, client.ListOptions{Deleted: true}))(t) }
-	s.gus.Start()
-	until(t, "the guest's conflict copy", func() bool { return len(listed()) == 2 })
+	at, guest := located(t, s.gus.Start(), s.copy), s.gus.Running.Documents.Settler()
+	until(t, "the guest's conflict copy", func() bool {
+		heads := guest.Heads(at.Scope, at.Resource)
+		return (len(heads) < 2 || guest.Join(ctx, at.Scope, at.Resource, heads) == nil) && len(listed()) == 2
+	})
 	s.editor.Start()
-	s.awaitConflictCopy(t, his)
+	until(t, "the guest's versions", func() bool {
+		ours, _ := s.editor.Log(ctx, testnet.Doc(s.copy))
+		return len(ours) >= len(must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t))
+	})
 	s.tend(t)
 	s.editor.Write(storyDoc, "Nobody says.\n", client.Saved)
 	s.gus.AwaitText(s.copy, "Nobody says.\n")
@@ -145,12 +152,25 @@ func TestAnEditThatCrossedAMoveIsNotShownToAGuestThere(t *testing.T) {
 	s.editor.Share(s.reporter, "paper/done", client.Write)
 	s.reporter.Stop()
 	old := located(t, s.editor, "paper:secret-plan.md")
-	before := must(s.editor.Running.Guests.Vault.Stat(old.Scope, old.Resource, item.ID{}))(t).Version
 	must(s.editor.Move(ctx, testnet.Doc("paper:secret-plan.md"), there, client.WriteOptions{}))(t)
 	must(s.editor.ShareDocument(ctx, client.ShareRequest{Doc: there, Who: "gus", Level: client.Read}))(t)
+	s.editor.Write("paper/done:later.md", "It follows the share.", client.Replicated)
+	others := []*testnet.Peer{s.hosts[0], s.editor, s.gus}
+	for _, p := range others {
+		p.Stop()
+	}
+	s.reporter.Start().Write("paper:secret-plan.md", "Ines knows.", client.Local)
+	for _, p := range others {
+		p.Start()
+	}
 	shares := s.editor.Running.Guests
-	must(shares.Vault.Put(ctx, old.Scope, vault.Write{Resource: old.Resource, Parents: []item.ID{before}}, strings.NewReader("Ines knows.")))(t)
-	must(0, settle.Settler{Vault: shares.Vault, Node: shares.Node, Device: shares.Device.ID()}.Follow(ctx, old.Scope, old.Resource, func(vault.Entry) bool { return true }))(t)
+	until(t, "the edit", func() bool {
+		moved, _ := shares.Vault.Stat(old.Scope, old.Resource, item.ID{})
+		text, _ := s.editor.ReadAll(ctx, there, "")
+		return len(moved.LeftBehind) > 0 || strings.Contains(string(text), "Ines")
+	})
+	settler := settle.Settler{Vault: shares.Vault, Node: shares.Node, Device: shares.Device.ID()}
+	must(0, settler.Follow(ctx, old.Scope, old.Resource, func(vault.Entry) bool { return true }))(t)
 	if text := must(s.editor.ReadAll(ctx, there, ""))(t); strings.Contains(string(text), "Ines") {
 		t.Errorf("the shared document has become %q", text)
 	}

@@ -43,6 +43,16 @@ func (j *job) eraseGuestCopies(at locate.Document, twins ...item.ID) {
 		j.stays("a guest's copy, until the device of an admin is next online")
 		return
 	}
+	if j.out.Version == "" { // The share ends, so the guest is not among those whom the erasure waits for.
+		j.stays("a guest's copy on a device that is offline, until that is next online")
+	}
+	edited, err := j.Guests.EditedCopies(j.ctx, at)
+	if err != nil {
+		j.stays("any conflict copies that a guest has, which could not be looked for")
+	}
+	for _, made := range edited {
+		j.stays("the conflict copy %q, which a guest has edited", made.Scope.ID.String()+":"+made.Path)
+	}
 	for _, p := range j.Node.Eraser.Erasures(at.Scope.Space) {
 		if !j.dryRun && !p.Refused && slices.Contains(groups, p.Scope) {
 			j.made = slices.Insert(j.made, 0, made{vault.Scope{Space: at.Scope.Space, ID: p.Scope}, p.Erasure})
