@@ -16,7 +16,7 @@ func (c *Client) Publish(ctx context.Context, req PublishRequest) (Published, er
 	if err != nil || p.Held {
 		return p, err
 	}
-	return p, WriteOptions{Wait: req.Wait}.Check(p.State)
+	return p, WriteOptions{Wait: req.Wait}.Explain(p.State, p.Trouble)
 }
 
 // Publications lists the public documents of a space, or of all if space is empty.

@@ -49,6 +49,8 @@ type Published struct {
 	// Warnings is all that was found, and Removed the part of it that the public copy lacks.
 	Warnings []Warning `json:"warnings"`
 	Removed  []Warning `json:"removed"`
+	// Trouble is what kept the copy from its state, if more than time did. It goes public all the same.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // Takedown is how far the withdrawal of a public document has come.

@@ -77,7 +77,9 @@ func (s *Service) ImportRecords(ctx context.Context, r io.Reader) (schema.Record
 		s.Catalog.Forget(space)
 	}
 	for _, space := range spaces {
-		if err := s.Holder(space).Node.Sync(ctx); err != nil {
+		if err := s.Holder(space).Node.Sync(ctx); err != nil && out.Added > 0 {
+			return out, describe.DoneHere(err)
+		} else if err != nil {
 			return out, err
 		}
 	}

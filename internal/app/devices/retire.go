@@ -69,7 +69,7 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	for _, space := range s.Node.Spaces() {
 		err = errors.Join(err, s.relayFromOutside(space, notice))
 	}
-	return out, cmp.Or(err, s.Node.Sync(ctx))
+	return out, cmp.Or(err, describe.DoneHere(s.Node.Sync(ctx)))
 }
 
 // findOldGrants follows the grants that only a lost device was told of, since it is in those spaces too.

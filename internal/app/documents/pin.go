@@ -1,9 +1,11 @@
 package documents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
+	"harborline/internal/app/describe"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/trails"
 	"harborline/internal/authority"
@@ -21,11 +23,10 @@ func (s *Service) Pin(ctx context.Context, req schema.PinRequest) (schema.Docume
 	if err := s.Node.Budget.Pin(at.Scope.Space, at.Resource, req.Pinned); err != nil {
 		return schema.Document{}, locate.About(req.Doc, err)
 	}
-	if err := s.Node.Sync(ctx); err != nil {
-		return schema.Document{}, err
-	}
+	unsaved := s.Node.Sync(ctx)
 	s.Pinned.Review(at.Scope.Space)
-	return s.Stat(req.Doc)
+	doc, err := s.Stat(req.Doc)
+	return doc, describe.DoneHere(cmp.Or(unsaved, err))
 }
 
 // MovePins passes on the pins of a space's documents that have moved. It is a [trails.Job].

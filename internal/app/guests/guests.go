@@ -195,6 +195,9 @@ func (s *Service) begin(ctx context.Context, original *vault.Reader, person iden
 		team:  team, group: vault.Scope{Space: team.Space}, maker: s.Device.ID(),
 	}
 	l.Deletions = strings.Join(s.deletions(team, l.Resource), "")
+	if err := s.Ledger.CheckRoom(ctx); err != nil {
+		return l, err
+	}
 	if err := s.Ledger.Change(team.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		record, err := g.Group(s.Device, team.ID, l.nonce())
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"harborline/internal/app/describe"
 	"harborline/internal/base/await"
+	"harborline/schema"
 )
 
 // Lifetime is one run of a peer, from its start to [Lifetime.StopTasks].
@@ -57,6 +58,23 @@ func (l *Lifetime) Go(task func(context.Context)) {
 	if l.Ctx.Err() == nil {
 		l.tasks.Go(func() { task(l.Ctx) })
 	}
+}
+
+// Insist runs a step that a change must not be left without, and returns its error.
+// If that is a full disk, it repeats the step in the background until there is room.
+func (l *Lifetime) Insist(doing string, step func() error) error {
+	lacksRoom := func(err error) bool { return err != nil && describe.Error(err).Code == schema.CodeFull }
+	first := step()
+	if lacksRoom(first) {
+		l.Go(func(ctx context.Context) {
+			err := first
+			for lacksRoom(err) && await.Sleep(ctx, roomPoll) == nil {
+				err = step()
+			}
+			l.LogFailure(doing, err)
+		})
+	}
+	return first
 }
 
 // Bound returns a context that also ends after timeout, or when the peer closes.

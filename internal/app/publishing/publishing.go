@@ -65,8 +65,8 @@ func (s *Service) lockPublic(ctx context.Context, public vault.Scope) (unlock fu
 }
 
 // Publish makes or updates the public copy of a document, unless the result says
-// that it was held back. A wait that runs out shows only in its State. If ctx ends
-// first, the public sees what it saw before.
+// that it was held back. A wait that runs out, or a disk that has filled, shows only in its State.
+// If ctx ends first, or it fails with another code than [schema.CodeTimeout], the public sees what it saw before.
 func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out schema.Published, err error) {
 	wait, err := progress.NewWait(schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)})
 	if err != nil {
@@ -125,16 +125,33 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		for _, e := range made {
 			versions = append(versions, e.Version)
 		}
-		err = cmp.Or(s.Progress.AwaitAll(ctx, public.Space, wait, versions, func(i int, s schema.State) {
+		err = s.Progress.AwaitAll(ctx, public.Space, wait, versions, func(i int, s schema.State) {
 			if i == 0 || !s.Reached(out.State) {
 				out.State = s
 			}
-		}), ctx.Err())
+		})
+		if ctx.Err() == nil && err != nil && out.State == schema.Pending { // It waits for the disk, as its undoing would.
+			out.Trouble = describe.Error(err).Message
+			return out, nil
+		}
+		err = cmp.Or(err, ctx.Err())
 	}
-	for i := 0; err != nil && i < len(made); i++ {
-		s.Life.LogFailure("undoing a publication", s.unpublish(context.WithoutCancel(ctx), made[i]))
+	if err != nil && !s.undo(made) {
+		return out, schema.Errorf(schema.CodeTimeout, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
+			WithHint("free some disk space if that is short, and withdraw it if `harborline publish list` then shows it")
 	}
 	return out, locate.About(req.Doc, err)
+}
+
+// undo takes back what a publication wrote, and reports whether all of that is done and durable.
+func (s *Service) undo(made []edition) (undone bool) {
+	const doing = "undoing a publication"
+	var failure error
+	for _, e := range made {
+		failure = errors.Join(failure, s.Life.Insist(doing, func() error { return s.unpublish(context.WithoutCancel(s.Life.Ctx), e) }))
+	}
+	s.Life.LogFailure(doing, failure)
+	return failure == nil
 }
 
 // edition is a public version that a publication wrote.

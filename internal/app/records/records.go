@@ -71,6 +71,10 @@ func (l *Ledger) Change(space authority.SpaceID, build func(*authority.Graph) ([
 	return describe.DoneHere(refusal)
 }
 
+// CheckRoom comes before a change that needs notes besides its records. A disk that is known to be full
+// keeps records waiting but refuses notes, which would leave half of the change.
+func (l *Ledger) CheckRoom(ctx context.Context) error { return l.Node.Sync(ctx) }
+
 // ChangeDurably is change, and then waits for the disk.
 func (l *Ledger) ChangeDurably(ctx context.Context, space authority.SpaceID, build func(*authority.Graph) ([]*authority.Record, error)) error {
 	if err := l.Change(space, build); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -140,5 +141,5 @@ func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Re
 	if err := s.Catalog.WriteNote(catalog.RootOf(space), next); err != nil {
 		return req, err
 	}
-	return req, s.Node.Sync(ctx)
+	return req, describe.DoneHere(s.Node.Sync(ctx))
 }

@@ -42,6 +42,9 @@ func (s *Service) CreateGroup(ctx context.Context, req schema.ScopeRequest) (sch
 	if len(s.Catalog.Lineage(parent)) > maxGroupDepth {
 		return schema.Scope{}, schema.Errorf(schema.CodeTooLarge, "groups nest at most %d deep", maxGroupDepth)
 	}
+	if err := s.Ledger.CheckRoom(ctx); err != nil {
+		return schema.Scope{}, err
+	}
 	group := vault.Scope{Space: parent.Space}
 	if err := s.Ledger.Change(parent.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		record, err := g.Group(s.Device, parent.ID, identity.NewSeed())
@@ -52,7 +55,8 @@ func (s *Service) CreateGroup(ctx context.Context, req schema.ScopeRequest) (sch
 	}); err != nil {
 		return schema.Scope{}, err
 	}
-	err = s.Catalog.WriteNote(group, note.Name{Path: s.namePath(group, s.Catalog.ScopeNames(group.Space)[group.Space.Root()], name)})
+	named := note.Name{Path: s.namePath(group, s.Catalog.ScopeNames(group.Space)[group.Space.Root()], name)}
+	err = s.Life.Insist("naming a group", func() error { return s.Catalog.WriteNote(group, named) })
 	s.Upkeep.Mark(group.Space)
 	return s.Catalog.DescribeScope(group), describe.DoneHere(cmp.Or(err, s.Node.Sync(ctx)))
 }
@@ -88,6 +92,7 @@ func (s *Service) Rename(ctx context.Context, req schema.RenameRequest) (schema.
 	}
 	names, root := maps.Clone(s.Catalog.ScopeNames(scope.Space)), scope.Space.Root()
 	names[scope.ID] = name
+	begun := false
 	for _, id := range s.Catalog.ReadableScopes(scope.Space) {
 		if id != scope.ID && scope.ID != root {
 			continue
@@ -96,11 +101,15 @@ func (s *Service) Rename(ctx context.Context, req schema.RenameRequest) (schema.
 		path := s.namePath(below, names[root], names[id])
 		renamed := s.Catalog.NameNote(below)
 		renamed.Path, renamed.Revision = path, renamed.Revision+1
-		if err := s.Catalog.WriteNote(below, renamed); err != nil {
+		if err := s.Catalog.WriteNote(below, renamed); err != nil && begun {
+			return schema.Scope{}, schema.Errorf(schema.CodeTimeout, "renamed, but those who are only in some of its groups still see the old name: %s", describe.Error(err).Message).
+				WithHint("put that right, and rename it again")
+		} else if err != nil {
 			return schema.Scope{}, err
 		}
+		begun = true
 	}
-	return s.Catalog.DescribeScope(scope), s.Node.Sync(ctx)
+	return s.Catalog.DescribeScope(scope), describe.DoneHere(s.Node.Sync(ctx))
 }
 
 // Scopes lists the scopes of a space, parents first; or of every space if space is empty.

@@ -21,6 +21,7 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
@@ -54,10 +55,15 @@ type Service struct {
 
 // Create makes a space. It works offline: hosts are then found later.
 func (s *Service) Create(ctx context.Context, req schema.SpaceRequest) (schema.Space, error) {
-	return s.CreateWith(ctx, req, false)
+	made, err := s.CreateWith(ctx, req, false)
+	if made.Space != "" {
+		err = describe.DoneHere(err)
+	}
+	return made, err
 }
 
 // CreateWith makes a space, which if discreet is for a source and must have hosts.
+// If it was made but not finished, it is returned with the error.
 func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discreet bool) (schema.Space, error) {
 	if s.Role == mesh.RoleCommunity {
 		return schema.Space{}, schema.Errorf(schema.CodeForbidden, "a community peer only hosts spaces").
@@ -97,22 +103,27 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 	if err != nil {
 		return schema.Space{}, err
 	}
-	if err := s.found(records, name, byHand, discreet); err != nil {
+	if err := s.Ledger.CheckRoom(ctx); err != nil {
+		return schema.Space{}, err
+	}
+	if err = s.found(records, name, byHand, discreet); s.Catalog.CountHeld(space, records) == 0 {
 		return schema.Space{}, err
 	}
 	s.Life.Go(func(ctx context.Context) { s.Hosting.IntroduceHosts(ctx, space) })
-	if err := s.Node.Sync(ctx); err != nil {
-		return schema.Space{}, err
+	unannounced := s.Life.Insist("announcing a space", func() error { return s.announce(space, owners) })
+	return s.describeSpace(space), cmp.Or(err, unannounced)
+}
+
+// announce tells the person's other devices and the other owners of a new space, once that is durable.
+func (s *Service) announce(space authority.SpaceID, owners []identity.Card) error {
+	if err := s.Node.Sync(s.Life.Ctx); err != nil {
+		return err
 	}
-	if err := s.Joining.RememberSpaces([]authority.SpaceID{space}); err != nil {
-		return schema.Space{}, err
-	}
+	err := s.Joining.RememberSpaces([]authority.SpaceID{space})
 	for _, owner := range owners {
-		if err := s.Joining.NotifyGrant(owner, space); err != nil {
-			return schema.Space{}, err
-		}
+		err = cmp.Or(err, s.Joining.NotifyGrant(owner, space))
 	}
-	return s.describeSpace(space), nil
+	return err
 }
 
 // charterOf returns a new space's further owners and its trustees, and those owners' cards.
@@ -174,6 +185,10 @@ func (s *Service) found(records []*authority.Record, name string, hostsByHand, d
 		return err
 	}
 	root := catalog.RootOf(records[0].Space())
+	return s.Life.Insist("naming a space", func() error { return s.writeFirstNotes(root, name, hostsByHand, discreet) })
+}
+
+func (s *Service) writeFirstNotes(root vault.Scope, name string, hostsByHand, discreet bool) error {
 	if hostsByHand {
 		if err := s.Catalog.WriteNote(root, note.Placement{ByHand: true}); err != nil {
 			return err

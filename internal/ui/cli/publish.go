@@ -50,7 +50,13 @@ func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) err
 			return err
 		}
 	}
+	if done.Link == "" {
+		return err
+	}
 	return cmp.Or(e.result(done, func() {
+		if done.Trouble != "" {
+			e.note("This device cannot write to its disk, but the copy stands, and goes public without another command.")
+		}
 		e.note("%s %s: %s. Anyone can read it with `harborline follow` and this link:",
 			cmp.Or(when(done.Update, "Updated"), "Published"), done.Path, describeState(done.State))
 		e.say("%s", done.Link)
