@@ -43,6 +43,8 @@ func (j *job) eraseEarlier(at locate.Document) error {
 			j.stays(staysWhereItWas)
 		} else if err := j.eraseOld(was, at); err != nil {
 			return err
+		} else {
+			j.stays("any history from before it came to %s, which was before you were let in; the admins who can read that are asked to erase it", j.Catalog.ScopePath(was.Scope))
 		}
 	}
 	for _, old := range earlier {
