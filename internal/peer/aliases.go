@@ -20,6 +20,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 	"harborline/schema"
 )
 
@@ -204,6 +205,16 @@ func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error)
 	})
 }
 
+// redirect gives an alias that has lost the network some more peers, chosen as its first were. Those that it knows may all have moved.
+func (as *Aliases) redirect(q *Peer) {
+	if q == nil || q.mesh.Status().Attached || !as.everyday.mesh.Status().Attached {
+		return
+	}
+	for _, seed := range as.everyday.reach.SeedsOutside(as.everyday.circle()) {
+		q.mesh.AddSeed(mesh.Seed(seed))
+	}
+}
+
 // proxy returns the proxy for this person's aliases, if they have one.
 func (as *Aliases) proxy() string {
 	settings := as.everyday.home.Settings.Get()
@@ -263,6 +274,7 @@ func (as *Aliases) tend(kept keptAlias) error {
 		return err
 	}
 	q, own := as.peerOf(kept.Person), as.everyday.Self.Card()
+	as.redirect(q)
 	switch ending := q != nil && q.isEnding(); {
 	case ending && q.hasEnded() && as.deleting.Load() == 0:
 		return as.forget(kept, q)

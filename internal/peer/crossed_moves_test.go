@@ -165,7 +165,7 @@ func TestAPendingErasureOutlastsItsDevicesKey(t *testing.T) {
 				erasure.Version = ""
 			}
 			must(laptop.Erase(ctx, erasure))(t)
-			must(laptop.Running.Devices.ReplaceKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
+			must(laptop.Running.Aliases.TakeOwnKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
 			laptop.Stop()
 			must(laptop.Start().RetireDevice(ctx, client.RetireRequest{Device: oldKey, Recovery: key.Secret(), Waiting: client.Waiting{NoWait: true}}))(t)
 			hosts[0].Start()

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/authority"
@@ -88,6 +89,48 @@ func TestAGrantToALostDeviceReachesItsSuccessor(t *testing.T) {
 	found.AwaitText("probe:note", "note")
 	retireLost(t, found, lost, key)
 	wantLockedOut(t, hosts[0], lost, space)
+}
+
+func TestAGrantWhoseNoticeIsGoneReachesARecoveredPerson(t *testing.T) {
+	t.Parallel()
+	ctx, hosts, key := t.Context(), testnet.Community(t, 1), identity.NewRecovery()
+	editor, lost := testnet.Device(t, "editor", hosts...), deviceOf(t, key, hosts)
+	until(t, "the list to be at a home peer", lost.Running.ListPublished)
+	lost.Stop()
+	space := newSpace(t, editor, "probe").Space
+	editor.Write("probe:note", "note", client.Saved)
+	must(editor.Grant(ctx, client.GrantRequest{Who: lost.Self.Card, Scope: "probe", Level: client.Write}))(t)
+	editor.AwaitStatus("to send its notice", func(s client.Status) bool { return s.Outbox == 0 })
+	editor.Stop()
+
+	found := deviceOf(t, key, hosts)
+	notice := func() string {
+		until(t, "a notice", func() bool { return len(must(found.Notices(ctx))(t)) == 1 })
+		return must(found.Notices(ctx))(t)[0].ID
+	}
+	notice()
+	retireLost(t, found, lost, key)
+	wantCode(t, found.DeclineNotice(ctx, notice()), "") // as if it had expired
+	until(t, "the list to be at a home peer", found.Running.ListPublished)
+	editor.Config.ReviewEvery = 50 * time.Millisecond
+	editor.Start()
+	must(found.AcceptNotice(ctx, notice()))(t)
+	found.AwaitText("probe:note", "note")
+	wantLockedOut(t, found, lost, space)
+}
+
+func TestAKeyIsNotRenewedOffline(t *testing.T) {
+	t.Parallel()
+	key := identity.NewRecovery()
+	p := deviceOf(t, key, testnet.Community(t, 1))
+	p.AwaitStatus("to attach to a home peer", func(s client.Status) bool { return s.Attached })
+	offline(p)
+	_, err := p.Running.Devices.ReplaceKey(t.Context(), client.RecoveryRequest{Recovery: key.Secret()})
+	wantCode(t, err, client.CodeUnavailable)
+	before := p.Self.Device
+	if p.Stop(); p.Start().Self.Device != before {
+		t.Error("the key was replaced")
+	}
 }
 
 // reporterWithSource returns a first device that has made a source's space, with a note in it, and two independent devices that have it too.

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -27,6 +28,11 @@ func TestAPeerWithoutTheVotesDoesNotAnswerWhatALateCutDecides(t *testing.T) {
 	}
 	_, err := dan.Can(ctx, cleo.Self.Person, client.Read, "desk")
 	wantCode(t, err, client.CodeUnavailable)
+	_, err = dan.Who(ctx, "desk")
+	wantCode(t, err, client.CodeUnavailable)
+	if fresh := must(dan.Graph(ctx, "desk"))(t).Freshness; fresh.Current || !strings.Contains(fresh.Reason, "in time") {
+		t.Errorf("the graph is given as %+v", fresh)
+	}
 	if mayRead(t, dan, ben, "desk") || !mayRead(t, dan, ana, "desk") {
 		t.Error("an answer that the late cut does not bear on is wrong")
 	}

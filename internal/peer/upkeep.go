@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"harborline/internal/app/access"
 	"harborline/internal/app/leftovers"
 	"harborline/internal/app/trails"
 	"harborline/internal/base/await"
@@ -28,13 +29,14 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	review := time.NewTimer(jittered())
 	defer review.Stop()
 	defer p.saveHandouts(true)
-	timesSaved := time.Now()
+	timesSaved, absentees := time.Now(), access.Absentees{Access: p.Access}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-review.C:
 			p.Hosting.Review(ctx)
+			absentees.Seek(ctx)
 			p.life.LogFailure("closing invitations", p.Invitations.CloseExpiredInvitations())
 			p.Devices.ReportRecoveryFile()
 			if p.hasMoved() {

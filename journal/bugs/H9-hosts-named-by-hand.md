@@ -25,11 +25,16 @@ It is not counted for other changes, since a signed vote outlives a lost disk. T
 
 **Test.** `TestASpaceGoesOnAfterAResignationHasCrossedTheOtherDismissals`. `playMove` now requires the new hosts to be at work before any override.
 
+## A dismissed host did not find them
+
+A host that was down while an owner replaced the others by hand had nobody to call, since a space without a policy was not sought. One that is still needed now asks ever more of the directory. Its address is public anyway.
+The test is `TestAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace`.
+
 ## Still open
 
 | Case | Why | Script |
 |---|---|---|
-| The hosts were named by hand, and all that a former member knew have gone | It has nobody to call. Only an owner's device dials a former host, and it names no successors | e2e/known/removed_device_outlives_named_hosts.py and dismissed_host_stays_needed.py |
-| The earlier hosts were dismissed before they could vote on a successor, as in 27 of those seeds | It sees an owner's appointment with too few votes, which is what a thief's looks like | `playMove` keeps its override, and adds such a host again |
+| The hosts were named by hand, and all that a removed device knew have gone | It has nobody to call, and asking every community peer would show them all its address | e2e/known/removed_device_outlives_named_hosts.py |
+| The earlier hosts were dismissed before they could vote on a successor, as in 27 of those seeds | It sees an owner's appointment with too few votes, which is what a thief's looks like | e2e/known/dismissed_host_stays_needed.py. `playMove` keeps its override, and adds such a host again |
 
 Neither is shown to be impossible. A notice could name the new hosts to removed people. A lineage could carry the dismissals with their votes, so that fewer are needed. Both tell a removed person more, and neither was tried.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPeerWithoutTheVotesDoesNotAnswerWhatALateCutDecides`.
 
-**Cost.** `can` is unavailable for those people until the votes come. `who` still shows such a cut as in force, since an admin needs it to review that cut.
+**Cost.** `can` is unavailable for those people until the votes come. So is `who`, if anyone on its list is affected. The graph and the web app's list still answer, since an admin needs them to review that cut, and say that they may be wrong. The guard on a write goes by the records as they stand.

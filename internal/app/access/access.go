@@ -87,7 +87,7 @@ func (s *Service) Can(ctx context.Context, who string, level schema.Level, targe
 			return schema.Answer{}, err
 		}
 	}
-	if err := s.awaitVerdicts(ctx, scope, person, wanted); err != nil {
+	if err := awaitVerdicts(ctx, s, scope.Space, func(g *authority.Graph) bool { return g.Level(person, scope.ID) >= wanted }); err != nil {
 		return schema.Answer{}, err
 	}
 	names, certain := s.Names.In(scope.Space), false
@@ -124,12 +124,19 @@ func (s *Service) Who(ctx context.Context, target string) ([]schema.Access, erro
 
 // Roster is Who with its freshness. With groups, it goes on with the people who are only in groups inside target.
 func (s *Service) Roster(ctx context.Context, target string, groups bool) (_ []schema.Access, fresh schema.Freshness, _ error) {
-	access, err := askRoster(ctx, s, target, func(r roster) []schema.Access {
-		if fresh = r.fresh; groups {
+	var in vault.Scope
+	list := func(r roster) []schema.Access {
+		if in, fresh = (vault.Scope{Space: r.g.Space(), ID: r.scope}), r.fresh; groups {
 			return append(r.access(), r.inGroups()...)
 		}
 		return r.access()
-	})
+	}
+	access, err := askRoster(ctx, s, target, list)
+	if err == nil && len(s.Node.Cuts.Undecided(in.Space)) > 0 {
+		if err = awaitVerdicts(ctx, s, in.Space, levelsIn(in.ID, groups)); err == nil {
+			access, err = askRoster(ctx, s, target, list)
+		}
+	}
 	if err != nil {
 		return nil, fresh, err
 	}
@@ -138,15 +145,18 @@ func (s *Service) Roster(ctx context.Context, target string, groups bool) (_ []s
 
 // Graph returns the delegation graph of target's space, with everyone who has access to target.
 func (s *Service) Graph(ctx context.Context, target string) (schema.Graph, error) {
-	var space authority.SpaceID
+	var in vault.Scope
 	out, err := askRoster(ctx, s, target, func(r roster) schema.Graph {
-		space = r.g.Space()
+		in = vault.Scope{Space: r.g.Space(), ID: r.scope}
 		return schema.Graph{
-			Space: space.String(), Scope: r.scope.String(), Owners: describe.IDs(r.g.Owners()), Heads: describe.IDs(r.g.Heads()), Names: r.names,
+			Space: in.Space.String(), Scope: r.scope.String(), Owners: describe.IDs(r.g.Owners()), Heads: describe.IDs(r.g.Heads()), Names: r.names,
 			Grants: describe.Grants(r.view.Grants(r.g, r.g.Grants(), r.scope)), Access: r.access(), InGroups: r.inGroups(), Freshness: r.fresh,
 		}
 	})
-	out.Scopes = s.Catalog.DescribeScopes(space)
+	if err == nil && turnsOnAny(s, in.Space, s.Node.Cuts.Undecided(in.Space), levelsIn(in.ID, true)) { // An admin needs it to review that record.
+		out.Freshness = schema.Freshness{Reason: "it " + undecidedReason}
+	}
+	out.Scopes = s.Catalog.DescribeScopes(in.Space)
 	return out, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/ownlist"
+	"harborline/internal/app/reach"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -125,7 +126,15 @@ func (s *Service) recoverName() error {
 // ReplaceKey certifies a new key for this device, hands it every space and key
 // that the old one has, and rings Restart. The new key also gets the spaces that were kept off the old one.
 func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (schema.Device, error) {
-	return s.ReplaceKeyAfter(ctx, req, func(*identity.Recovery, *identity.Device) error { return nil })
+	return s.ReplaceKeyAfter(ctx, req, func(recovery *identity.Recovery, _ *identity.Device) error {
+		// Those spaces' keys are opened with the recovery code, and so must come while it is at hand.
+		bounded, cancel := s.Life.Bound(ctx, reach.AskTimeout)
+		defer cancel()
+		if s.Mesh.Status().Peers+len(s.Home.Settings.Get().Peers) > 0 && s.Mesh.RecoverNotices(bounded, recovery) != nil {
+			return schema.Errorf(schema.CodeUnavailable, "nothing was changed, because no community peer answers").WithHint("try again once this device is online")
+		}
+		return nil
+	})
 }
 
 // ReplaceKeyAfter is ReplaceKey, with a step that comes before anyone else hears of the new key.

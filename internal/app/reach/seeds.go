@@ -2,6 +2,7 @@ package reach
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"harborline/internal/app/home"
 	"harborline/internal/app/links"
@@ -49,13 +50,16 @@ func (s *Service) SeedsOutside(circle mesh.Circle) (picked []links.Host) {
 }
 
 // AdoptSeeds lets a device that knows no community peer use these, now and at later starts.
+// A source who returns has an old link, so an address that they give beside it comes first.
 func (s *Service) AdoptSeeds(seeds []links.Host) error {
 	return s.Home.Settings.Update(func(settings home.Settings) (home.Settings, error) {
+		for _, seed := range seeds {
+			if given := func(p home.Peer) bool { return p.Key == seed.Key }; !s.Self.Forgetful || !slices.ContainsFunc(settings.Peers, given) {
+				s.Mesh.AddSeed(mesh.Seed(seed))
+			}
+		}
 		if len(settings.Peers) == 0 {
 			settings.Peers = links.HomePeers(seeds)
-		}
-		for _, seed := range seeds {
-			s.Mesh.AddSeed(mesh.Seed(seed))
 		}
 		return settings, nil
 	})

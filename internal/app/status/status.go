@@ -202,7 +202,7 @@ func (r *Reporter) lockedDocuments(space authority.SpaceID, problem func(string,
 		locked := r.Vault.Locked(in)
 		_ = r.Node.Graph(space, func(g *authority.Graph) { alone = locked > 0 && len(g.Readers(id)) == 1 })
 		if alone {
-			problem("%d documents of %s are locked, and nobody who is in it has their key; they open only if someone who read them before is let in again", locked, r.Catalog.ScopePath(in))
+			problem("%d documents of %s are locked, and nobody who is in it has their key; they open with `harborline recover` if you could read them before, or if someone who could is let in again", locked, r.Catalog.ScopePath(in))
 		} else {
 			awaited += locked
 		}

@@ -167,6 +167,8 @@ func (f *Finder) likelyHosts(space authority.SpaceID, link links.Link, rounds in
 	)
 	directory, width := f.Mesh.Directory(), peersAsked
 	switch held := f.Node.Graph(space, func(g *authority.Graph) { owners, policy = g.Owners(), g.Policy() }) == nil; {
+	case held && !policy.InForce() && f.Node.Cuts.Needed(space): // Hosts that were named by hand may be anywhere, and a host's own address is no secret.
+		width <<= min(rounds, mostWidenings)
 	case held && !policy.InForce(), !held && len(link.Hosts) == 0:
 		return nil
 	case !held:

@@ -62,20 +62,25 @@ func (r deviceRenewCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
+	var unfinished error
 	renewed, err := during(e, "Taking a new key", func() (client.Device, error) {
 		restarting, cancel := context.WithTimeout(ctx, restartTimeout)
 		defer cancel()
 		device, err := c.ReplaceKey(restarting, recovery)
-		if err == nil {
-			_, err = c.Recover(ctx, client.RecoveryRequest{Recovery: recovery})
+		if err != nil {
+			return device, err
 		}
-		return device, err
+		if found, err := c.Recover(ctx, client.RecoveryRequest{Recovery: recovery}); err != nil || !allArrived(found) {
+			unfinished = client.Errorf(client.CodeTimeout, "the key is replaced, but not every space has arrived").
+				WithHint("once this device is online, run `harborline recover FILE` to open them")
+		}
+		return device, nil
 	})
 	if err != nil {
 		return err
 	}
-	return e.result(renewed, func() {
-		e.say("This device has a new key, and is fetching the spaces that were kept off it.")
+	return cmp.Or(e.result(renewed, func() {
+		e.say("This device has a new key, and is fetching the spaces that were kept off it. Its open invitations and sources' links have ended.")
 		e.say("The old key may have been copied. End it with `harborline device retire %s --recovery-file FILE`.", short(old.Device))
-	})
+	}), unfinished)
 }

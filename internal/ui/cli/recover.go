@@ -45,10 +45,14 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(found.Spaces, func(s client.RecoveredSpace) bool { return !s.Arrived }) {
+	if !allArrived(found) {
 		err = client.Errorf(client.CodeTimeout, "some spaces have not arrived").WithHint("run this again before you put the recovery file away")
 	}
 	return cmp.Or(e.result(found, func() { describeRecovery(e, found) }), err)
+}
+
+func allArrived(found client.Recovered) bool {
+	return !slices.ContainsFunc(found.Spaces, func(s client.RecoveredSpace) bool { return !s.Arrived })
 }
 
 // withNewPeer makes the home, unless an earlier try has, and runs its peer for the length of work.
