@@ -11,4 +11,4 @@ Changing the rule was rejected: appointments that released versions hold dead wo
 
 **Test.** `TestAHostIsNotDismissedWhileMostHostsAreOutOfReach`.
 
-**Cost.** With most hosts out of reach, an owner must wait or use `host abandon`. An appointment that is made between the check and the dismissal's arrival is still ended. Nothing is lost by that, and `host auto` names another.
+**Cost.** With most hosts out of reach, an owner must wait or use `host abandon`. An appointment that is made between the check and the dismissal's arrival is still ended, as e2e/known/unsent_dismissal_ends_new_hosts.py shows. Nothing is lost by that, and `host auto` names another.
