@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 	"harborline/tools/slow"
 )
 
@@ -32,13 +34,44 @@ func TestReadersThatCannotKeepUpWithABurstCatchUpWithinAMinute(t *testing.T) {
 	s.burst(12 * time.Second)
 	lost.start()
 	s.burst(8 * time.Second)
-	for end := w.now.Add(time.Minute); !storedBy(s.writes, s.readers...)(); w.run(time.Second) {
-		if w.now.After(end) {
-			t.Fatal("a minute after the last write, some readers lack some")
-		}
-	}
+	s.awaitAllWrites()
 	w.run(10 * time.Second)
 	w.within(time.Second, "writes are live again", s.write(s.readers[0], s.root, "after").savedAndReaches(s.readers...))
+}
+
+// Each writer waits until its last write is saved, as put does. Unchecked, they write four times what the readers' links carry.
+func TestWritersAreHeldBackAndToldWhileMostReadersCannotKeepUp(t *testing.T) {
+	slow.Test(t)
+	w, s := newStory(t, 14, 0)
+	w.run(15 * time.Second)
+	writers, readers := s.readers[:3], s.readers[3:]
+	for _, p := range readers {
+		p.downlink.rate = mbit(0.25)
+	}
+	last, told := map[*peer]*write{}, false
+	for start := w.now; w.now.Sub(start) < 40*time.Second; w.run(50 * time.Millisecond) {
+		for _, p := range writers {
+			if last[p] == nil || last[p].isSaved() {
+				last[p] = s.writeSized(p, p.name, 1500)
+			}
+		}
+		st, _ := writers[0].node.SpaceStatus(s.id)
+		told = told || slices.ContainsFunc(st.Peers, func(p replicate.PeerStatus) bool { return p.Overloaded })
+	}
+	if !told {
+		t.Error("the writers were not told")
+	}
+	s.awaitAllWrites()
+}
+
+func (s *story) awaitAllWrites() {
+	w := s.w
+	w.t.Helper()
+	for end := w.now.Add(time.Minute); !storedBy(s.writes, s.readers...)(); w.run(time.Second) {
+		if w.now.After(end) {
+			w.t.Fatal("a minute after the last write, some readers lack some")
+		}
+	}
 }
 
 func TestAReaderThatTakesWritesInRoundsIsNotCurrentAndOutlastsItsPrimary(t *testing.T) {

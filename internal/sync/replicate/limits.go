@@ -53,6 +53,8 @@ const (
 	// A device takes a space's writes in rounds once manyLate are late, or manyParked wait for their parents.
 	manyLate   = 64
 	manyParked = 256
+	// manySwamped is the fewest people whose rounds make a host hold its writers back.
+	manySwamped = 8
 	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
@@ -25,6 +26,25 @@ type swamp struct {
 // swamped reports whether the other end is a device that takes versions in rounds.
 func (c *channel) swamped() bool {
 	return !c.host && !c.opener && c.theirs&protocol.Overloaded != 0 && (c.space.host || c.space.relaying)
+}
+
+// swampsReaders reports whether most of a host's readers take rounds, so that its writers should be held back. A few people cannot bring that about.
+func (s *space) swampsReaders() bool {
+	readers, swamped := 0, 0
+	var people map[identity.PersonID]bool
+	for _, c := range s.channels {
+		if !c.feed.isReader() {
+			continue
+		}
+		if readers++; !c.swamped() {
+			continue
+		}
+		if chain, known := s.graph.ChainOf(c.link.peer); known {
+			put(&people, chain.Person(), true)
+			swamped++
+		}
+	}
+	return len(people) >= manySwamped && 2*swamped > readers
 }
 
 // tick ends the rounds if they bring nothing.

@@ -62,7 +62,7 @@ func (lw *linkWatch) tick() {
 	}
 }
 
-// inspectOverload judges by the readers that wait for the uplink. One with a slow link of its own costs the others nothing.
+// inspectOverload judges by the readers that wait for the uplink, or that cannot keep up. One with a slow link of its own costs the others nothing.
 func (lw *linkWatch) inspectOverload() {
 	n := lw.node
 	capacity := n.uplink.Load(n.now).Capacity
@@ -84,7 +84,7 @@ func (lw *linkWatch) inspectOverload() {
 		if s.overloaded {
 			limit = relievedAt
 		}
-		if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds(); overloaded != s.overloaded {
+		if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds() || s.swampsReaders(); overloaded != s.overloaded {
 			s.overloaded = overloaded
 			s.wakeChannels()
 		}
