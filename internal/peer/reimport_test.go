@@ -132,3 +132,34 @@ func TestAColleaguesRenameKeepsNoEditOutOfAnImport(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatingAnImportOverwritesNoDocumentThatHasTakenTheName(t *testing.T) {
+	const named, clean = "The source is Bob.", "The source is X."
+	longAgo, future := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2120, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, how := range []string{"deleted", "renamed", "deleted here"} {
+		t.Run(how, func(t *testing.T) {
+			c, ctx, notes := newColleagues(t), t.Context(), testnet.Doc("news:notes")
+			c.importNotes(t, named, longAgo)
+			c.ana.Write("news:clean", clean, client.Saved)
+			c.ben.AwaitText("news:notes", named)
+			c.ben.AwaitText("news:clean", clean)
+			who := c.ben
+			if how == "deleted here" {
+				who = c.ana
+			}
+			if how == "renamed" {
+				must(who.Move(ctx, notes, testnet.Doc("news:old"), client.WriteOptions{}))(t)
+			} else {
+				must(who.Remove(ctx, notes, client.WriteOptions{}))(t)
+			}
+			must(who.Move(ctx, testnet.Doc("news:clean"), notes, client.WriteOptions{}))(t)
+			c.ana.AwaitText("news:notes", clean)
+			if c.importNotes(t, named, future) || who == c.ben && c.importNotes(t, named+" Edited.", longAgo) {
+				t.Error("a file from before was taken")
+			}
+			if !c.importNotes(t, "The source is Y.", future) {
+				t.Error("a later edit was left out")
+			}
+		})
+	}
+}

@@ -16,7 +16,7 @@ import (
 //
 //  1. It would replace a text, and this device last imported these very bytes there.
 //  2. It would replace a text that another device has changed, and equals a version from before that or is dated before it.
-//  3. It equals a version of a document that has left its name, unless that was all this device's work, and before the file's date.
+//  3. It equals a version of a document that has left its name, unless the name is free, and that was all this device's work and before the file's date.
 //  4. This device imported it, and that version may have been erased. If the whole document was, the name is enough.
 const (
 	replacesLater = "its document has been changed since. To replace that text, put this file by itself"
@@ -43,47 +43,49 @@ type importJudge struct {
 
 // whyLeftOut returns the reason to leave a file out, or "". It would be a version of over, or with zero a new document.
 func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, error) {
-	var former []item.ResourceID
 	listed := over != item.ResourceID{}
-	if !listed {
-		former = j.Vault.Namesakes(j.in, file.path)
-	} else if now, err := j.Vault.Stat(j.in, over, item.ID{}); err != nil || now.Size == file.size && j.hashOf(over, now.Version) == file.hash {
-		return "", err
+	if listed {
+		if now, err := j.Vault.Stat(j.in, over, item.ID{}); err != nil || now.Size == file.size && j.hashOf(over, now.Version) == file.hash {
+			return "", err
+		}
 	}
+	former := j.Vault.Namesakes(j.in, file.path)
 	for _, doc := range j.earlier[nameprint(file.path)] {
 		switch nth := slices.Index(doc.Contents, fingerprint(file.hash)); {
 		case nth >= 0 && j.erased[doc.Resource], !listed && j.Node.Eraser.WasErased(j.in.Space, j.in.ID, doc.Resource):
 			return revivesErased, nil
 		case nth == 0 && doc.Resource == over:
 			return replacesLater, nil
-		case !listed:
+		case !slices.Contains(former, doc.Resource):
 			former = append(former, doc.Resource)
 		}
 	}
-	if listed {
-		log, err := j.Vault.Log(j.in, over)
-		if i := j.lastChangeElsewhere(over, log); i >= 0 && (!file.dated.IsZero() && file.dated.Before(log[i].Written) || j.isAmong(file, over, log[:i])) {
-			return replacesLater, nil
-		}
-		return "", err
-	}
 	for _, resource := range former {
-		if back, err := j.bringsBack(file, resource); back || err != nil {
+		if resource == over {
+			continue
+		} else if back, err := j.bringsBack(file, resource, listed); back || err != nil {
 			return revivesGone, err
 		}
 	}
-	return "", nil
+	if !listed {
+		return "", nil
+	}
+	log, err := j.Vault.Log(j.in, over)
+	if i := j.lastChangeElsewhere(file, over, log); i >= 0 && (!file.dated.IsZero() && file.dated.Before(log[i].Written) || j.isAmong(file, over, log[:i])) {
+		return replacesLater, nil
+	}
+	return "", err
 }
 
 // bringsBack is rule 3.
-func (j importJudge) bringsBack(file candidate, resource item.ResourceID) (bool, error) {
+func (j importJudge) bringsBack(file candidate, resource item.ResourceID, nameTaken bool) (bool, error) {
 	log, err := j.Vault.Log(j.in, resource)
 	if err != nil && !errors.Is(err, vault.ErrNotFound) {
 		return false, err
 	} else if log = slices.DeleteFunc(log, func(r vault.Revision) bool { return r.SetAside }); len(log) == 0 {
 		return false, nil
 	}
-	if last := log[len(log)-1]; last.Author == j.Device.ID() && file.dated.After(last.Written) && j.lastChangeElsewhere(resource, log) < 0 {
+	if last := log[len(log)-1]; !nameTaken && last.Author == j.Device.ID() && file.dated.After(last.Written) && j.lastChangeElsewhere(file, resource, log) < 0 {
 		return false, nil
 	}
 	wasImported := func(doc imported) bool { // That version may have been thinned away.
@@ -92,10 +94,11 @@ func (j importJudge) bringsBack(file candidate, resource item.ResourceID) (bool,
 	return slices.ContainsFunc(j.earlier[nameprint(file.path)], wasImported) || j.isAmong(file, resource, log), nil
 }
 
-// lastChangeElsewhere finds the last version by another device that did more than rename, or returns -1.
-func (j importJudge) lastChangeElsewhere(resource item.ResourceID, log []vault.Revision) int {
+// lastChangeElsewhere finds the last version by another device that did more than rename, or that first gave the document a file's name. With none it returns -1.
+func (j importJudge) lastChangeElsewhere(file candidate, resource item.ResourceID, log []vault.Revision) int {
+	named := slices.IndexFunc(log, func(r vault.Revision) bool { return r.Path == file.path && !r.SetAside })
 	for i, r := range slices.Backward(log) {
-		if r.Author != j.Device.ID() && !r.SetAside && !j.onlyRenames(resource, r) {
+		if r.Author != j.Device.ID() && !r.SetAside && (i == named || !j.onlyRenames(resource, r)) {
 			return i
 		}
 	}
