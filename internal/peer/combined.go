@@ -244,7 +244,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	batch.Note(err)
 	moved.State = progress.Weaker(batch.Await(ctx, receiver.Progress, target.Space, copied), c.Documents.Moves().Await(ctx, at.Doc(), batch))
 	moved.Trouble = batch.Trouble
-	return moved, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, opts.Explain(moved.State, moved.Trouble))
+	return moved, c.Guests.ConfirmEnds(ctx, at.Doc(), opts, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, opts.Explain(moved.State, moved.Trouble)))
 }
 
 // WithdrawInvitation takes back an invitation of whichever identity made it.

@@ -175,3 +175,37 @@ func TestAnEditThatCrossedAMoveIsNotShownToAGuestThere(t *testing.T) {
 		t.Errorf("the shared document has become %q", text)
 	}
 }
+
+func TestADeletionIsDoneOnlyOnceItsShareHasEnded(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Read)
+	s.editor.Write("paper:later.md", "It follows the share.", client.Replicated)
+	s.editor.Stop()
+	s.reporter.AwaitText("paper:later.md", "It follows the share.")
+	must(s.reporter.Remove(t.Context(), testnet.Doc(storyDoc), client.WriteOptions{}))(t)
+	s.reporter.Stop()
+	until(t, "the guest to lose the copy", func() bool { return len(must(s.gus.Blobs(t.Context()))(t)) == 0 })
+}
+
+func TestAnEditThatWinsOverADeletionShowsANewcomerNothingThatWasAddedBeforeIt(t *testing.T) {
+	for name, c := range map[string]struct{ deleted, want string }{
+		"an addition": {"Ines knows.\n\n" + sharedText, sharedText + "\nFour.\n"},
+		"a cut":       {"Two.\n\nThree.\n", "Two.\n\nThree.\n\nFour.\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, s := t.Context(), shareStory(t, client.Read)
+			at, shared := located(t, s.editor, storyDoc), must(s.editor.Stat(ctx, testnet.Doc(storyDoc)))(t).Version
+			s.editor.Write(storyDoc, c.deleted, client.Saved)
+			must(s.editor.Remove(ctx, testnet.Doc(storyDoc), client.WriteOptions{}))(t)
+			s.editor.Share(testnet.Device(t, "cy", s.hosts...), "paper", client.Read)
+			settler := s.editor.Running.Documents.Settler()
+			edit := vault.Write{Resource: at.Resource, Parents: []item.ID{must(item.ParseID(shared))(t)}}
+			must(settler.Vault.Put(ctx, at.Scope, edit, strings.NewReader(sharedText+"\nFour.\n")))(t)
+			must(0, settler.Merge(ctx, at.Scope, at.Resource))(t)
+			if text := string(must(s.editor.ReadAll(ctx, testnet.Doc(storyDoc), ""))(t)); text != c.want {
+				t.Errorf("it has become %q", text)
+			}
+		})
+	}
+}

@@ -260,7 +260,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Documents = documents.Service{
 		Device: p.device, Home: p.home, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Moving: kept.moves, Vault: p.vault, TypingSlack: p.config.TypingSlack,
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure, Publishing: p.Publishing,
+		Disclosure: p.disclosure, Publishing: p.Publishing, Guests: p.Guests,
 	}
 	*p.Comments = comments.Service{
 		Node: p.node, Vault: p.vault,

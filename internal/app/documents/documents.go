@@ -14,6 +14,7 @@ import (
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure"
+	"harborline/internal/app/guests"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
@@ -54,6 +55,7 @@ type Service struct {
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
 	Publishing *publishing.Service
+	Guests     *guests.Service
 
 	writing await.Locks[documentKey]
 	// remembering is held while an import is noted.

@@ -31,14 +31,16 @@ func (s *Service) alter(ctx context.Context, doc schema.Doc, opts schema.WriteOp
 // Remove deletes a document, and takes its public copy down. Its history stays.
 func (s *Service) Remove(ctx context.Context, doc schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
 	var takedown *schema.Takedown
+	var removed vault.Doc
 	out, err := s.alter(ctx, doc, opts, func(ctx context.Context, at locate.Document) (_ vault.Entry, err error) {
+		removed = at.Doc()
 		if takedown, err = s.Publishing.TakeDown(ctx, at); err != nil {
 			return vault.Entry{}, err
 		}
 		return s.Vault.Remove(ctx, at.Scope, at.Resource)
 	})
 	out.Takedown = takedown
-	return out, s.Publishing.ConfirmTakedown(ctx, takedown, opts, err)
+	return out, s.Guests.ConfirmEnds(ctx, removed, opts, s.Publishing.ConfirmTakedown(ctx, takedown, opts, err))
 }
 
 // Move renames a document, or makes it anew in another scope and ends the old one once that is saved. It never overwrites.
@@ -88,7 +90,7 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	}
 	out.State = progress.Weaker(ended, batch.Await(ctx, s.Progress, written.Scope.Space, written.Version))
 	out.Takedown, out.Trouble = takedown, batch.Trouble
-	return out, s.Publishing.ConfirmTakedown(ctx, takedown, opts, opts.Explain(out.State, out.Trouble))
+	return out, s.Guests.ConfirmEnds(ctx, original, opts, s.Publishing.ConfirmTakedown(ctx, takedown, opts, opts.Explain(out.State, out.Trouble)))
 }
 
 // Moves returns what finishes this device's moves.

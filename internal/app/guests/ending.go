@@ -5,11 +5,14 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/app/describe"
+	"harborline/internal/app/locate"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/schema"
 )
 
 // Any writer can delete a shared document, and only an admin can end its share. So an admin's device signs
@@ -121,4 +124,38 @@ func (s *Service) endAsWriter(ctx context.Context, l link) error {
 		}
 		return cuts, nil
 	})
+}
+
+// ConfirmEnds follows a deletion or a move that ended with failure. If that was waited for, it ends
+// the document's shares as far as this device can, and waits until that is confirmed.
+func (s *Service) ConfirmEnds(ctx context.Context, at vault.Doc, opts schema.WriteOptions, failure error) error {
+	if failure != nil || opts.Check(schema.Local) == nil {
+		return failure
+	}
+	var cuts []*authority.Record
+	for _, l := range s.linksOf(locate.Document{Scope: at.Scope, Resource: at.Resource}) {
+		var err error
+		if _, ended := s.hasEnded(l); !ended {
+			continue
+		} else if s.mayTend(l.team) {
+			_, err = s.revoke(l, authority.RecordID{})
+		} else {
+			err = s.endAsWriter(ctx, l)
+		}
+		if err != nil {
+			return schema.Errorf(schema.CodeTimeout, "it is gone here, but a guest still has it: %s", describe.Error(err).Message).WithHint("keep the peer running, and the share will end")
+		}
+		_ = s.Node.Graph(l.team.Space, func(g *authority.Graph) { // it has just given the link
+			for _, grant := range g.Grants() {
+				if grant.Scope == l.group.ID && grant.EndedBy != nil && g.Record(grant.EndedBy.ID).IsCut() {
+					cuts = append(cuts, g.Record(grant.EndedBy.ID))
+				}
+			}
+		})
+	}
+	if len(cuts) == 0 {
+		return nil
+	}
+	_, err := s.Ledger.ConfirmRecords(ctx, at.Scope, schema.Waiting{Timeout: schema.Duration(opts.Timeout)}, cuts...)
+	return err
 }

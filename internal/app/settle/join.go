@@ -51,7 +51,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 
 // join returns what versions come to, and those whose content is not part of it.
 //
-//  1. An edit survives a deletion.
+//  1. An edit survives a deletion, with the changes that were made before that, as [joiner.takeDeleted] says.
 //  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
 //  3. Texts merge if [merge.Files] can merge them.
 //  4. Otherwise the later save wins, and the other is a loser. A loser that was
@@ -87,12 +87,11 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 			losers = append(losers, next)
 		}
 	}
-	return joined, losers, nil
+	return joined, losers, j.takeDeleted(joined, done, deletions, depth)
 }
 
 // split applies rule 1. A resolution, or the start of a conflict copy, is no
 // edit if it only repeats what was deleted: two devices dealt with one conflict.
-// If an edit stays, so does the deleted text that it had not seen, or what was cut before the deletion would come back.
 func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 	for _, id := range versions {
 		switch d, err := j.load(id); {
@@ -108,14 +107,12 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 	if len(live)+len(deletions) == 0 {
 		return nil, nil, errNoHeads
 	}
-	var last []*draft
 	for _, deletion := range deletions {
 		for _, id := range deletion.Parents[:min(len(deletion.Parents), MaxHeads)] {
 			deleted, err := j.load(id)
 			if err != nil {
 				continue
 			}
-			last = append(last, deleted)
 			live = slices.DeleteFunc(live, func(d *draft) bool {
 				if len(d.Parents) == 1 {
 					return false
@@ -123,15 +120,6 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 				same, _ := j.sameState(d, deleted) // in doubt, the version stays
 				return same
 			})
-		}
-	}
-	for _, deleted := range last {
-		var seen []item.ID
-		for _, d := range live {
-			seen = append(seen, d.Version)
-		}
-		if len(live) > 0 && len(live) < MaxHeads && !deleted.Deleted && !j.history.Includes(seen, []item.ID{deleted.Version}) {
-			live = append(live, deleted)
 		}
 	}
 	return live, deletions, nil

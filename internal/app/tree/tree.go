@@ -227,5 +227,10 @@ func (f folder) each(ctx context.Context, target folder, opts schema.WriteOption
 		_ = f.Publishing.ConfirmTakedown(ctx, w.Takedown, batch.Options(), opts.Check(w.State)) // Check reports it.
 		w.Trouble, out.State = batch.Trouble, progress.Weaker(out.State, w.State)
 	}
-	return out, out.Check(opts)
+	err := out.Check(opts)
+	for _, doc := range f.docs {
+		resource, _ := item.ParseResourceID(doc.Resource) // the peer has just listed it
+		err = f.Documents.Guests.ConfirmEnds(ctx, vault.Doc{Scope: f.scope, Resource: resource}, opts, err)
+	}
+	return out, err
 }
