@@ -96,6 +96,21 @@ func TestWorkThatBuildsOnALostEntryIsSavedAndHidesNoColleaguesEdit(t *testing.T)
 	}
 }
 
+func TestARenameOfALostVersionHidesNoWholeOne(t *testing.T) {
+	d := newDesk(t, 1)
+	first := d.story(d.bert, 100)
+	d.converge(5 * time.Second)
+	d.w.net.split(d.bert)
+	d.w.run(time.Minute) // The connections end.
+	lost := d.story(d.bert, 100)
+	d.renamed(d.bert, lost)
+	lose(lost, d.bert)
+	d.w.net.heal()
+	if d.w.run(2 * time.Minute); !first.currentOn(d.ann) {
+		t.Error("a version that nobody can read has become current")
+	}
+}
+
 func TestWritersWhoLinkPastALostEntryDifferentlyAgree(t *testing.T) {
 	w, n := newNewsroom(t, 1)
 	n.save(n.ben, n.root, "story")

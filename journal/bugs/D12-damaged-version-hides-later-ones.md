@@ -11,6 +11,8 @@
 If the whole entry is gone, its parents are unknown. A writer that has stayed current for 20 s then links past it to the latest supported versions that its store had before the first stranded one.
 The true parents are among those or their ancestors. If two writers' orders differ, all their parents count, so peers agree. If the lost version turns up, its own parents take over.
 
+Later versions that bring no content, such as a rename, stay stranded. The fix's tester, a model, showed that one became current for everyone and could not be read (`TestARenameOfALostVersionHidesNoWholeOne`).
+
 **Options that lost.** With no parents, the old text has the longer history and stays current. Making the lost version a sibling of the old text gives a merge a false base, which can bring back a cut name.
 
 **Tests.** `TestAVersionThatIsDamagedEverywhereHidesNoLaterOne`, `TestAnEntryThatIsLostFromItsOnlyDiskHidesNoLaterVersion`, `TestWorkThatBuildsOnALostEntryIsSavedAndHidesNoColleaguesEdit`, `TestWritersWhoLinkPastALostEntryDifferentlyAgree`.

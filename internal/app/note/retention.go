@@ -1,10 +1,6 @@
 package note
 
-import (
-	"fmt"
-
-	"harborline/internal/identity"
-)
+import "fmt"
 
 // Retention limits how long superseded versions are kept. An owner writes it on the space itself.
 type Retention struct {
@@ -12,9 +8,9 @@ type Retention struct {
 	Days uint32 `cbor:"1,keyasint,omitempty"`
 	// Revision grows with each change, so that no clock picks the limit.
 	Revision uint64 `cbor:"2,keyasint,omitempty"`
-	// By is the device that first said it, and Seen has the latest revision by each that it knew then. Earlier releases wrote neither.
-	By   identity.DeviceID            `cbor:"3,keyasint,omitzero"`
-	Seen map[identity.DeviceID]uint64 `cbor:"4,keyasint,omitempty"`
+	// ID is random, and stays the same where the word is repeated. Seen has those of the words that it was the first to follow. Earlier releases wrote neither.
+	ID   uint64   `cbor:"3,keyasint,omitempty"`
+	Seen []uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Topic implements [Note]. Each word has a topic of its own, so a device that has forgotten what it said cannot replace that with an older word.

@@ -2,15 +2,18 @@ package retention
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
-	"harborline/internal/identity"
 	"harborline/schema"
 )
+
+// maxFollowed is how many words one note names. Any others are followed when the limit is set again.
+const maxFollowed = 32
 
 // word is what one device has said of a space's limit.
 type word = catalog.Authored[note.Retention]
@@ -58,22 +61,26 @@ func inForce(g *authority.Graph, words []word) (latest note.Retention) {
 			}
 		}
 	}
-	for _, w := range traceable(g, words) {
-		seen := slices.ContainsFunc(words, func(later word) bool {
-			return g.OwnerSince(later.Author, later.Heads) && later.Note.Seen[w.Note.By] >= w.Note.Revision
-		})
-		if !seen && !outlived(w) && w.Note.KeepsMore(latest) {
+	for _, w := range unfollowed(g, words) {
+		if !outlived(w) && w.Note.KeepsMore(latest) {
 			latest.Days = w.Note.Days
 		}
 	}
 	return latest
 }
 
-// traceable returns the words of which it can be told whether another was written knowing them.
-func traceable(g *authority.Graph, words []word) []word {
-	return slices.DeleteFunc(slices.Clone(words), func(w word) bool {
-		return w.Note.By != w.Author || w.Note.Days > maxKeepDays || w.Note.Revision >= note.RevisionBound || !g.OwnerAt(w.Author, w.Heads)
+// unfollowed returns the owners' words that no other was written knowing of. Of an earlier release's, that cannot be told.
+func unfollowed(g *authority.Graph, words []word) []word {
+	words = slices.DeleteFunc(slices.Clone(words), func(w word) bool {
+		return w.Note.ID == 0 || w.Note.Days > maxKeepDays || w.Note.Revision >= note.RevisionBound || !g.OwnerAt(w.Author, w.Heads)
 	})
+	seen := map[uint64]bool{}
+	for _, w := range words {
+		for _, id := range w.Note.Seen {
+			seen[id] = true
+		}
+	}
+	return slices.DeleteFunc(words, func(w word) bool { return seen[w.Note.ID] })
 }
 
 // Adopt repeats a limit that another of this owner's devices has set. That shows it to have been set in time, so it outlasts that device.
@@ -129,11 +136,12 @@ func (s *Service) SetLimit(ctx context.Context, req schema.Retention) (schema.Re
 	if err != nil {
 		return req, err
 	}
-	next := note.Retention{Days: uint32(req.Days), By: s.Catalog.Device.ID(), Seen: map[identity.DeviceID]uint64{}}
+	next := note.Retention{Days: uint32(req.Days), ID: rand.Uint64() | 1}
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
 		next.Revision = inForce(g, words).Revision + 1
-		for _, w := range traceable(g, words) {
-			next.Seen[w.Author], next.Revision = max(next.Seen[w.Author], w.Note.Revision), max(next.Revision, w.Note.Revision+1)
+		open := unfollowed(g, words)
+		for _, w := range open[:min(len(open), maxFollowed)] {
+			next.Seen, next.Revision = append(next.Seen, w.Note.ID), max(next.Revision, w.Note.Revision+1)
 		}
 	}); err != nil {
 		return req, err

@@ -42,6 +42,9 @@ func (m *orphans) reviewStranded(s *space) {
 
 // passOverLost signs an order for the items that some stranded ones name, and that are nowhere. Those are in the store's order.
 func (d *document) passOverLost(stranded []stored) error {
+	if !slices.ContainsFunc(stranded, func(st stored) bool { return st.size > st.rawSize }) {
+		return nil // They have no content of their own, as after a rename, and would only hide a version that can be read.
+	}
 	d.recall()
 	known := map[item.ID]bool{}
 	for _, st := range stranded {
