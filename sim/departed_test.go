@@ -238,3 +238,61 @@ func TestAThiefsEditGainsNothingFromAReaderWhoMissedTheRetirement(t *testing.T) 
 		t.Errorf("her work is current: %t; the thief's is set aside: %t", work.currentOn(n.owner), late.setAsideOn(n.owner))
 	}
 }
+
+func TestAThiefsEditGainsNothingFromAnOwnerWhoForgotThatTheRetirementWasConfirmed(t *testing.T) {
+	n, _ := loseTheOnlyWriter(t)
+	w := n.w
+	w.net.heal()
+	w.net.split(n.laptop, n.ben)
+	n.retireLaptop()
+	n.owner.crash()
+	n.ada.crash()
+	late := n.write(n.laptop, n.root, "late")
+	w.within(30*time.Second, "the reader has it", late.reaches(n.ben))
+	n.laptop.crash()
+	w.net.heal()
+	n.owner.start()
+	if w.run(time.Minute); !late.setAsideOn(n.owner) {
+		t.Error("the thief's edit counts")
+	}
+}
+
+func TestAWriterWhoIsLetBackInIsNoWitnessForHerOwnLateEdit(t *testing.T) {
+	w, n := newBureau(t, 3)
+	n.setLease(n.owner, authority.NoLease)
+	n.converge(20 * time.Second)
+	w.net.split(n.ada)
+	w.run(time.Minute)
+	n.cut(n.ada)
+	w.run(12 * time.Second)
+	late := n.write(n.ada, n.root, "first")
+	w.must(n.grant(n.owner, n.ada, n.root, authority.Write))
+	w.run(5 * time.Second)
+	w.net.heal()
+	if w.run(time.Minute); !late.setAsideOn(n.owner) {
+		t.Error("her late edit counts")
+	}
+}
+
+func TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside(t *testing.T) {
+	w, d := newOffice(t, 5, 3, 3)
+	d.owner.start()
+	w.run(20 * time.Second)
+	host := d.peers[0]
+	w.net.split(host, d.ada)
+	w.run(6 * time.Second)
+	early := d.save(d.ada, d.root, "early")
+	w.run(10 * time.Second)
+	_, err := d.change(d.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		hers := g.GrantsTo(authority.Audience{Person: d.ada.device.Person()})[0].ID
+		now, err := g.Revoke(d.owner.device, hers, false)
+		w.must(err)
+		return one(authority.Draft{Kind: now.Kind(), Space: d.id, Seen: now.Seen(), DeviceRecord: now.DeviceRecord(), Target: hers}.Sign(d.owner.device))
+	})
+	w.must(err)
+	w.within(testWaits.Urgent+3*reviewEvery, "the host is replaced", func() bool { return !d.ben.graphs[d.id].IsHost(host.id) })
+	w.net.heal()
+	if w.run(time.Minute); !early.setAsideOn(d.ben) {
+		t.Error("it counts")
+	}
+}

@@ -12,3 +12,6 @@ Letting a reader vouch was rejected: one that is offline during the retirement c
 **Tests.** `TestAnOwnersWorkThatOnlyReadersHaveOutlivesHerLaptop`, `TestAThiefsEditGainsNothingFromAReaderWhoMissedTheRetirement`.
 
 **Cost.** A thief's edit that reaches a reader before the retirement is confirmed counts, as it does with a writer. Work that only a reader who was offline at the retirement has still goes to review.
+
+**What the fix broke.** Its tester, a model, got a thief's edit counted after a confirmed retirement. A second device of the owner, or the first after a crash or a restore, still held the cut as unconfirmed, and believed a reader who had missed it.
+Testimony is now heard only by the device that signed the cut, until it stops (`TestAThiefsEditGainsNothingFromAnOwnerWhoForgotThatTheRetirementWasConfirmed`). If it restarts before a reader has confirmed, the work goes to review.

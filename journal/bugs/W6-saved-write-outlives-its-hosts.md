@@ -24,3 +24,5 @@ The tests are `TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt`, `Tes
 
 **Still open:** the host was replaced before the removal, a person removed it, or it had heard of the cut while cut off. To believe it then would let any former host's key backdate an edit for any writer who is ever removed, or overrule an owner's distrust.
 The write goes to review, where one command brings it back.
+
+**What the fix broke.** Its tester, a model, saw an edit that 0.4.0 had set aside come back over a redaction at the upgrade. A replaced host is now believed only for a revoke or a remove that shows it is not by that release (`TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside`). So it is not believed about a retired device.

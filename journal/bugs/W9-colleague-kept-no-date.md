@@ -12,3 +12,5 @@ and shows its dates only for what is still set aside then.
 **Test.** `TestAWriteThatAFullHostPassedOnToAColleagueOutlivesThatHostAndItsAuthor`.
 
 **Cost.** With three hosts, a writer's device stores 86 bytes more for each version, and makes one comparison after a cut.
+
+**What the fix broke.** Its tester, a model, found that in a space with no lease, a writer who was let back in vouched for her own late edit. Where there are hosts, a device's store no longer dates its own items (`TestAWriterWhoIsLetBackInIsNoWitnessForHerOwnLateEdit`).

@@ -43,7 +43,8 @@ func deadlines() func(*entry) []deadline {
 // metBy reports whether an item is known to be from before the cut was confirmed.
 func (d deadline) metBy(e *entry) bool {
 	ev := &e.scope.s.evidence
-	return e.ref <= d.inTime || d.own.vouchesFor(e) || ev.before[precedence{e.id, d.cut}] || ev.hasTestimony(e, d.cut)
+	stored := e.ref <= d.inTime && (!e.own() || len(ev.space.graph.Hosts()) == 0) // An author who is let back in is no witness for itself.
+	return stored || d.own.vouchesFor(e) || ev.before[precedence{e.id, d.cut}] || ev.hasTestimony(e, d.cut)
 }
 
 // inTime returns a test of whether an item whose signer has been cut is known to be from before that was confirmed.

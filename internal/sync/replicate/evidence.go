@@ -341,6 +341,7 @@ func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []
 // believes reports whether a device's dates count against a cut in the scope: whether it could vouch there itself.
 // A host that has been dismissed since the cut may not have been asked about that, even if it is a host again.
 // But one that the others replaced, having heard nothing from it since before the cut, never had its say. It could have vouched had it been in reach.
+// That holds only for a cut which shows that it is not by release 0.4.0. What that set aside has been out of sight, and must not come back over later work.
 func (sc *scope) believes(device identity.DeviceID, cut authority.RecordID) bool {
 	s, g := sc.s, sc.s.graph
 	dismissals := s.voting.past.dismissalsSince(g, device, cut)
@@ -358,6 +359,8 @@ func (sc *scope) believes(device identity.DeviceID, cut authority.RecordID) bool
 		return slices.ContainsFunc(g.CutsEnding(device, sc.id, []authority.RecordID{x.ID}), byPerson)
 	}
 	hadItsSay := func(v *votes.Vote) bool { return v.Voter == device && !v.Covers(g, dismissals[0]) }
-	return len(dismissals) == 1 && !byPerson(dismissals[0]) && slices.Contains(g.HostingAt(cut).Hosts, device) &&
+	r := g.Record(cut)
+	ofThisRelease := (r.Kind() == authority.KindRevoke || r.Kind() == authority.KindRemove) && r.Heritable()
+	return ofThisRelease && len(dismissals) == 1 && !byPerson(dismissals[0]) && slices.Contains(g.HostingAt(cut).Hosts, device) &&
 		!slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: person}), expelled) && !slices.ContainsFunc(s.voting.book.FirstWith(g, cut), hadItsSay)
 }

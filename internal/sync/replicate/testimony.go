@@ -51,7 +51,7 @@ func (e *entry) byAnOwner() bool {
 // hear takes a reader's testimony, if it is in time.
 func (ev *evidence) hear(c *channel, m *protocol.Evidence) {
 	s, cut := ev.space, m.Dated.Date.Before
-	if c.membership != authority.Member || m.Signer != c.link.peer || s.pending.find(cut) == nil || s.pending.voters().Len() > 0 || !s.graph.IsOwner(s.n.self) ||
+	if c.membership != authority.Member || m.Signer != c.link.peer || !s.surelyUnconfirmed(cut) || s.pending.voters().Len() > 0 || !s.graph.IsOwner(s.n.self) ||
 		slices.ContainsFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == m.Dated.Signature }) || !ev.withinRation(c, m.Dated) {
 		return
 	}
@@ -62,6 +62,13 @@ func (ev *evidence) hear(c *channel, m *protocol.Evidence) {
 	for _, e := range s.entries(r.IDs) {
 		ev.heed(e)
 	}
+}
+
+// surelyUnconfirmed reports whether this device has signed a cut since it started, and awaits its confirmation.
+// One that it only passes on, or finds in its store, may have been confirmed long ago.
+func (s *space) surelyUnconfirmed(cut authority.RecordID) bool {
+	came := s.arrivals.atCut[cut]
+	return came.own && came.had > s.n.cfg.Store.Recovery().Last && s.pending.find(cut) != nil
 }
 
 // isTestimony reports whether a receipt on a device is one: nobody else gives it one that has no date.
