@@ -15,4 +15,5 @@ An earlier build with the same waits took 64 s, while the disk was busy with ano
 
 **Cost.** For some tens of seconds after very late answers, a host that really has failed is left later.
 
-**Left.** Nothing caps the dials of one node. Writers are held back only when a host's uplink is short, and not when CPU is.
+**Left.** Nothing caps the dials of one node. Writers are held back when most of one space's readers [fall behind](L3-burst-collapses.md), but this load is spread over many spaces and never sets that off.
+In a later run on a busy machine, 760 devices made up to 340 dials a second, often turning from their hosts to other members. Items stopped arriving about 65 s after the load, and dials with them. Its checks were not run.
