@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/app/settle"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/sync/item"
@@ -30,7 +31,7 @@ const (
 // Settle joins the heads by their texts if an editor may not join them, and then reads the
 // document again. It leaves alone what an editor cannot open.
 func (s *Story) Settle(ctx context.Context) (*Story, error) {
-	if _, err := s.textOf(s.version(s.Current.Version)); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle {
+	if _, err := s.textOf(s.version(s.Current.Version)); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle || s.othersToSettle() {
 		return s, nil
 	}
 	in, resource := s.Current.Scope, s.Current.Resource
@@ -52,6 +53,22 @@ func (s *Story) movedAway() bool { return s.Current.Action == document.MovedAway
 // isBeingTyped reports whether an editor on another device has just saved a head.
 func (s *Story) isBeingTyped(head *version) bool {
 	return s.open(head) == nil && head.record != nil && head.entry.Author != s.settler.Device && s.now.Sub(head.entry.Written) < typingPause
+}
+
+// othersToSettle reports whether an editor on another device is typing on an origin that will give way. Only its
+// peer merges then: editors derive edits for each merge, so two that crossed would bring its words in twice.
+func (s *Story) othersToSettle() bool {
+	heads := s.heads()
+	return slices.ContainsFunc(heads, func(head *version) bool {
+		origin, err := s.originOf(head)
+		if err != nil || head.record == nil || head.entry.Author == s.settler.Device || s.age(head.entry.Written) >= typingPause {
+			return false
+		}
+		return slices.ContainsFunc(heads, func(other *version) bool {
+			theirs, err := s.originOf(other)
+			return err == nil && codec.CompareIDs(theirs, origin) < 0
+		})
+	})
 }
 
 // company returns the versions that an editor goes on from: all the heads, or while
@@ -136,7 +153,7 @@ func (s *Story) judge(heads []*version) verdict {
 	for _, head := range heads {
 		for _, other := range heads {
 			revision, notable, err := s.lastNotable(head, other)
-			if err != nil || revision != nil && s.clash(revision, other) { // 3
+			if err != nil || revision != nil && s.clash(revision, other) || !s.canFollow(other, head) { // 3
 				return toSettle
 			}
 			unseen = unseen || revision != nil
@@ -172,7 +189,7 @@ func (s *Story) lastNotable(side, other *version) (revision, notable *version, e
 		case v.entry.Deleted || v.entry.Action == document.Joined:
 		case v.entry.Action == document.Restored && s.age(v.entry.Written) <= othersApart: // 5
 			notable = cmp.Or(notable, v)
-		case r == nil && !s.keepsText(v), r != nil && r.Revises && s.madeApart(v):
+		case r == nil && !s.keepsText(v), r != nil && (r.Revises || v.AfterGap) && s.madeApart(v): // What is gone may have revised.
 			revision = v
 			return ancestry.Stop
 		case r != nil && notable == nil && (r.Revises || s.madeApart(v)):

@@ -47,8 +47,10 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out schema.Typed, err error) {
 	target, verdict := s.company(base)
 	out = schema.Typed{Overlap: verdict == joinAndTell, Steps: []schema.TypedStep{}}
-	if known, ahead := base, s.includes(target, base); !ahead || !s.includes(base, target) {
-		theirs, err := s.originOf(target[0])
+	theirs, err := s.originFor(target)
+	known, ahead := base, s.includes(target, base)
+	// An editor that lacks nothing keeps its origin, unless an erasure has given newcomers another.
+	if !ahead || !s.includes(base, target) || err == nil && theirs != origin && origin != target[0].ID {
 		if err != nil {
 			return out, err
 		}
@@ -65,7 +67,7 @@ func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.D
 		out.Base = append(out.Base, v.ID.String())
 	}
 	depth, err := s.depthAfter(target, origin)
-	out.Origin, out.Whole = origin.String(), depth == 0
+	out.Origin, out.Whole = origin.String(), depth == 0 || slices.ContainsFunc(target, s.lacksEdits)
 	return out, err
 }
 
@@ -100,29 +102,37 @@ func (p *plan) reach(tips, known []*version) (indexes []int, _ error) {
 }
 
 // needed returns, latest first, the versions whose edits make up the tips. It leaves out
-// what is known, what a whole state among them stands for, and what has another origin.
+// what is known, what a whole state among them stands for, and what has another origin. It fails if some are gone.
 func (p *plan) needed(tips, known []*version) (needed []*version, err error) {
+	holders := slices.Clone(known)
+	var afterGaps []*version
 	p.walk(tips, known, func(v *version) ancestry.Next {
 		var origin item.ID
 		if origin, err = p.originOf(v); err != nil {
 			return ancestry.Stop
-		} else if origin != p.origin {
+		} else if origin != p.origin && v.ID != p.origin {
 			return ancestry.Prune
 		}
 		if !v.entry.Deleted {
 			needed = append(needed, v)
 		}
 		if v.ID == p.origin || v.record != nil && v.record.whole() {
+			holders = append(holders, v)
 			return ancestry.Cover
+		} else if v.AfterGap {
+			afterGaps = append(afterGaps, v)
 		}
 		return ancestry.Follow
 	})
+	if err == nil && slices.ContainsFunc(afterGaps, func(v *version) bool { return !p.bridged(v, holders) }) {
+		return nil, errGap
+	}
 	return needed, err
 }
 
 func (p *plan) step(v *version) (step schema.TypedStep, err error) {
 	step.Version = v.ID.String()
-	if v.record == nil {
+	if v.record == nil || v.ID == p.origin {
 		if p.plain++; p.plain > maxPlainSteps {
 			return step, errTooLong
 		}

@@ -15,6 +15,7 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/app/settle"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -86,21 +87,6 @@ func (s *Story) firstParent(v *version) *version {
 	return nil
 }
 
-// unbroken reports whether the history can be followed so many saves back without passing one that has been erased.
-func (s *Story) unbroken(v *version, saves uint16) bool {
-	switch {
-	case saves <= v.wholeFor:
-		return true
-	case v.AfterGap || saves > maxDepth || v.brokenWithin != 0 && saves >= v.brokenWithin:
-		return false
-	case saves > 1 && slices.ContainsFunc(s.find(v.Parents), func(parent *version) bool { return !s.unbroken(parent, saves-1) }):
-		v.brokenWithin = saves
-		return false
-	}
-	v.wholeFor = saves
-	return true
-}
-
 // open reads a manifest. A malformed one counts as a deletion, which changes no text.
 func (s *Story) open(v *version) error {
 	if v.entry != nil {
@@ -114,9 +100,6 @@ func (s *Story) open(v *version) error {
 	}
 	if v.entry = &entry; !entry.Deleted {
 		v.record = parseRecord(entry.Edits)
-	}
-	if v.record != nil && !s.unbroken(v, v.record.Depth) { // Some of the edits that it builds on are gone, so its text starts afresh.
-		v.record, v.origin = nil, v.ID
 	}
 	return nil
 }
@@ -157,32 +140,46 @@ func (s *Story) textOf(v *version) ([]byte, error) {
 // originOf returns the version at whose text a version's edits begin. It depends
 // only on the version's own past, so every peer finds the same.
 func (s *Story) originOf(v *version) (item.ID, error) {
-	var heirs []*version
-	for ; v.origin == (item.ID{}); v = s.firstParent(v) {
-		if err := s.open(v); err != nil {
-			return item.ID{}, err
-		} else if v.record != nil {
-			v.origin = v.record.Origin
-			break
-		}
-		if fresh, err := s.beginsAfresh(v); err != nil {
-			return item.ID{}, err
-		} else if fresh {
-			v.origin = v.ID
-			break
-		}
-		heirs = append(heirs, v)
+	if v.origin != (item.ID{}) {
+		return v.origin, nil
+	} else if err := s.open(v); err != nil {
+		return item.ID{}, err
+	} else if v.record != nil {
+		v.origin = v.record.Origin
+		return v.origin, nil
 	}
-	for _, heir := range heirs {
-		heir.origin = v.origin
+	fresh, err := s.beginsAfresh(v)
+	if err != nil {
+		return item.ID{}, err
+	} else if fresh {
+		v.origin = v.ID
+	} else if v.origin, err = s.inherited(v); err != nil {
+		return item.ID{}, err
 	}
 	return v.origin, nil
 }
 
+// inherited returns the origin that a plain version has from its parents. If theirs differ it is the
+// least, whoever merged them, so that people who are typing on different origins come to share one.
+func (s *Story) inherited(v *version) (item.ID, error) {
+	var origins []item.ID
+	for _, parent := range s.find(v.Parents) {
+		origin, err := s.originOf(parent)
+		if err != nil {
+			return item.ID{}, err
+		} else if s.lacksEdits(parent) {
+			origin = parent.ID
+		}
+		origins = append(origins, origin)
+	}
+	return slices.MinFunc(origins, codec.CompareIDs), nil
+}
+
 // beginsAfresh reports whether a plain version is an origin. The first under a new key is, since its past may be
-// closed to a newcomer. So are some of a long row, by their IDs, or opening would take a difference for each.
+// closed to a newcomer. So is one after a gap, whose edits editors have derived from a parent that is gone.
+// So are some of a long row, by their IDs, or opening would take a difference for each.
 func (s *Story) beginsAfresh(v *version) (bool, error) {
-	if s.firstParent(v) == nil || s.underNewKey(v) && !v.entry.Deleted {
+	if s.firstParent(v) == nil || (v.AfterGap || s.underNewKey(v)) && !v.entry.Deleted {
 		return true, nil
 	} else if v.ID[0]%freshOneIn != 0 || v.entry.Deleted {
 		return false, nil
