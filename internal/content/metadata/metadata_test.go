@@ -210,7 +210,7 @@ func containerExamples() []example {
 }
 
 func examples() []example {
-	return slices.Concat(textExamples(), unreadExamples(), pictureExamples(), pdfExamples(), officeExamples(), containerExamples(), remnantExamples())
+	return slices.Concat(textExamples(), unreadExamples(), pictureExamples(), pdfExamples(), officeExamples(), containerExamples(), remnantExamples(), unshownExamples())
 }
 
 func clean(t *testing.T, file string) Cleaned {

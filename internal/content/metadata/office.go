@@ -4,7 +4,9 @@ import (
 	"encoding/xml"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 )
 
 // This file has what the two families of office formats share.
@@ -107,6 +109,16 @@ func bodyReader(rule func(part, *element), holdsText func(*element) bool) reader
 		rule(p, e)
 		e.strange = !holdsText(e)
 	})
+}
+
+// slivers is about a millimetre in each unit of length. Excel's have no name: they are characters across, and points down.
+var slivers = map[string]float64{"": 0.5, "mm": 1, "cm": 0.1, "in": 0.04, "pt": 3, "pc": 0.25, "px": 4}
+
+// isSliver reports whether a column or row of this size is too thin to show what is in it.
+func isSliver(size string) bool {
+	number := strings.TrimRightFunc(size, unicode.IsLetter)
+	n, err := strconv.ParseFloat(number, 64)
+	return err == nil && n < slivers[size[len(number):]]
 }
 
 // statistics are the properties that could be counted from the document itself, or are the same for everyone.

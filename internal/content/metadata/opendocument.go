@@ -52,7 +52,9 @@ func readOpenDocument(p part, members []member) []member {
 		members[i].content = p.in(m.Name).readAs(read, m.content)
 	}
 	p.withoutUnusedPageHeaders(members)
-	return p.withoutUnusedAssets(members)
+	members = p.withoutUnusedAssets(members)
+	p.reportUnshownWords(members, func(name string) bool { return path.Base(name) == "content.xml" || path.Base(name) == "styles.xml" })
+	return members
 }
 
 // openDocumentSetting keeps the numbers and switches, which affect the layout, and drops the words.
@@ -115,7 +117,8 @@ func openDocumentElement(p part, e *element) {
 		p.add(Unchecked, "", "macros are not read")
 	case e.is("table-properties") && e.attr("display") == "false":
 		p.add(Hidden, "", hiddenSheet)
-	case e.is("table-row", "table-column") && e.attr("visibility") != "" && e.attr("visibility") != "visible":
+	case e.is("table-row", "table-column") && e.attr("visibility") != "" && e.attr("visibility") != "visible",
+		isSliver(e.attr("column-width") + e.attr("row-height")):
 		p.add(Hidden, "", hiddenCells)
 	case e.is("table-row-properties") && e.attr("text-changes-only") == "false":
 		p.add(Hidden, "", trackedRow)

@@ -32,6 +32,8 @@ var (
 		`|xl/(workbook|styles|sharedStrings|calcChain|metadata|(worksheets|chartsheets|tables|pivotTables|pivotCache|externalLinks|ctrlProps)/\w+)` +
 		`|ppt/(presentation|presProps|viewProps|tableStyles|(slides|slideLayouts|slideMasters|notesMasters|handoutMasters)/\w+)` +
 		`|(word|xl|ppt)/(theme|charts|diagrams|drawings)/\w+)\d*\.(xml|vml)$`)
+	// openXMLStyles is those of them that only define styles and fonts.
+	openXMLStyles = regexp.MustCompile(`/(styles|stylesWithEffects|fontTable|numbering|tableStyles|theme/\w+|diagrams/(layout|colors|quickStyle)\d*)\.xml$`)
 )
 
 // readOpenXML reads a Word, Excel or PowerPoint file.
@@ -77,7 +79,9 @@ func readOpenXML(p part, members []member) []member {
 	p.withoutUnusedNotes(members)
 	p.withoutUnusedHeaders(members)
 	p.withoutUnusedRelationships(members, original)
-	return p.withoutUnrelatedParts(members)
+	members = p.withoutUnrelatedParts(members)
+	p.reportUnshownWords(members, func(name string) bool { return openXMLBody.MatchString(name) && !openXMLStyles.MatchString(name) })
+	return members
 }
 
 // embeddedReader is for the members of an office file that are not its own XML: pictures and other files.
@@ -202,7 +206,7 @@ func openXMLElement(p part, e *element) {
 			p.add(Hidden, e.attr("name"), hiddenSheet)
 		}
 	case "row", "col":
-		if isOn(e.attr("hidden")) {
+		if isOn(e.attr("hidden")) || isSliver(e.attr("width")+e.attr("ht")) {
 			p.add(Hidden, "", hiddenCells)
 		}
 	case "sld":

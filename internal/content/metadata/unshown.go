@@ -1,0 +1,133 @@
+package metadata
+
+import (
+	"bytes"
+	"encoding/xml"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// An office file keeps words outside its text: in a filter, the choices of a drop-down, a citation, an index mark, a formula.
+// Removing them could change what the document does, so they stay, and are reported unless the text has them too.
+
+var (
+	// typedAttributes hold whatever someone typed. Each is an attribute's name, or an element's and an attribute's.
+	typedAttributes = setOf(`string-value string-value-phonetic key1 key2 label current-value author hint prompt promptTitle error errorTitle tooltip
+		filter/val customFilter/val filter-condition/value filter-set-item/value listItem/value listItem/displayText listEntry/val label/value
+		default/val alias/val tag/val helpText/val statusText/val cfRule/text inputCells/val param/value`)
+	// formulaHolders are the elements and attributes that hold a formula, in which only what is quoted is words.
+	formulaHolders = setOf(`f formula formula1 formula2 definedName calculatedColumnFormula totalsRowFormula condition expression condition/value`)
+	// layoutAttributes are codes, or name a style, font, bookmark, picture, sheet or link. So are those that match layoutAttribute.
+	layoutAttributes = setOf(`name id Id href anchor location descr alt title style path d fmla uri Ignorable Requires lang language country script
+		ascii hAnsi cs eastAsia bidi typeface panose char font ref sqref r cell-range print-ranges buttons mods transform transformation
+		mime-type control-implementation appName codeName displayName begin end dur formatCode textlink macro spid spids
+		coordsize coordorigin adj eqn connectlocs textboxrect from to points type ProgID ShapeID ObjectID`)
+	layoutAttribute = regexp.MustCompile(`(-name|-names|-address|-addresses|[cC]olor|Cell)$`)
+	// layoutElements have only such attributes.
+	layoutElements = setOf(`pStyle rStyle tblStyle lang themeFontLang compatSetting docPartGallery docPart mathFont rFont
+		graphic-properties drawing-page-properties enhanced-geometry handle equation gradient`)
+	// codeValue matches a value that the format defines: a keyword, a number or a row of them, a colour, an ID.
+	codeValue = regexp.MustCompile(`^([a-z][a-zA-Z0-9:-]*|([-+\d.,:;%#() ]|\d(in|cm|mm|pt|px|deg|E))*|[#{]?[0-9A-F-]{6,}}?|[#A-F0-9a-f]*\d[A-F0-9a-f]*|[-PTYMDHSZ\d:.]*\d[SZ]?|)$`)
+	quoted    = regexp.MustCompile(`"[^"]*"`)
+
+	// layoutFields are Word's fields whose code names only styles, bookmarks, formats and links.
+	layoutFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES TOC INDEX REF PAGEREF NOTEREF STYLEREF SEQ HYPERLINK SYMBOL
+		DATE TIME CREATEDATE SAVEDATE PRINTDATE`)
+	fieldSwitch = regexp.MustCompile(`\\\*\s*\w+|\\\w\b`)
+)
+
+// wording is the words of a document's text, and the values that it keeps elsewhere.
+type wording struct {
+	text bytes.Buffer
+	kept []keptValue
+	// fields has the code so far of each of Word's fields that is open.
+	fields []string
+}
+
+type keptValue struct{ member, place, value string }
+
+// reportUnshownWords looks through the cleaned members that make up the document.
+func (p part) reportUnshownWords(members []member, isBody func(name string) bool) {
+	var w wording
+	for _, m := range members {
+		if isBody(m.Name) {
+			scan(m.content, func(e *element) { w.read(m.Name, e) })
+			for len(w.fields) > 0 {
+				w.endField(m.Name)
+			}
+		}
+	}
+	shown := map[string]bool{}
+	for _, word := range wordsOf(w.text.String()) {
+		shown[word] = true
+	}
+	for _, k := range w.kept {
+		if slices.ContainsFunc(wordsOf(k.value), func(word string) bool { return !shown[word] }) {
+			p.in(k.member).add(Hidden, "words that no page shows, in "+k.place, k.value)
+		}
+	}
+}
+
+func wordsOf(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+}
+
+func (w *wording) read(member string, e *element) {
+	name := e.Name.Local
+	onText := func(see func(string)) { e.editText = func(text string) string { see(text); return "" } }
+	switch {
+	case e.is("fldChar") && e.attr("fldCharType") == "begin", e.is("instrText") && len(w.fields) == 0:
+		w.fields = append(w.fields, "")
+	case e.is("fldChar") && e.attr("fldCharType") == "end" && len(w.fields) > 0:
+		w.endField(member)
+	case e.is("user-field-decl"): // shown or reported by its name
+		return
+	case e.is("fldSimple"):
+		w.fields = append(w.fields, e.attr("instr"))
+		w.endField(member)
+		return
+	case e.is("p", "h", "si", "c", "v", "s", "tab", "br", "line-break"):
+		w.text.WriteByte(' ')
+	}
+	switch {
+	case e.is("instrText"):
+		onText(func(code string) { w.fields[len(w.fields)-1] += code })
+	case formulaHolders[name]:
+		onText(func(formula string) { w.keepQuoted(member, name, formula) })
+	case e.is("option"), e.is("p") && e.parent.is("help-message", "error-message"):
+		onText(func(text string) { w.kept = append(w.kept, keptValue{member, name, text}) })
+	case !e.is("binary-data"):
+		onText(func(text string) { w.text.WriteString(text) })
+	}
+	for _, a := range e.Attr {
+		switch attr, place := a.Name.Local, name+"/"+a.Name.Local; {
+		case formulaHolders[attr], formulaHolders[place]:
+			w.keepQuoted(member, name, a.Value)
+		case typedAttributes[attr], typedAttributes[place], e.is("bibliography-mark") && attr != "bibliography-type", !setsLayout(e, a):
+			w.kept = append(w.kept, keptValue{member, name + " " + attr, a.Value})
+		}
+	}
+}
+
+// setsLayout reports whether an attribute is known to say nothing of its own.
+func setsLayout(e *element, a xml.Attr) bool {
+	return layoutAttributes[a.Name.Local] || layoutElements[e.Name.Local] || a.Name.Local == "xmlns" ||
+		slices.Contains([]string{"xmlns", "style", "fo", "svg", "number"}, a.Name.Space) ||
+		codeValue.MatchString(a.Value) || layoutAttribute.MatchString(a.Name.Local)
+}
+
+func (w *wording) keepQuoted(member, place, formula string) {
+	for _, words := range quoted.FindAllString(formula, -1) {
+		w.kept = append(w.kept, keptValue{member, place, words})
+	}
+}
+
+func (w *wording) endField(member string) {
+	last := len(w.fields) - 1
+	kind, rest, _ := strings.Cut(strings.TrimSpace(w.fields[last]), " ")
+	if w.fields = w.fields[:last]; !layoutFields[strings.ToUpper(kind)] {
+		w.kept = append(w.kept, keptValue{member, "the field " + kind, fieldSwitch.ReplaceAllString(rest, "")})
+	}
+}

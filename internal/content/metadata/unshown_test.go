@@ -1,0 +1,45 @@
+package metadata
+
+// unshownExamples keep words outside their text. Those that the text lacks stay, and are asked about.
+func unshownExamples() (all []example) {
+	sheet := func(text, content string) string {
+		return word("xl/sharedStrings.xml", "<si><t>"+text+"</t></si>", "xl/worksheets/sheet1.xml", "<s>"+content+"</s>")
+	}
+	page := func(text, content string) string {
+		return story("<w:p><w:t>"+text[:2]+"</w:t><w:t>"+text[2:]+"</w:t></w:p>"+content, related())
+	}
+	open := func(text, content string) string {
+		return archive("mimetype", "text", "content.xml", "<c><text:p>"+text+"</text:p>"+content+"</c>")
+	}
+	field := func(code string) string {
+		return `<w:fldChar w:fldCharType="begin"/>` + code + `<w:fldChar w:fldCharType="end"/>`
+	}
+	for name, c := range map[string]struct {
+		file    func(text, content string) string
+		content string
+	}{
+		"a filter":                   {sheet, `<customFilter operator="notEqual" val="ben"/>`},
+		"a cell's drop-down":         {sheet, `<dataValidation type="list"><formula1>"source,Ben"</formula1></dataValidation>`},
+		"a formula":                  {sheet, `<f>IF(A1="Ben",1,2)</f>`},
+		"a drop-down":                {page, `<w:listItem w:displayText="ben" w:value="ben"/>`},
+		"an index mark":              {page, field(`<w:instrText> X</w:instrText><w:instrText>E "B</w:instrText><w:instrText>en" \b</w:instrText>`)},
+		"a variable":                 {page, `<w:fldSimple w:instr="SET source Ben"/>`},
+		"a field inside another":     {page, field(`<w:instrText>REF </w:instrText>` + field(`<w:instrText>QUOTE Ben</w:instrText>`))},
+		"an unknown attribute":       {page, `<w:novelty w:note="Ben"/>`},
+		"OpenDocument's filter":      {open, `<table:filter-condition table:operator="!=" table:value="ben"/>`},
+		"OpenDocument's drop-down":   {open, `<text:label text:value="ben"/>`},
+		"OpenDocument's citation":    {open, `<text:bibliography-mark text:bibliography-type="email" text:note="ben"/>`},
+		"OpenDocument's index mark":  {open, `<text:alphabetical-index-mark text:string-value="Ben"/>`},
+		"OpenDocument's cell's hint": {open, `<table:help-message><text:p>Ben</text:p></table:help-message>`},
+	} {
+		all = append(all,
+			example{"a name only in " + name, c.file("A source", c.content), "hidden", "hidden"},
+			example{"a name on show and in " + name, c.file("Ben, a source", c.content), "", ""})
+	}
+	return append(all,
+		example{"fields of the layout", page("Text", field(`<w:instrText>TOC \o "1-3" \t "Heading,1"</w:instrText>`)+`<w:fldSimple w:instr="TITLE \* MERGEFORMAT"/>`), "", ""},
+		example{"a column of no width", sheet("", `<col width="0"/>`), "hidden", "hidden"},
+		example{"a row of no height", sheet("", `<row ht="0.05"/>`), "hidden", "hidden"},
+		example{"a narrow column", sheet("", `<col width="2"/>`), "", ""},
+		example{"OpenDocument's column of no width", open("", `<style:table-column-properties style:column-width="0.001in"/>`), "hidden", "hidden"})
+}
