@@ -33,8 +33,13 @@ func (p *Peer) saveHandouts(all bool) {
 		return
 	}
 	held := func(out audience.Handout) bool {
-		_, err := p.holder(out.Space).node.Latest.Item(out.Space, out.Version)
-		return err == nil
+		node := p.holder(out.Space).node
+		if _, err := node.Latest.Item(out.Space, out.Version); err == nil {
+			return true
+		}
+		// A download outlives the thinning of its version. After an erasure, its sum could confirm a guess at what was erased.
+		doc, _ := node.Reader.Document(out.Space, out.Resource) // one that is not here has no versions
+		return doc.Versions > 0 && node.Eraser.CountFor(out.Space, out.Scope, out.Resource) == 0
 	}
 	replace := func(file *home.File[[]audience.Handout], list []audience.Handout) error {
 		return file.Update(func([]audience.Handout) ([]audience.Handout, error) { return list, nil })

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/app/folder"
@@ -161,4 +162,32 @@ func TestTheGuardKnowsTheFilesOfANarrowerFolderWhetherOrNotTheyAreSent(t *testin
 	}
 	must(0, os.WriteFile(filepath.Join(wide, "other.md"), []byte("This is in no other folder."), 0o600))(t)
 	n.intern.AwaitText("paper:other.md", "This is in no other folder.")
+}
+
+func TestTheGuardRemembersADownloadThatWasThinnedButKeepsNoSumAfterAnErasure(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), testnet.Community(t, 1)
+	rita, editor := testnet.Device(t, "rita", hosts...), testnet.Device(t, "editor", hosts...)
+	newSpace(t, rita, "paper")
+	must(rita.CreateGroup(ctx, "paper/desk"))(t)
+	rita.Share(editor, "paper", client.Read)
+	const name, downloaded = "paper/desk:tip.md", "The clerk who saw the payment is called Ines. So. So. So. "
+	first := rita.Write(name, "A tip.", client.Saved).Version
+	doc, version := must(rita.Stat(ctx, testnet.Doc(name)))(t), first
+	for i := range 12 {
+		if version = must(rita.Running.Type(doc, "The clerk who saw the payment is called Ines. "+strings.Repeat("So. ", i), version))(t); i == 3 {
+			rita.AwaitText(name, downloaded)
+		}
+	}
+	must(rita.Await(ctx, "paper", version, client.WriteOptions{}))(t)
+	sweep(t, rita, time.Hour)
+	until(t, "the saves to go", func() bool { return len(must(rita.Log(ctx, testnet.Doc(name)))(t)) == 2 })
+	putAfterRestart := func() error {
+		rita.Stop()
+		_, err := rita.Start().Put(ctx, testnet.Doc("paper:tip.md"), strings.NewReader(downloaded), local)
+		return err
+	}
+	wantCode(t, putAfterRestart(), client.CodeHeld)
+	must(rita.Erase(ctx, eraseOf(name, first)))(t)
+	must(0, putAfterRestart())(t)
 }

@@ -137,8 +137,8 @@ func (h *Handouts) Lately(held func(Handout) bool) (lately []Handout) {
 	return slices.DeleteFunc(lately, func(out Handout) bool { return !held(out) })
 }
 
-// Store passes write all the handouts that are fit to be stored: those of versions that the device still has.
-// The sum of an erased one would confirm a guess at it. Calls must not overlap.
+// Store passes write all the handouts that are fit to be stored: not those of erased versions,
+// whose sum would confirm a guess at them. Calls must not overlap.
 func (h *Handouts) Store(held func(Handout) bool, write func([]Handout) error) error {
 	h.mu.Lock()
 	all, turn := h.latest(), h.turn
