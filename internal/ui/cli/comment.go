@@ -145,6 +145,8 @@ func (e *env) thread(t client.Thread) {
 	switch {
 	case t.Passage != nil:
 		e.say("Line %d: %q%s", t.Passage.Line, t.Passage.Quote, resolved)
+	case t.Detached && t.Was == "":
+		e.say("A passage that cannot be found, since the version that it was in is gone or cannot be read here%s", resolved)
 	case t.Detached:
 		e.say("A passage that is no longer in the text%s", resolved)
 	default:

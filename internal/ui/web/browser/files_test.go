@@ -163,3 +163,20 @@ func TestChoosingBetweenFilesThatCannotMerge(t *testing.T) {
 	b.see("This file has no preview")
 	b.seeNo("main", "two places")
 }
+
+func TestTheRenameDialogDoesNotUndoAColleaguesRename(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	n.editor.Write("Courier:ines.md", "A tip.\n", client.Saved)
+	b := open(t, n.editor)
+	b.click("ines.md")
+	b.click("Rename or move")
+	b.set("path", "old/ines.md")
+	must(n.editor.Move(ctx, testnet.Doc("Courier:ines.md"), client.Doc{Path: "tip.md"}, client.WriteOptions{}))(t)
+	b.click("Save")
+	b.see("has just renamed it")
+	must(n.editor.Stat(ctx, testnet.Doc("Courier:tip.md")))(t)
+	b.set("path", "old/tip.md")
+	b.click("Save")
+	n.reporter.AwaitText("Courier:old/tip.md", "A tip.\n")
+}

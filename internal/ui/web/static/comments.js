@@ -147,7 +147,7 @@ export class CommentPanel {
     const resolve = () => call('comments/resolve', { doc: this.#at, thread: t.comment, reopen: Boolean(t.resolved) }).then(this.#reload);
     return h('section.thread' + (t.comment === this.#current ? '.current' : ''),
       t.passage && button(h('span', named(t.passage.quote)), goTo, { style: '.quotation', title: 'Show it in the text', 'data-key': 'passage' + t.comment }),
-      t.detached && h('small', 'Its passage is no longer in the text.'),
+      t.detached && h('small', t.was ? 'Its passage is no longer in the text.' : 'Its passage cannot be found, since the version that it was in is gone or cannot be read here.'),
       t.was && h('small.was', 'It read: ', named(t.was)),
       [t, ...t.replies].map((c) => this.#comment(c, c === t && t.replies.length > 0)),
       t.resolved && this.#halfWritten(t.comment) && h('small', 'This thread has been resolved. Your reply opens it again.'),

@@ -50,14 +50,22 @@ export const placeField = (scope) => field('Space or group', select('scope', rea
 
 export async function moveDocument(doc) {
   await settled(doc);
+  let known = doc.path;
+  const name = /** @type {HTMLInputElement} */ (input('path', { value: known }));
   const moved = await dialog({
     title: 'Rename or move',
     action: 'Save',
     body: [
-      field('Name', input('path', { value: doc.path }), 'Write folder/name to put it in a folder.'),
+      field('Name', name, 'Write folder/name to put it in a folder.'),
       placeField(doc.scope),
     ],
     submit: async (to) => {
+      const { path } = await call('document', ref(doc));
+      if (path !== known) {
+        if (name.value === known) name.value = path;
+        known = path;
+        throw new Error(`someone has just renamed it to “${path}”. Check the name, and press Save again`);
+      }
       const written = await withConsent((consent, base) => call('move', { from: ref(doc), to, base, ...consent }));
       return Boolean(written) && { scope: to.scope, ...written };
     },
