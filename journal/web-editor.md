@@ -39,7 +39,8 @@ dropped that text. A version's update then holds nothing that the version's text
 Two tabs that each turn one plain write into edits would insert it twice. The edits' author ID is therefore a hash of the parents
 and the change, and the change is taken from the parents' state, not from the tab's. Doing that for every plain version since the first
 would cost as much as the history. Skipping some would give one text different IDs in different tabs. Instead about one in 32 of a long
-row is an origin, picked by its ID. States of different origins are never combined: their texts are merged.
+row is an origin, picked by its ID. States of different origins are never combined: their texts are merged, and the merge has the least of the origins.
+An erased version takes its edits with it. Editors that have them go on, and their next save holds the whole state.
 
 ## When a CRDT is the wrong answer
 
