@@ -87,9 +87,22 @@ func TestTheSumOfAWritesBlobsGivesOnlyItsSizeClass(t *testing.T) {
 	}
 }
 
-// Where a text is cut depends on its random key. About one key in forty makes the median save up to 4% larger than this allows.
+// Where a text is cut depends on its random key, so the cost is judged over several. Of 150 keys, the
+// median save sent 1,424 to 1,756 bytes, and over 1,700 with two. The fourth here is one of those.
 func TestEditsInOnePlaceSendLittleAndLeaveFewChunks(t *testing.T) {
-	cryptotest.SetGlobalRandom(t, 1)
+	var medians []int
+	for key := range uint64(6) {
+		cryptotest.SetGlobalRandom(t, key+1)
+		medians = append(medians, typeInOnePlace(t))
+	}
+	slices.Sort(medians)
+	if last := len(medians) - 1; medians[last-1] > 1700 || medians[last] > 1800 {
+		t.Errorf("the median saves sent %v bytes", medians)
+	}
+}
+
+// typeInOnePlace returns the bytes that the median save sent.
+func typeInOnePlace(t *testing.T) int {
 	s, text := newShelf(), prose(3, 30_000)
 	s.typing = true
 	c := s.write(t, Content{}, text)
@@ -99,13 +112,14 @@ func TestEditsInOnePlaceSendLittleAndLeaveFewChunks(t *testing.T) {
 		c = s.write(t, c, text)
 		sent = append(sent, s.sent)
 	}
-	slices.Sort(sent)
-	if median := sent[len(sent)/2]; median > 1700 || c.Chunks() > 60 {
-		t.Errorf("the median save sent %d bytes, and %d chunks are left", median, c.Chunks())
+	if c.Chunks() > 50 {
+		t.Errorf("%d chunks are left", c.Chunks())
 	}
 	if again := s.write(t, c, text); s.blobs != 0 || !again.Same(c) {
 		t.Errorf("unchanged text added %d blobs", s.blobs)
 	}
+	slices.Sort(sent)
+	return sent[len(sent)/2]
 }
 
 func TestAMuchEditedTextHasFewChunksAndIsFetchedInFewRounds(t *testing.T) {
