@@ -36,7 +36,7 @@ The figure is the seconds for which a relay was over 85% full, summed over 49 re
 | and a spare carrier only if it is clearly better | 6 | 98% | 462 |
 | and two new readers a step at most | 4 | 96% | 465 |
 
-Smaller steps come to rest later. In the package's test the last reader moves after about three minutes, where it was under 100 s.
+Smaller steps come to rest later, which made it matter [when a carrier is dropped](bugs/lax-tests.md).
 
 ## Wrong guesses
 

@@ -36,6 +36,8 @@ type Erased struct {
 	MovedFrom []string `json:"moved_from"`
 	// Stays says in words what may have the same text, and is not erased.
 	Stays []string `json:"stays"`
+	// Closes are the scopes that were open to the readers of a deleted group, and no longer are.
+	Closes []string `json:"closes"`
 	// Erasure is zero after a dry run.
 	Erasure
 }

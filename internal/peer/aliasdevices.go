@@ -232,8 +232,9 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 		return out, err
 	}
 	var (
-		mu    sync.Mutex
-		waits sync.WaitGroup
+		mu        sync.Mutex
+		waits     sync.WaitGroup
+		unarrived bool
 	)
 	for _, q := range as.everyday.Identities() {
 		for _, status := range q.node.Status() {
@@ -250,7 +251,7 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 				} else if status.Membership == authority.Former {
 					out.Spaces = append(out.Spaces, schema.SpaceRetirement{Space: status.Space.String(), Name: name, Grants: []schema.Grant{}, Confirmation: &confirmation})
 				}
-				if !confirmed {
+				if unarrived = unarrived || status.Membership == authority.Stranger; !confirmed {
 					out.Pending = append(out.Pending, name)
 				}
 			})
@@ -258,8 +259,11 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 	}
 	waits.Wait()
 	if slices.Sort(out.Pending); err == nil && len(out.Pending) > 0 && !req.NoWait {
-		err = schema.Errorf(schema.CodeTimeout, "retired on this device, but not yet confirmed in: %s", input.Clip(strings.Join(out.Pending, ", "))).
-			WithHint("the lost device can go on there until most hosts have heard; keep this one online, and `harborline status` shows it as pending until then")
+		hint := "the lost device can go on there until most hosts have heard; keep this one online, and `harborline status` shows it as pending until then"
+		if unarrived {
+			hint += ". A space that you were removed from never arrives, and stays pending though the lost device is out of it"
+		}
+		err = schema.Errorf(schema.CodeTimeout, "retired on this device, but not yet confirmed in: %s", input.Clip(strings.Join(out.Pending, ", "))).WithHint("%s", hint)
 	}
 	return out, describe.DoneHere(err)
 }

@@ -272,7 +272,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,
-		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Publishing: p.Publishing, Comments: p.Comments, Guests: p.Guests,
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Publishing: p.Publishing, Comments: p.Comments, Guests: p.Guests,
 		Moves: p.Documents.Moves(),
 	}
 	*p.Retention = retention.Service{

@@ -60,6 +60,8 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			p.life.LogFailure("finishing retirements", p.Devices.FinishRetirements(space))
 			p.life.LogFailure("enrolling this person's devices", p.ledger.EnrolOwnDevices(space))
 			p.life.LogFailure("repeating a limit on history", p.Retention.Adopt(space))
+			_, err := p.Access.EndGrantsToDeleted(space)
+			p.life.LogFailure("ending a deleted group's access", err)
 			p.originals.Review(space)
 			p.pinned.Review(space)
 			p.guestKeeper.Review(space)

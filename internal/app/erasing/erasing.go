@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/access"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/comments"
 	"harborline/internal/app/describe"
@@ -20,6 +21,7 @@ import (
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/publishing"
+	"harborline/internal/app/records"
 	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
@@ -37,6 +39,8 @@ type Service struct {
 	Life       *lifetime.Lifetime
 	Catalog    *catalog.Catalog
 	Names      *naming.Resolver
+	Access     *access.Service
+	Ledger     *records.Ledger
 	Finder     *locate.Finder
 	Publishing *publishing.Service
 	Comments   *comments.Service
@@ -64,7 +68,7 @@ type made struct {
 
 func (s *Service) begin(ctx context.Context, in vault.Scope, dryRun bool) *job {
 	return &job{Service: s, ctx: ctx, dryRun: dryRun, out: schema.Erased{
-		Scope: in.ID.String(), ScopePath: s.Catalog.ScopePath(in), Withdrawn: []string{}, MovedFrom: []string{}, Stays: []string{},
+		Scope: in.ID.String(), ScopePath: s.Catalog.ScopePath(in), Withdrawn: []string{}, MovedFrom: []string{}, Stays: []string{}, Closes: []string{},
 		Erasure: schema.Erasure{Done: []schema.Holder{}, Pending: []schema.Holder{}},
 	}}
 }
@@ -250,7 +254,26 @@ func (s *Service) DeleteScope(ctx context.Context, req schema.DeleteScopeRequest
 		return schema.Erased{}, schema.Errorf(schema.CodeForbidden, "only an owner can delete a space or a group").WithHint("`harborline who SCOPE` lists the owners")
 	}
 	j := s.begin(ctx, top, req.DryRun)
-	return j.finish(req.Waiting, j.deleteScope(top))
+	var cuts []*authority.Record
+	if err = j.deleteScope(top); err == nil && !req.DryRun {
+		cuts, err = s.Access.EndGrantsToDeleted(top.Space)
+	}
+	out, err := j.finish(req.Waiting, err)
+	if err == nil && len(cuts) > 0 {
+		_, err = s.Ledger.ConfirmRecords(ctx, catalog.RootOf(top.Space), req.Waiting, cuts...)
+	}
+	return out, err
+}
+
+// noteClosing tells of the scopes that were open to the readers of some groups.
+func (j *job) noteClosing(groups []vault.Scope) {
+	ids := make([]authority.ScopeID, len(groups))
+	for i, group := range groups {
+		ids[i] = group.ID
+	}
+	for _, open := range j.Access.OpenTo(groups[0].Space, ids) {
+		j.out.Closes = append(j.out.Closes, j.Catalog.ScopePath(open))
+	}
 }
 
 func (j *job) deleteScope(top vault.Scope) error {
@@ -262,6 +285,7 @@ func (j *job) deleteScope(top vault.Scope) error {
 		}
 	}
 	j.noteMovedIn(scopes)
+	j.noteClosing(scopes)
 	published, whole := scopes, top.ID == top.Space.Root()
 	if whole {
 		published = append([]vault.Scope{public}, scopes...)

@@ -66,7 +66,7 @@ func (s *Service) lockPublic(ctx context.Context, public vault.Scope) (unlock fu
 
 // Publish makes or updates the public copy of a document, unless the result says
 // that it was held back. A wait that runs out, or a disk that has filled, shows only in its State.
-// If ctx ends first, or it fails with another code than [schema.CodeTimeout], the public sees what it saw before.
+// If ctx ends first, or it fails with another code than [schema.CodeInDoubt], the public sees what it saw before.
 func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out schema.Published, err error) {
 	wait, err := progress.NewWait(schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)})
 	if err != nil {
@@ -137,7 +137,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		err = cmp.Or(err, ctx.Err())
 	}
 	if err != nil && !s.undo(made) {
-		return out, schema.Errorf(schema.CodeTimeout, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
+		return out, schema.Errorf(schema.CodeInDoubt, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
 			WithHint("free some disk space if that is short, and withdraw it if `harborline publish list` then shows it")
 	}
 	return out, locate.About(req.Doc, err)

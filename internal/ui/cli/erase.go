@@ -103,6 +103,9 @@ func describeErased(line func(string, ...any), x client.Erased, erase, withdraw 
 	for _, path := range x.Withdrawn {
 		line("%s the public copy %s. Outsiders may have kept it.", withdraw, path)
 	}
+	for _, scope := range x.Closes {
+		line("Its members lose the access that it gave them to %s.", scope)
+	}
 	for _, what := range x.Stays {
 		line("Not erased: %s.", what)
 	}

@@ -50,9 +50,6 @@ func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) err
 			return err
 		}
 	}
-	if done.Link == "" {
-		return err
-	}
 	return cmp.Or(e.result(done, func() {
 		if done.Trouble != "" {
 			e.note("This device cannot write to its disk, but the copy stands, and goes public without another command.")

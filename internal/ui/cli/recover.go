@@ -46,7 +46,8 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	if !allArrived(found) {
-		err = client.Errorf(client.CodeTimeout, "some spaces have not arrived").WithHint("run this again before you put the recovery file away")
+		err = client.Errorf(client.CodeTimeout, "some spaces have not arrived").
+			WithHint("run this again before you put the recovery file away, unless you have been removed from them, since those never arrive")
 	}
 	return cmp.Or(e.result(found, func() { describeRecovery(e, found) }), err)
 }

@@ -9,7 +9,7 @@ import { baseName, count, docHref, list, scopeHref } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path: string, version?: string}} Doc
- * @typedef {{documents: number, versions: number, withdrawn: string[], moved_from: string[], stays: string[], scope_path: string, pending: import('./confirmation.js').Holder[]}} Erased
+ * @typedef {{documents: number, versions: number, withdrawn: string[], moved_from: string[], stays: string[], closes: string[], scope_path: string, pending: import('./confirmation.js').Holder[]}} Erased
  */
 
 const notErased = (/** @type {string} */ what) => h('p', `Not erased: ${what}.`);
@@ -33,6 +33,7 @@ async function destroy(operation, request, words) {
       h('p', `${what} on every colleague’s device, in their synced folders and on the hosts.`),
       preview.moved_from.length > 0 && h('p', 'That includes its history and comments where it was moved from: ', named(list(preview.moved_from)), '.'),
       preview.withdrawn.length > 0 && h('p', `The public copy comes down too: ${list(preview.withdrawn)}. Outsiders may have kept it.`),
+      preview.closes.length > 0 && h('p', 'Its members lose the access that it gave them to ', named(list(preview.closes)), '.'),
       preview.stays.map(notErased),
       banner('warn', 'This cannot be undone, and does not reach what someone has downloaded.'),
     ],

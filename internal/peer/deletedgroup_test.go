@@ -1,0 +1,52 @@
+package peer_test
+
+import (
+	"slices"
+	"testing"
+
+	"harborline/client"
+)
+
+// withFreelancer makes Ben the only member of desk/freelance, and returns that group and desk/style, which has a document.
+func withFreelancer(d *desk) (freelance, style string) {
+	freelance, style = must(d.ana.CreateGroup(d.Context(), "desk/freelance"))(d.T).Scope, must(d.ana.CreateGroup(d.Context(), "desk/style"))(d.T).Scope
+	d.grant(freelance, client.Read)
+	d.ana.Write(style+":guide", "before", client.Saved)
+	return freelance, style
+}
+
+func TestDeletingAGroupEndsWhatWasOpenToIt(t *testing.T) {
+	t.Parallel()
+	d, ctx := newDesk(t), t.Context()
+	freelance, style := withFreelancer(d)
+	must(d.ana.Grant(ctx, client.GrantRequest{Group: freelance, Scope: style, Level: client.Read}))(t)
+	d.ben.AwaitText(style+":guide", "before")
+	reads := func() bool { return must(d.ana.Can(ctx, d.ben.Self.Person, client.Read, style))(t).Allowed }
+
+	preview := must(d.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: freelance, DryRun: true}))(t)
+	if !slices.Equal(preview.Closes, []string{"desk/style"}) || !reads() {
+		t.Errorf("the dry run says that %q close, and he still reads: %t", preview.Closes, reads())
+	}
+	must(d.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: freelance, Waiting: patiently}))(t)
+	if reads() || must(d.host.Can(ctx, d.ben.Self.Person, client.Read, style))(t).Allowed {
+		t.Error("he still reads what was open to the deleted group")
+	}
+}
+
+func TestAGrantThatCrossedItsGroupsDeletionIsEnded(t *testing.T) {
+	t.Parallel()
+	d, ctx := newDesk(t), t.Context()
+	freelance, style := withFreelancer(d)
+	laptop := linkedDevice(t, d.ana)
+	laptop.AwaitText(style+":guide", "before")
+	laptop.AwaitText(freelance+":story", "second")
+	laptop.Stop()
+	must(d.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: freelance, Waiting: patiently}))(t)
+	d.ana.Stop()
+	d.host.Stop()
+	must(laptop.Start().Grant(ctx, client.GrantRequest{Group: freelance, Scope: style, Level: client.Read, Waiting: client.Waiting{NoWait: true}}))(t)
+	d.host.Start()
+	laptop.Write(style+":guide", "after", client.Saved)
+	d.ana.Start().AwaitText(style+":guide", "after")
+	awaitAnswer(t, d.ana, d.ben.Self.Person, style, false)
+}
