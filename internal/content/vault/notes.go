@@ -181,12 +181,13 @@ func (v *Vault) EachNote(in Scope, prefix string, visit func(Note)) error {
 		return err
 	}
 	for _, id := range v.node.Reader.Items(s.Space, s.ID, item.Note) {
-		var note seal.Note
 		it, err := s.item(item.Note, id)
-		if err == nil {
-			note, err = s.openNote(it)
+		if isPassing(err) {
+			return err
+		} else if err != nil {
+			continue
 		}
-		if isPassing(err) || errors.Is(err, errInventoryUnread) {
+		if note, err := s.openNote(it); errors.Is(err, errInventoryUnread) { // One that does not open may be a page of an inventory.
 			return err
 		} else if err == nil && strings.HasPrefix(note.Topic, prefix) {
 			visit(Note{it.Author, note.Value, time.UnixMilli(note.Time), it.Heads})
