@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/publication"
 	"harborline/tools/crashfs"
 	"harborline/tools/testnet"
 )
@@ -22,7 +24,13 @@ func shown(t *testing.T, d *desk) string {
 	for _, scope := range must(p.Scopes(ctx, ""))(t) {
 		fmt.Fprintln(&out, "scope", scope.Path)
 	}
-	for _, doc := range must(p.List(ctx, d.space, client.ListOptions{}))(t) {
+	var docs []client.Document
+	until(t, "what did not fit to be fetched", func() bool {
+		var err error
+		docs, err = p.List(ctx, d.space, client.ListOptions{})
+		return err == nil
+	})
+	for _, doc := range docs {
 		fmt.Fprintln(&out, "document", doc.Path, doc.Version, doc.Pinned, len(must(p.Shares(ctx, testnet.Doc(d.space+":"+doc.Path)))(t)))
 	}
 	for _, public := range must(p.Publications(ctx, ""))(t) {
@@ -34,6 +42,51 @@ func shown(t *testing.T, d *desk) string {
 	fmt.Fprintln(&out, "keeps", must(p.Retention(ctx, d.space))(t).Days)
 	fmt.Fprintln(&out, "people", len(must(p.Who(ctx, d.space))(t)), "invitations", len(must(p.Invitations(ctx))(t)))
 	return out.String()
+}
+
+// deskThatCanFill returns a desk with a group and a published document, and Ana's disk.
+func deskThatCanFill(t *testing.T) (*desk, *crashfs.Mem) {
+	d, disk := newDesk(t), crashfs.New(2)
+	d.ana.Stop()
+	d.ana.Config.FS = disk // She fetches the space again.
+	d.ana.Start().AwaitText("desk:story", "first")
+	d.newGroup()
+	d.ana.Write("desk:public", "for everyone", client.Saved)
+	must(d.ana.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("desk:public")}))(t)
+	return d, disk
+}
+
+// noticeFullDisk has Ana make a write that cannot reach the disk.
+func noticeFullDisk(d *desk) {
+	_, _ = d.ana.Put(d.Context(), testnet.Doc("desk/inquiry:filler"), strings.NewReader("no room"), client.WriteOptions{})
+	until(d.T, "the disk to be full", func() bool { return d.ana.Sync(d.Context()) != nil })
+}
+
+func TestADeletionThatAFullDiskStopsSaysThatThePublicCopyComesDown(t *testing.T) {
+	t.Parallel()
+	d, disk := deskThatCanFill(t)
+	ctx, publishing, original := t.Context(), d.ana.Running.Publishing, located(t, d.ana, "desk:public").Doc()
+	link := publishing.Publications().Copies(original)[0].Link
+	// A write to the public scope that waits for its input holds the deletion up after its first step.
+	input, feed := io.Pipe()
+	go func() {
+		_, _ = publishing.MoveToPublic(ctx, publication.ScopeOf(original.Scope.Space), "stalled", input)
+	}()
+	must(feed.Write([]byte("begun")))(t)
+	removed := make(chan error, 1)
+	go func() { removed <- errorOf(d.ana.Remove(ctx, testnet.Doc("desk:public"), client.WriteOptions{})) }()
+	until(t, "the recall", func() bool { return publishing.Publications().Recalled(link) })
+	disk.SetCapacity(0)
+	noticeFullDisk(d)
+	feed.CloseWithError(io.ErrUnexpectedEOF)
+
+	err := <-removed
+	if wantCode(t, err, client.CodeInDoubt); !strings.Contains(err.Error(), "the public copy comes down") {
+		t.Errorf("it does not say what it did: %v", err)
+	}
+	disk.SetCapacity(-1)
+	until(t, "the copy to come down", func() bool { public, err := d.ana.Publications(ctx, ""); return err == nil && len(public) == 0 })
+	d.ana.AwaitText("desk:public", "for everyone")
 }
 
 func TestOnAFullDiskAFailureChangesNothingAndAnythingElseIsCarriedOut(t *testing.T) {
@@ -107,24 +160,24 @@ func TestOnAFullDiskAFailureChangesNothingAndAnythingElseIsCarriedOut(t *testing
 		for _, noticed := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", noticed before: ", noticed), func(t *testing.T) {
 				t.Parallel()
-				ctx, d, disk := t.Context(), newDesk(t), crashfs.New(2)
-				d.ana.Stop()
-				d.ana.Config.FS = disk // She fetches the space again, onto a disk that can fill.
-				d.ana.Start().AwaitText("desk:story", "first")
-				d.newGroup()
-				d.ana.Write("desk:public", "for everyone", client.Saved)
-				must(d.ana.Publish(ctx, client.PublishRequest{Doc: public}))(t)
+				ctx := t.Context()
+				d, disk := deskThatCanFill(t)
 				run := c.prepare(d)
 				before := shown(t, d)
 				disk.SetCapacity(0)
 				if noticed {
-					_, _ = d.ana.Put(ctx, testnet.Doc("desk/inquiry:filler"), strings.NewReader("no room"), none) // It cannot reach the disk.
+					noticeFullDisk(d)
 				}
 
 				err := run(ctx, d)
 				disk.SetCapacity(-1)
 				until(t, "room", func() bool { return d.ana.Sync(ctx) == nil })
-				if err == nil || client.CodeOf(err) == client.CodeTimeout {
+				if client.CodeOf(err) == client.CodeInDoubt { // A publication is undone, and anything else has said what it did.
+					until(t, fmt.Sprintf("the outcome of %v", err), func() bool {
+						now := shown(t, d)
+						return c.adds != "" && !strings.Contains(now, c.adds) || c.adds == "" && now != before
+					})
+				} else if err == nil || client.CodeOf(err) == client.CodeTimeout {
 					until(t, fmt.Sprintf("the change, after %v", err), func() bool { now := shown(t, d); return now != before && strings.Contains(now, c.adds) })
 				} else if wantCode(t, err, client.CodeFull); shown(t, d) != before {
 					t.Errorf("it failed with %q, and made\n%s\nof\n%s", err, shown(t, d), before)

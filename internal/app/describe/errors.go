@@ -94,6 +94,11 @@ func DoneHere(err error) error {
 		WithHint("%s", cmp.Or(cause.Hint, "`harborline status` shows how far it has come"))
 }
 
+// Partly returns what to report of an error that stopped a request between its steps. Nothing carries out the rest.
+func Partly(done string, err error) error {
+	return schema.Errorf(schema.CodeInDoubt, "%s, but the rest was not done: %s", done, Error(err).Message).WithHint("put that right, and ask again")
+}
+
 // DocumentError is [Error] with the errors that only an operation on one document has.
 func DocumentError(err error) *schema.Error {
 	switch {

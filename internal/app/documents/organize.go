@@ -39,7 +39,9 @@ func (s *Service) Remove(ctx context.Context, doc schema.Doc, opts schema.WriteO
 		}
 		return s.Vault.Remove(ctx, at.Scope, at.Resource)
 	})
-	out.Takedown = takedown
+	if out.Takedown = takedown; takedown != nil {
+		err = s.Publishing.AfterTakeDown(removed, err)
+	}
 	return out, s.Guests.ConfirmEnds(ctx, removed, opts, s.Publishing.ConfirmTakedown(ctx, takedown, opts, err))
 }
 

@@ -2,6 +2,7 @@
 package erasing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,10 +94,10 @@ func (j *job) finish(w schema.Waiting, err error) (schema.Erased, error) {
 	var unconfirmed error
 	j.out.Erasure, unconfirmed = j.confirm(j.ctx, j.made, w)
 	unconfirmed = j.confirmTakedowns(w, unconfirmed)
-	if j.reportTakedowns(); err != nil {
-		return j.out, describe.DoneHere(err)
+	if j.reportTakedowns(); describe.Failed(err) {
+		return j.out, describe.Partly("some of it was erased", err)
 	}
-	return j.out, unconfirmed
+	return j.out, cmp.Or(err, unconfirmed)
 }
 
 // Erase destroys a document or some of its versions, and waits until that is confirmed.
@@ -127,7 +128,10 @@ func (s *Service) Erase(ctx context.Context, req schema.EraseRequest) (schema.Er
 		err = schema.Errorf(schema.CodeForbidden, "%q has other people's work in it, so only an admin can erase this", input.Clip(req.Doc.String())).
 			WithHint("`harborline who SCOPE` lists the admins")
 	}
-	return j.finish(req.Waiting, locate.About(req.Doc, err))
+	if err = locate.About(req.Doc, err); len(j.takedowns) > 0 && len(j.made) == 0 && !req.DryRun {
+		err = s.Publishing.AfterTakeDown(at.Doc(), err)
+	}
+	return j.finish(req.Waiting, err)
 }
 
 // versionsMeant returns the versions that a request names, or none if it is for the whole document.
@@ -238,7 +242,7 @@ func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
 	}
 	j.notePlainCopies(at, versions, current.Path)
 	if n := len(j.Vault.Namesakes(at.Scope, current.Path)) - 1; n > 0 {
-		j.stays("%d more with the same path, which `harborline ls --deleted` lists", n)
+		j.stays("%d more that have or had the same path, which `harborline ls` or `ls --deleted` lists", n)
 	}
 }
 

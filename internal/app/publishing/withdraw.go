@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/progress"
@@ -38,7 +39,7 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
 	wait, err := progress.NewWait(opts)
 	if err == nil && copies[0].Up() {
-		err = s.withdrawAll(ctx, at, copies)
+		err = s.AfterTakeDown(at.Doc(), s.withdrawAll(ctx, at, copies))
 	}
 	if err != nil {
 		return schema.Written{}, err
@@ -54,6 +55,20 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		err = nil
 	}
 	return written, err
+}
+
+// AfterTakeDown returns what to report of an error in a request that began by taking down a document's public copies, one of which was up.
+// A recall or a withdrawal stands, whatever becomes of the rest.
+func (s *Service) AfterTakeDown(doc vault.Doc, err error) error {
+	if !describe.Failed(err) {
+		return err
+	}
+	register := s.Publications()
+	copies := register.Copies(doc)
+	if len(copies) == 0 || slices.ContainsFunc(copies, func(c publication.Copy) bool { return c.Up() && !register.Recalled(c.Link) }) {
+		return err
+	}
+	return describe.Partly("the public copy comes down", err)
 }
 
 // withdrawAll withdraws some copies, and recalls any that this device has not heard of.

@@ -13,6 +13,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // lookEvery is the least time between two looks at a space.
@@ -63,7 +64,7 @@ func (w *Watcher) Handle(e vault.Event) {
 	}
 }
 
-// Run works until ctx ends.
+// Run works until ctx ends. A job that a full disk has stopped is called again.
 func (w *Watcher) Run(ctx context.Context, v *vault.Vault, job Job, failed func(error)) {
 	for {
 		select {
@@ -74,7 +75,7 @@ func (w *Watcher) Run(ctx context.Context, v *vault.Vault, job Job, failed func(
 		for space := range w.takeDue(v) {
 			trails, err := job(ctx, space)
 			// What has only now come to be watched may have changed since it was read.
-			if w.watch(space, trails) || errors.Is(err, ErrTooEarly) {
+			if w.watch(space, trails) || errors.Is(err, ErrTooEarly) || errors.Is(err, replicate.ErrNoRoom) {
 				w.Review(space)
 			} else if err != nil && ctx.Err() == nil {
 				failed(err)
