@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -294,5 +295,25 @@ func TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside(t *t
 	w.net.heal()
 	if w.run(time.Minute); !early.setAsideOn(d.ben) {
 		t.Error("it counts")
+	}
+}
+
+func TestReadersTestifyToARetirementThatIsPassedOnOnlyByTheDeviceThatMadeIt(t *testing.T) {
+	for _, madeHere := range []bool{true, false} {
+		n, work := loseTheOnlyWriter(t)
+		w := n.w
+		n.laptop.crash()
+		notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
+		if w.must(err); madeHere {
+			n.owner.node.Cuts.Retiring(n.laptop.id)
+		}
+		_, err = n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+			return g.RelayNotices(identity.Card{Retirements: []identity.Retirement{notice}})
+		})
+		w.must(err)
+		w.net.heal()
+		if w.run(2 * time.Minute); work.currentOn(n.owner) != madeHere {
+			t.Errorf("made here: %t; her work is current: %t", madeHere, !madeHere)
+		}
 	}
 }

@@ -15,3 +15,4 @@ Letting a reader vouch was rejected: one that is offline during the retirement c
 
 **What the fix broke.** Its tester, a model, got a thief's edit counted after a confirmed retirement. A second device of the owner, or the first after a crash or a restore, still held the cut as unconfirmed, and believed a reader who had missed it.
 Testimony is now heard only by the device that signed the cut, until it stops (`TestAThiefsEditGainsNothingFromAnOwnerWhoForgotThatTheRetirementWasConfirmed`). If it restarts before a reader has confirmed, the work goes to review.
+That left out a retirement that was made before the space had come, which is only passed on there, and the tester showed the first bug again. The device now remembers whom it was the first to retire (`TestReadersTestifyToARetirementThatIsPassedOnOnlyByTheDeviceThatMadeIt`).

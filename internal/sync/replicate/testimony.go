@@ -64,11 +64,22 @@ func (ev *evidence) hear(c *channel, m *protocol.Evidence) {
 	}
 }
 
-// surelyUnconfirmed reports whether this device has signed a cut since it started, and awaits its confirmation.
-// One that it only passes on, or finds in its store, may have been confirmed long ago.
+// surelyUnconfirmed reports whether this device has made a cut since it started, and awaits its confirmation.
+// One that another made, or that it finds in its store, may have been confirmed long ago.
 func (s *space) surelyUnconfirmed(cut authority.RecordID) bool {
-	came := s.arrivals.atCut[cut]
-	return came.own && came.had > s.n.cfg.Store.Recovery().Last && s.pending.find(cut) != nil
+	if s.pending.find(cut) == nil {
+		return false
+	}
+	came, r := s.arrivals.atCut[cut], s.graph.Record(cut)
+	made := came.own || r.Kind() == authority.KindRetire && s.n.Cuts.retiring[r.Notice().Device()]
+	return made && came.had > s.n.cfg.Store.Recovery().Last
+}
+
+// Retiring says that this device is the first to retire another. It may pass that on only later, in a space that has yet to come.
+func (cs *Cuts) Retiring(device identity.DeviceID) {
+	cs.node.lock()
+	defer cs.node.unlock()
+	put(&cs.retiring, device, true)
 }
 
 // isTestimony reports whether a receipt on a device is one: nobody else gives it one that has no date.
