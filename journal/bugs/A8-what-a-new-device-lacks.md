@@ -3,6 +3,6 @@
 - **Found by** a model tester of the web app, and one of a day at the desk.
 - **How it showed.** Follows reached neither a linked nor a recovered device, recovery listed deleted spaces, and `source list` said "No sources".
 - **Cause.** Follows and invitations are each device's own. The list of spaces was not checked for deletions.
-- **Fix.** `recover`, `device link` and the manual name what does not come along, and `source list` says where the others are. Deleted spaces are not listed.
-- **Test.** `TestARecoveryListsNoDeletedSpace`.
-- **Cost.** Follows are named, not brought. The web app does not name them yet.
+- **Fix.** `recover`, `device link`, the web app and the manual name what does not come along, and `source list` says where the others are. Deleted spaces are not listed.
+- **Test.** `TestARecoveryListsNoDeletedSpace`, `TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired`.
+- **Cost.** Follows are named, not brought.

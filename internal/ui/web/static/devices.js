@@ -59,6 +59,8 @@ reviewKinds.push({
     : reviewCard(['A new device acts as you: ', named(deviceName(d))], h('p', 'It was ', named(origin(d)), '. If you do not know it, retire it now.'), retireButton(d), confirm(d))),
 });
 
+const staysBehind = () => h('p.muted', 'Followed links, synced folders and open invitations are each device’s own, and do not come along.');
+
 async function linkDevice() {
   const asked = await dialog({
     title: 'Link a device',
@@ -78,7 +80,7 @@ async function linkDevice() {
     body: h('p', 'It will read all that you can, and act as you. Link it only if it is in front of you and shows this ID. Never link a request that someone sent you.'),
     submit: () => call('device/link', asked.request),
   });
-  if (linked) await dialog({ title: 'Give it this answer', body: [h('p', 'Paste it on the new computer. It is of no use to any other. Keep this one online until your spaces are there.'), copyBox('Answer', linked.answer)] });
+  if (linked) await dialog({ title: 'Give it this answer', body: [h('p', 'Paste it on the new computer. It is of no use to any other. Keep this one online until your spaces are there.'), copyBox('Answer', linked.answer), staysBehind()] });
 }
 
 export const networkField = (more = {}) => field('Where the network is', Object.assign(pasteBox('way_in'), more), 'Paste any invitation from a colleague, even a used one, or a community peer’s card or address.');
@@ -107,6 +109,7 @@ export async function findSpaces({ recovery: code, way_in: address = '' } = {}) 
       spaces.some((s) => !s.arrived) && banner('warn', 'Some have not arrived. Choose Recover under Settings again before you put the code away.'),
       spaces.length + others.length === 0 && banner('warn', 'This network has no trace of you. Check that you are online and that it is your network, and choose Recover under Settings again.'),
       others.length > 0 && banner('note', `You have ${count(others.length, 'other device')}. If one is lost, retire it under Settings.`),
+      staysBehind(),
     ],
   });
 }
