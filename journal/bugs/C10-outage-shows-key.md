@@ -7,4 +7,4 @@
 - **Options that lost.** Only remembering who was asked would leave no unseen host in a network of under about 20 peers. An anonymous question with no signature would tell anyone who knows a space's ID where it is hosted.
 - **Tests.** `TestAPeerThatIsAskedForALostSpaceIsNotShownWhoAsks`, `TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey`.
 - **Cost.** A mesh request has changed, so a peer of the earlier release does not answer it. In a small network the warning is more frequent. Peers that an earlier release asked are not known.
-- **Still so.** Which peers an alias avoids can hint at the reporter's newsroom, as [the manual](../../docs/reporters/sources.md#who-learns-what) says.
+- **Still so.** Which peers an alias avoids can hint at the reporter's newsroom, as [the manual](../../docs/reporters/sources.md#who-learns-what) says (`e2e/known/source_hosts_hint_at_newsroom.py`).

@@ -11,3 +11,5 @@
 **Test.** `TestADrainSaysSoIfNoSpareWillHostForTheOwner`, `TestASpaceThatIsLeftWithTooFewHostsIsShortOfACopy` and `TestAHostTakesASpaceThatItDeclinedOnceItHasRoom`.
 
 **Cost.** One reconnection for each such offer. While a drain is watched, each waiting space asks its spares every 5 s.
+
+**Still so.** A space's only host says "in sync" while it is cut off (`e2e/known/lone_host_says_in_sync.py`). On a full disk, `/healthz` passed while the host was idle and after a write of 10 bytes, which was saved. It failed from the first write that did not fit.

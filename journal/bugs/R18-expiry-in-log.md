@@ -11,3 +11,5 @@
 **Test.** `TestAnExpiryWithoutHostsIsLoggedOnceAndWithItsTime`.
 
 **Cost.** None.
+
+**Not seen again.** The tester also saw the expiry stay "Pending" on that person's device. A model tried that on the real program, with the owner online and with the owner off, and `status` had nothing pending 15 s and 70 s after the date. The web app was not looked at.
