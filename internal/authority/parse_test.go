@@ -199,27 +199,33 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	}
 }
 
-// fullBody lacks only the via, the nonce, the person, the target and the scope, since the size of a map of 24 takes a second byte. No kind has so many fields.
-func fullBody() []byte {
+// fullBodies lack only the nonce, the person, the target, the scope and one more field each, since the size of a map of 24 takes a second byte. No kind has so many fields.
+func fullBodies() [][]byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
-	return codec.Marshal(body{KindGrant, id(1), id(2), id(3), nil, nil, nil, nil, nil, id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), true})
+	with := func(via []byte, heritable bool) []byte {
+		return codec.Marshal(body{KindGrant, id(1), id(2), id(3), via, nil, nil, nil, nil, id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), heritable})
+	}
+	return [][]byte{with(id(4), false), with(nil, true)}
 }
 
 func TestScanAgreesWithTheDecoderAfterAnyChangeOfOneByte(t *testing.T) {
 	t.Parallel()
-	whole := fullBody()
-	for i := range whole {
-		scanAgrees(t, whole[:i])
-		scanAgrees(t, slices.Delete(slices.Clone(whole), i, i+1))
-		for b := range 256 {
-			scanAgrees(t, slices.Replace(slices.Clone(whole), i, i+1, byte(b)))
-			scanAgrees(t, slices.Insert(slices.Clone(whole), i, byte(b)))
+	for _, whole := range fullBodies() {
+		for i := range whole {
+			scanAgrees(t, whole[:i])
+			scanAgrees(t, slices.Delete(slices.Clone(whole), i, i+1))
+			for b := range 256 {
+				scanAgrees(t, slices.Replace(slices.Clone(whole), i, i+1, byte(b)))
+				scanAgrees(t, slices.Insert(slices.Clone(whole), i, byte(b)))
+			}
 		}
 	}
 }
 
 func FuzzScanAgreesWithTheDecoder(f *testing.F) {
-	f.Add(fullBody())
+	for _, whole := range fullBodies() {
+		f.Add(whole)
+	}
 	for _, small := range []string{
 		"\xa0", "\xa1\x00\x07", "\xa2\x00\x07\x00\x07", "\xa2\x0b\x01\x00\x04", "\xa3\x00\x04\x0b\x01\x0b\x01", "\xa3\x00\x04\x0c\xf5\x0b\x01",
 		"\xa2\x00\x07\x01\x40", "\xa2\x00\x07\x09\x40", "\xa2\x00\x07\x0d\x40", "\xa2\x00\x07\x0f\x00", "\xa2\x00\x07\x10\x01",
