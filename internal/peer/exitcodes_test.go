@@ -186,3 +186,22 @@ func TestOnAFullDiskAFailureChangesNothingAndAnythingElseIsCarriedOut(t *testing
 		}
 	}
 }
+
+func TestUndoingAnUpdatePutsThePublicNameBack(t *testing.T) {
+	t.Parallel()
+	d, _ := deskThatCanFill(t)
+	isCalled := func(name string) func() bool {
+		return func() bool {
+			public, err := d.ana.Publications(t.Context(), "")
+			return err == nil && len(public) == 1 && public[0].Path == name
+		}
+	}
+	d.host.Stop()
+	ctx, cancel := context.WithCancel(t.Context())
+	req := client.PublishRequest{Doc: testnet.Doc("desk:public"), As: "update", Timeout: client.Duration(10 * testnet.Patience)}
+	go func() { _, _ = d.ana.Publish(ctx, req) }()
+	until(t, "the update", isCalled("update"))
+	cancel()
+	until(t, "the old name", isCalled("public"))
+	d.ana.AwaitText("desk/@public:public", "for everyone")
+}

@@ -9,7 +9,7 @@ A disk that is known to be full keeps records waiting but refuses notes, so a ch
 
 **Fix.** What waits for the disk is reported as done here, with exit code 3. Creating a space, a group or a share first checks that the disk takes writes. If it fills after that check, a space's or group's name is written once there is room (`Lifetime.Insist`).
 So is the undoing of a publication that failed halfway, which is reported as in doubt.
-`rm`, `erase` and a withdrawal take the public copy down first. If they are stopped after that, or after part of an erasure, they exit 3 and say that the rest was not done. The background work that withdraws recalled copies gave up on a full disk, and now tries again.
+`rm`, `erase` and a withdrawal take the public copy down first. If they are stopped after that, or after part of an erasure, they exit 3 and say that the rest was not done. The background work that withdraws recalled copies gave up on a full disk, and now tries again. Undoing an update kept its new public name (`TestUndoingAnUpdatePutsThePublicNameBack`).
 
 **Not chosen.** Taking the write back: it may have reached a host from memory already.
 

@@ -205,7 +205,7 @@ func (s *Service) unpublish(ctx context.Context, written edition) error {
 	case len(written.Parents) == 0:
 		_, err = s.Vault.Remove(ctx, written.Scope, written.Resource)
 	default:
-		current, err = s.Vault.Restore(ctx, written.Scope, written.Resource, written.Parents[0])
+		current, err = s.putBack(ctx, current, written.Parents[0])
 		if cleaner := register.CleanerOf(written.Scope.Space, written.Parents[0]); err == nil && cleaner != 0 {
 			err = register.MarkCopy(written.Scope.Space, current.Version, cleaner)
 		}
@@ -217,6 +217,14 @@ func (s *Service) unpublish(ctx context.Context, written edition) error {
 		_, err = s.Vault.EraseVersions(ctx, written.Scope, written.Resource, []item.ID{written.Version})
 	}
 	return cmp.Or(err, s.Node.Sync(ctx))
+}
+
+// putBack makes an earlier version of a public document current again, under the name that it had.
+func (s *Service) putBack(ctx context.Context, current vault.Entry, version item.ID) (vault.Entry, error) {
+	if old, err := s.Vault.Open(current.Scope, current.Resource, version); err == nil && !old.Entry.Deleted && old.Entry.Path != current.Path {
+		return s.Vault.Put(ctx, current.Scope, onTopOf(current, old.Entry.Path), old)
+	}
+	return s.Vault.Restore(ctx, current.Scope, current.Resource, version)
 }
 
 // provenCopies returns those of a document's copies that this device can see and may act on.
