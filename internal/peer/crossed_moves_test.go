@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/moves"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
@@ -217,4 +219,60 @@ func TestAnAdminWhoCameAfterAMoveErasesTheHistoryAtTheOldPlace(t *testing.T) {
 		_, err := c.cat.ReadAll(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}, c.story.Version)
 		return client.CodeOf(err) == client.CodeNotFound
 	})
+}
+
+func TestAMoveOntoADocumentThatBeganAlikeIsRefused(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("desk", "legal")
+	v, story := c.ana.Running.Documents.Vault, located(t, c.ana, "news:story.md")
+	if _, _, err := v.Copy(ctx, story.Scope, story.Resource, must(c.ana.Running.Names.Scope("news/desk"))(t), "story.md"); err != nil { // the same time and bytes
+		t.Fatal(err)
+	}
+	must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
+	c.ana.Write("news/legal:story.md", "The judge.", client.Saved)
+	c.ana.Write("news/desk:story.md", "The driver.", client.Saved)
+	_, err := c.ana.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved)
+	wantCode(t, err, client.CodeExists)
+}
+
+func TestALaterAdminWhoErasesAStrayCopyLeavesTheHistoryOfTheStory(t *testing.T) {
+	for name, noted := range map[string]bool{"called off, then moved out of sight": true, "forgotten, then moved within sight": false} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newColleagues(t), t.Context()
+			c.withGroups("desk", "legal")
+			v, story, desk := c.ana.Running.Documents.Vault, located(t, c.ana, "news:story.md"), must(c.ana.Running.Names.Scope("news/desk"))(t)
+			stray, _, err := v.Copy(ctx, story.Scope, story.Resource, desk, "story.md")
+			if err != nil {
+				t.Fatal(err)
+			}
+			to := "news/legal:story.md"
+			if noted {
+				newSpace(t, c.ana, "other", c.host)
+				to = "other:story.md"
+				if err := leftovers.Note(v, vault.Doc{Scope: desk, Resource: stray.Resource}, leftovers.Copy); err != nil {
+					t.Fatal(err)
+				}
+			}
+			must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc(to), confirmedAndSaved))(t)
+			c.awaitPaths(c.cat, "news")
+			c.ana.Write("news:next.md", "next", client.Saved)
+			dan := testnet.Device(t, "Dan", c.host)
+			c.ana.Share(dan, "news", client.Admin)
+			dan.AwaitText("news/desk:story.md", draft)
+			if noted {
+				c.awaitUnerased(dan, "news/desk:story.md")
+			} else {
+				dan.AwaitText(to, draft)
+			}
+			until(t, "Dan to hold the old place", func() bool {
+				v := dan.Running.Documents.Vault
+				first, _ := v.Stat(desk, stray.Resource, stray.Version)
+				_, found := v.WithheldOrigin(first)
+				return found
+			})
+			if told := must(dan.Erase(ctx, eraseOf("news/desk:story.md", "")))(t); len(told.MovedFrom) > 0 || len(told.Stays) == 0 {
+				t.Errorf("it is erased in %q too, and %q stays", told.MovedFrom, told.Stays)
+			}
+		})
+	}
 }

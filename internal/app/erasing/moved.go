@@ -39,7 +39,7 @@ func (j *job) eraseEarlier(at locate.Document) error {
 	delete(j.moves, at.Resource) // Writers can make the moves go round.
 	if first := j.first(at); first.Action == document.MovedHere && !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) {
 		origin, found := j.Vault.WithheldOrigin(first)
-		if was := (locate.Document{Scope: origin.Scope, Resource: origin.Resource}); !found || !j.mayEraseWhole(was) {
+		if was := (locate.Document{Scope: origin.Scope, Resource: origin.Resource}); !found || !j.mayEraseWhole(was) || j.mayHaveGoneElsewhere(origin.Resource, first) {
 			j.stays(staysWhereItWas)
 		} else if err := j.eraseOld(was, at); err != nil {
 			return err
@@ -64,6 +64,29 @@ func (j *job) eraseEarlier(at locate.Document) error {
 		}
 	}
 	return nil
+}
+
+// mayHaveGoneElsewhere reports whether a withheld original may have gone on as another document than the one that begins with first:
+// that move was called off, or the same device made a second copy. Its history is then that of a document which nobody named.
+func (j *job) mayHaveGoneElsewhere(original item.ResourceID, first vault.Entry) bool {
+	if leftovers.MayBeCopy(j.Vault, vault.Doc{Scope: first.Scope, Resource: first.Resource}) {
+		return true
+	}
+	for _, space := range j.Node.Spaces() {
+		for _, id := range j.Catalog.ReadableScopes(space) {
+			for _, doc := range j.Node.Latest.Documents(space, id) {
+				history := j.Node.Reader.History(space, doc.Resource)
+				if doc.Resource == first.Resource || len(history) == 0 || history[0].Author != first.Author {
+					continue
+				}
+				other, _ := j.Vault.Stat(vault.Scope{Space: space, ID: id}, doc.Resource, history[0].ID) // One that is withheld names none.
+				if origin, err := j.Vault.Origin(other); err != nil || origin == original {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 const (

@@ -68,6 +68,12 @@ func (s Service) Abandoned(ctx context.Context, from vault.Doc, to vault.Scope, 
 	if err != nil || errOriginal != nil || copied.Action != document.MovedHere || original.Deleted {
 		return m, copied, false
 	}
+	// Two documents can begin alike. A copy that names no origin counts only while neither has changed.
+	origin, err := v.Origin(copied)
+	unchanged := there.Version == copied.Version && original.Time.Equal(copied.Time)
+	if err != nil || origin != from.Resource && (origin != item.ResourceID{} || !unchanged || !s.Settler.SameBytes(ctx, original, copied)) {
+		return m, copied, false
+	}
 	for _, r := range slices.Backward(s.Settler.Node.Reader.History(from.Scope.Space, from.Resource)) {
 		if source, err := v.Stat(from.Scope, from.Resource, r.ID); err == nil && !r.SetAside && source.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, source, copied) {
 			return Move{From: from, Seen: []item.ID{r.ID}, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version}, copied, true

@@ -146,19 +146,31 @@ func (v *Vault) movedTo(moved Entry) (Doc, bool) {
 	return Doc{}, false
 }
 
-// WithheldOrigin returns the document that a version was moved from, if that was before this device was let in there.
-// As any writer can name any resource, it counts only if the same device moved that one away.
-func (v *Vault) WithheldOrigin(first Entry) (Doc, bool) {
+// Origin returns the resource that a document's first version says it was moved from. It is zero if that names none.
+func (v *Vault) Origin(first Entry) (item.ResourceID, error) {
+	if first.Action != document.MovedHere {
+		return item.ResourceID{}, nil
+	}
 	copied, err := v.scope(first.Scope)
-	if err != nil || first.Action != document.MovedHere {
-		return Doc{}, false
+	if err != nil {
+		return item.ResourceID{}, err
 	}
 	ver, err := copied.version(first.Resource, first.Version)
 	if err != nil {
+		return item.ResourceID{}, err
+	}
+	return ver.Origin, nil
+}
+
+// WithheldOrigin returns the document that a version was moved from, if that was before this device was let in there.
+// As any writer can name any resource, it counts only if the same device moved that one away. Where to cannot be read.
+func (v *Vault) WithheldOrigin(first Entry) (Doc, bool) {
+	origin, err := v.Origin(first)
+	if err != nil || origin == (item.ResourceID{}) {
 		return Doc{}, false
 	}
 	for _, space := range v.node.Spaces() {
-		doc, held := v.node.Reader.Document(space, ver.Origin)
+		doc, held := v.node.Reader.Document(space, origin)
 		if !held {
 			continue
 		}
