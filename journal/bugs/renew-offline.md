@@ -8,6 +8,7 @@
 
 **Fix.** It changes nothing unless a home peer answers. If the spaces still do not arrive it exits 3, names the old key and says to run `recover`. `status` says that too.
 
-**Test.** `TestAKeyIsNotRenewedOffline`. The exit 3 has no test.
+**Test.** `TestAKeyIsNotRenewedOffline`. `TestRenewingAwaitsNoHostlessSpaceThatIsHere` checks which spaces count for the exit 3.
+A model tester found that a space without hosts did, though it was wholly on the device. Such a space still makes `renew` wait for a minute, and `recover` exit 3.
 
 **Cost.** `replace-key` needs a connection. Taking a key in order to retire a device still works offline.
