@@ -41,3 +41,37 @@ func TestADismissalThatOnlyRepeatsAnotherIsNotConfirmedByOneHost(t *testing.T) {
 	w.net.heal()
 	w.within(30*time.Second, "it is confirmed", func() bool { return !pending() })
 }
+
+// The appointment does nothing when it reaches the new host, which does not yet know that a rival succession is void.
+func TestAnAppointmentThatALateRecordHidMustStillBeConfirmed(t *testing.T) {
+	w, n := newBureau(t, 3)
+	senior, other, returning := n.hosts[0], n.hosts[1], n.hosts[2]
+	late := lateActs["a replaced founder names another heir"]
+	founder := late.before(&n)
+	n.cut(returning)
+	w.run(20 * time.Second)
+	r := n.turnRogue(founder)
+	w.net.split(founder, n.ben)
+	w.net.split(returning)
+	late.oust(n)
+	late.act(n, r)
+	w.run(30 * time.Second)
+	apart := func(sides ...[]*peer) {
+		w.net.heal()
+		for _, side := range sides {
+			w.net.split(side...)
+		}
+		w.run(time.Minute)
+	}
+	apart([]*peer{returning}, []*peer{n.ada})
+	w.must(n.grant(n.ada, returning, n.root, authority.Hold))
+	apart([]*peer{founder, senior}, []*peer{returning})
+	apart([]*peer{founder, senior}, []*peer{other, n.ada, n.cam})
+	apart([]*peer{founder, senior})
+	pending := func() bool { st, _ := n.ada.node.SpaceStatus(n.id); return len(st.Pending) > 0 }
+	if !pending() {
+		t.Error("it is confirmed without the senior of the two hosts")
+	}
+	w.net.heal()
+	w.within(time.Minute, "it is confirmed", func() bool { return !pending() })
+}

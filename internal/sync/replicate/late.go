@@ -315,10 +315,22 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	}
 	lr.list = slices.Concat(revised.Void(), revised.LateSince(0))
 	s.n.disk.wantSync()
+	lr.trackUncovered(old, changes)
 	s.pending.revise(changes)
 	s.voting.recheck()
 	s.afterRevision()
 	return true
+}
+
+// trackUncovered makes pending the records that change the hosts now, and did not in the graph before a revision.
+// Otherwise this node would tell others that they are confirmed, as it does of any change that it no longer waits for.
+func (lr *lateRecords) trackUncovered(old *authority.Graph, changes map[authority.RecordID]freshness.Change) {
+	var past hostHistory
+	_, _ = old.Revised(old.IsVoid, func(g *authority.Graph, r *authority.Record) { // The same records, as they were accepted.
+		if change := changes[r.ID()]; past.note(g, r).IsZero() && !change.IsZero() {
+			lr.space.pending.track(r.ID(), change)
+		}
+	})
 }
 
 // afterRevision brings the space in line with a graph in which what was dead may be live.
