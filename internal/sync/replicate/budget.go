@@ -271,7 +271,8 @@ func (e *entry) dropBlobs() {
 // confirmedElsewhere follows a receipt for an item that may be leaving.
 func (c *channel) confirmedElsewhere(e *entry, copies protocol.Copies) {
 	s := c.space
-	if !s.n.Budget.leaving[e] || !c.host || copies&protocol.OnMost == 0 || len(s.graph.Hosts()) < 2 {
+	const enough = protocol.OnMost | protocol.Twice // A host that answered while it was the only one is most hosts by itself.
+	if !s.n.Budget.leaving[e] || !c.host || copies&enough != enough || len(s.graph.Hosts()) < 2 {
 		return
 	}
 	delete(s.n.Budget.leaving, e)

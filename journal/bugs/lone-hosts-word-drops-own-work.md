@@ -1,0 +1,12 @@
+# A light device dropped work that only one host had
+
+**Found by** the simulation: seed 2572 with erasures.
+
+**How it showed.** One of two hosts was removed, and another was added a few seconds later. A device with a budget dropped
+the blobs of a write for which it had given a receipt, though only one host had ever had them.
+
+**Cause.** The host answered "on most hosts" while it was the only one. The device counted two hosts when the answer came, and took it to mean two copies.
+
+**Fix.** The device drops blobs only if the answer also says that a second holder has confirmed. With two hosts or more, "on most hosts" always comes with that.
+
+**Test.** `TestALoneHostsWordLetsNoDeviceDropItsOwnWork` in `sim`, which failed before the fix.

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
+)
+
+// A host that is the only one is "most hosts" by itself, which says nothing to a device that counts two.
+func TestALoneHostsWordLetsNoDeviceDropItsOwnWork(t *testing.T) {
+	w, a := newArchive(t, 2, 1, 1000)
+	a.phone.setBudget(100_000)
+	a.admit(authority.Write)
+	w.run(5 * time.Second)
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, isItem := decoded[*protocol.Item](frame)
+		_, isRecords := decoded[*protocol.RawRecords](frame)
+		return isItem && from.other.owner == a.hosts[1] || isRecords && from.other.owner == a.phone
+	}
+	own, err := a.tryWrite(a.phone, a.root, "interview", 700_000)
+	w.must(err)
+	w.within(time.Minute, "it is saved", own.isSaved)
+	w.run(15 * time.Second)
+	w.must(a.remove(a.owner, a.hosts[1], a.root))
+	if w.run(time.Minute); !own.offlineOn(a.phone) {
+		t.Error("it dropped what only one host has had")
+	}
+}
