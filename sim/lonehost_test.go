@@ -16,8 +16,9 @@ func TestALoneHostsWordLetsNoDeviceDropItsOwnWork(t *testing.T) {
 	w.run(5 * time.Second)
 	w.net.withhold = func(from *end, frame []byte) bool {
 		_, isItem := decoded[*protocol.Item](frame)
+		_, isPiece := decoded[*protocol.Piece](frame)
 		_, isRecords := decoded[*protocol.RawRecords](frame)
-		return isItem && from.other.owner == a.hosts[1] || isRecords && from.other.owner == a.phone
+		return (isItem || isPiece) && from.other.owner == a.hosts[1] || isRecords && from.other.owner == a.phone
 	}
 	own, err := a.tryWrite(a.phone, a.root, "interview", 700_000)
 	w.must(err)

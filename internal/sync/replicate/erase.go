@@ -337,7 +337,11 @@ func (s *space) restoreStage(tag metaTag, ref store.Ref, scope authority.ScopeID
 			}
 		}
 	}
-	switch o := sc.erasures.orders[id]; {
+	o := sc.erasures.orders[id]
+	if o != nil && tag == tagLinking && o.Extent == item.Thinned {
+		o.decidedBy = s.n.now // Nobody signs a refusal of a thinning, so only the mark says that its author has withdrawn it.
+	}
+	switch {
 	case o == nil || ref < o.enactedAt:
 	case tag == tagEnacted:
 		o.enactedAt = ref
