@@ -4,5 +4,7 @@
 
 **How it shows.** After the heal, one or two devices say that too few hosts are in reach, and lack saved writes for over 60 s. The writes are on seven or more disks, so they are late and not lost.
 
-**As far as it was traced.** With a build that printed each node's state, such a device had a sound link to its primary host, and all that host's records. Its comparison there stayed under way, with nothing arriving, and it did not turn to its standby.
-One device was stuck so in two spaces on one link, and the host said that it was lagging. It is not known whether the last release does the same.
+**How often.** In 2 of 9 runs. A build that printed each node's state passed 9 of 10, and the tenth was stopped while it was overdue.
+
+**As far as it was traced.** Devices that had said so for 24 s had a sound link to their primary host, and all its records, with a comparison under way there. One was so in two spaces on one link, and its host said that it was lagging.
+That build also printed nodes that the workload had stopped, so this is a lead only. On starved cores a host was seen to hold a half-sent item of a backlog for 15 s, which points at the pacing of its uplink. No fix was tried.
