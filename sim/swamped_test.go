@@ -135,3 +135,27 @@ func TestANewKeyPassesTheVersionsThatAreQueuedForAReader(t *testing.T) {
 		t.Error("she made a key of her own, for want of the owner's")
 	}
 }
+
+// A link carries one half-sent item in each lane. One space has that of the live writes and owes a turn to what was asked for, and the other the reverse.
+func TestTwoSpacesWithLateWritesAndMissedParentsDoNotWaitForEachOtherOnOneLink(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	other := n
+	other.space = w.space(n.owner, n.hosts...)
+	other.staff(n.ada, n.ben, n.cam)
+	other.save(n.owner, other.root, "first")
+	other.converge(5 * time.Second)
+	n.ada.downlink.rate = mbit(1)
+	w.net.withhold = func(from *end, frame []byte) bool {
+		m, brings := decoded[*protocol.Item](frame)
+		return brings && from.other.owner == n.ada && m.Item.Author == n.ben.id && m.Flags&protocol.Live != 0 && len(m.Item.Parents) == 0
+	}
+	for i := range 10 { // Over twice what her link can carry, for 5 s.
+		for _, in := range []newsroom{n, other} {
+			in.writeSized(n.cam, fmt.Sprint("photo", i), 50_000)
+			in.writeSized(n.ben, fmt.Sprint("story", i), 20_000)
+			in.write(n.ben, in.root, fmt.Sprint("story", i))
+		}
+		w.run(500 * time.Millisecond)
+	}
+	w.within(30*time.Second, "she has the writes of both", storedBy(slices.Concat(n.writes, other.writes), n.ada))
+}

@@ -227,6 +227,17 @@ func (q *sendQueue) blocked() bool {
 	return other != nil && other != q.channel && other.queue.laden && len(other.queue.lanes[q.front.lane]) > 0 && other.queue.lanes[q.front.lane][0] == u.item
 }
 
+// forgoBlocked has the channels go on with their live writes that cannot send what was asked for yet. Otherwise
+// one could wait with a live write half sent, for another that in turn waits for the rest of that write.
+func (wr *writer) forgoBlocked() {
+	for _, c := range wr.laden {
+		if q := &c.queue; q.owesAsked && q.front.lane == storedLane && q.blocked() {
+			q.owesAsked = false
+			c.markReady()
+		}
+	}
+}
+
 // mostUrgent returns the channel that should have the link's next turn.
 func (wr *writer) mostUrgent() (best *channel, request uplink.Request) {
 	for _, c := range wr.laden {
@@ -270,6 +281,7 @@ const (
 // takeTurn offers the most urgent content, as far as the path and the uplink have room.
 func (wr *writer) takeTurn(w *write) turnResult {
 	n := wr.link.n
+	wr.forgoBlocked()
 	c, r := wr.mostUrgent()
 	if c == nil {
 		n.uplink.Leave(&wr.path)
