@@ -294,7 +294,7 @@ func (b *batch) add(d Draft, signer Signer) *Record {
 func (b *batch) relay(card identity.Card) {
 	for _, notice := range card.Retirements {
 		if !b.g.Retired(notice.Chain()) {
-			b.add(Draft{Kind: KindRetire, Notice: &notice}, nil)
+			b.add(Draft{Kind: KindRetire, Notice: &notice, Heritable: true}, nil)
 		}
 	}
 }

@@ -160,7 +160,7 @@ func (g *Graph) Retire(signer Signer, notice identity.Retirement, keep []RecordI
 			keep = append(keep, x.record.id)
 		}
 	}
-	return Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Notice: &notice, Keep: keep}.Sign(signer)
+	return Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Notice: &notice, Keep: keep, Heritable: true}.Sign(signer)
 }
 
 // Exclude ends a device, and those below it, in this space only, and keeps all that they
@@ -169,7 +169,7 @@ func (g *Graph) Exclude(signer Signer, device identity.Chain) (*Record, error) {
 	if !device.Answers(signer.SigningKey()) {
 		return nil, forbidden("%w", identity.ErrCannotRetire)
 	}
-	d := Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Chain: device}
+	d := Draft{Kind: KindRetire, Space: g.space, Seen: g.seen(), Chain: device, Heritable: true}
 	for _, x := range g.issuedUnder(device.Device()) {
 		if x.state != deadWithRest || g.adopted(x, device.Device()) {
 			d.Keep = append(d.Keep, x.record.id)

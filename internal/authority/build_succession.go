@@ -13,7 +13,7 @@ func (g *Graph) Propose(signer Signer, charter Charter) (*Record, error) {
 	if err := charter.check(); err != nil {
 		return nil, err
 	}
-	d := Draft{Kind: KindSuccession, Space: g.space, Seen: g.seen(), Owners: charter.Owners, Trustees: charter.Trustees}
+	d := Draft{Kind: KindSuccession, Space: g.space, Seen: g.seen(), Owners: charter.Owners, Trustees: charter.Trustees, Heritable: true}
 	for _, t := range g.latestTerms() {
 		d.Follows = append(d.Follows, g.node(t.records[0]).record.id)
 	}
@@ -37,7 +37,7 @@ func (g *Graph) Enact(signer Signer, proposal *Record, approvals []Approval, car
 	charter := proposal.Charter()
 	r, err := Draft{
 		Kind: KindSuccession, Space: g.space, Seen: proposal.Seen(), Follows: proposal.Follows(),
-		Owners: charter.Owners, Trustees: charter.Trustees, Approvals: approvals,
+		Owners: charter.Owners, Trustees: charter.Trustees, Approvals: approvals, Heritable: proposal.Heritable(),
 	}.Sign(signer)
 	if err == nil {
 		_, err = g.resolveSuccession(r)

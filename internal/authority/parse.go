@@ -58,10 +58,10 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindGrant:      {byMember | hasScope | hasLevel, hasSeen | hasVia | hasPerson | hasTarget | hasNonce | hasList | hasCanShare | hasNoHistory | hasRelay | hasOverridesPast | hasUntil | hasLearner | hasApprovals},
 	KindRevoke:     {byMember | hasTarget, hasSeen | hasVia | hasList | hasApprovals | hasHeritable},
 	KindRemove:     {byMember | hasScope | hasPerson, hasSeen | hasVia | hasList | hasHeritable},
-	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice},
+	KindRetire:     {hasSpace, hasSeen | hasSigner | hasList | hasChain | hasNotice | hasHeritable},
 	KindSetting:    {byMember | hasLease, hasSeen},
 	KindHorizon:    {byMember | hasScope, hasSeen},
-	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals},
+	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals | hasHeritable},
 	KindPolicy:     {byMember, hasSeen | hasList | hasNeed | hasAmong},
 }
 
@@ -141,9 +141,8 @@ type rawRareFields struct {
 	among            idList
 	need, until      uint64
 	approvals        []byte
-	// approvalsAt is where that field lies, with its key. termEnd is where the other fields of a succession end.
+	// approvalsAt is where that field lies, with its key.
 	approvalsAt extent
-	termEnd     int
 }
 
 // scan finds the fields in the record's own bytes, so that a graph holds each ID
@@ -201,13 +200,11 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasApprovals:
 			rare.approvals = filled()
 			rare.approvalsAt = extent{uint32(start), uint32(s.Offset())}
-			continue
 		default:
 			if id := filled(); len(id) > 0 && (len(id) != idSize || [idSize]byte(id) == [idSize]byte{}) {
 				return rare, malformed("field %d is not an ID", key)
 			}
 		}
-		rare.termEnd = s.Offset()
 	}
 	switch err := s.Close(); {
 	case err != nil:

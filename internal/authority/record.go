@@ -180,11 +180,9 @@ func (r *Record) Relay() bool { return r.fields&hasRelay != 0 }
 // OverridesPast reports whether a grant is exempt from every remove in its past, as if it listed them all.
 func (r *Record) OverridesPast() bool { return r.fields&hasOverridesPast != 0 }
 
-// Heritable reports whether a cut leaves what was written under a grant to that grant's heir. The revokes and removes of release 0.4.0
+// Heritable reports whether a cut leaves what was written under a grant to that grant's heir. The cuts of release 0.4.0
 // and earlier do not say so: the work that they set aside has been shown as such, and must not come back by itself over what was done since.
-func (r *Record) Heritable() bool {
-	return r.fields&hasHeritable != 0 || r.kind != KindRevoke && r.kind != KindRemove
-}
+func (r *Record) Heritable() bool { return r.fields&hasHeritable != 0 }
 
 // Overrides returns the removes that a grant lists as ones that it is exempt from.
 func (r *Record) Overrides() []RecordID { return listIf[RecordID](r, r.kind == KindGrant) }

@@ -113,7 +113,8 @@ func (r *Record) decodeCharter(rare rawRareFields) (*charterFields, error) {
 	if r.kind == KindGenesis {
 		rare.owners = r.list()
 	} else {
-		c.term = sha256.Sum256(r.raw[1:rare.termEnd]) // The first byte counts the fields.
+		body := r.raw[:len(r.raw)-signatureSize]
+		c.term = sha256.Sum256(slices.Concat(body[:rare.approvalsAt.start], body[rare.approvalsAt.end:])[1:]) // The first byte counts the fields.
 	}
 	c.Charter = Charter{unpack[identity.PersonID](rare.owners), Quorum{unpack[identity.PersonID](rare.trustees), int(rare.need)}}
 	return c, c.check()

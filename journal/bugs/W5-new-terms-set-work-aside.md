@@ -12,12 +12,11 @@ and no later record can turn a no into a yes.
 The fix's own tester, a model, found that the other right can also be by another route, such as a group's grant. That counts too.
 
 At first this applied to old cuts too. A model tester showed that an edit which 0.4.0 had set aside then came back at the upgrade, over a later redaction, and went to a guest.
-So a revoke or a remove now says that it is `heritable`, and one that does not leaves no heir. The upgrade changes no text, and that work stays under `set-aside`.
+So a cut now says that it is `heritable`, and one that does not leaves no heir. The upgrade changes no text, and that work stays under `set-aside`.
 Having devices decline such edits at their first start was rejected: one that is behind would write an old text over a newer.
 
 **Tests.** `TestWorkThatAnEarlierReleasesNewTermsSetAsideStaysInReview`, `TestAWriteCountsIfItsAuthorCouldWriteAllAlong`, `TestAWriteCountsIfItsAuthorCouldWriteAllAlongByAnotherRoute`, `TestAWriteUnderFormerTermsIsInTimeForALaterRemoval`.
 
-**Cost.** None on the path of a write. A revoke or a remove is 3 bytes longer.
+**Cost.** None on the path of a write. A cut is 3 bytes longer.
 
 **What is left.** Work that names a void change of owners goes to review, even if its author had another.
-A retire and a succession have no such mark. So at the upgrade, work still comes back whose grant one of those ended while its author had a second.

@@ -341,7 +341,7 @@ func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []
 // believes reports whether a device's dates count against a cut in the scope: whether it could vouch there itself.
 // A host that has been dismissed since the cut may not have been asked about that, even if it is a host again.
 // But one that the others replaced, having heard nothing from it since before the cut, never had its say. It could have vouched had it been in reach.
-// That holds only for a cut which shows that it is not by release 0.4.0. What that set aside has been out of sight, and must not come back over later work.
+// That holds only for a revoke or a remove which shows that it is not by release 0.4.0. What that set aside has been out of sight, and must not come back over later work.
 func (sc *scope) believes(device identity.DeviceID, cut authority.RecordID) bool {
 	s, g := sc.s, sc.s.graph
 	dismissals := s.voting.past.dismissalsSince(g, device, cut)
