@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/replicate"
 )
 
 // A host that is the only one is "most hosts" by itself, which says nothing to a device that counts two.
@@ -28,4 +29,18 @@ func TestALoneHostsWordLetsNoDeviceDropItsOwnWork(t *testing.T) {
 	if w.run(time.Minute); !own.offlineOn(a.phone) {
 		t.Error("it dropped what only one host has had")
 	}
+}
+
+func TestALoneHostThatReachesNobodyDoesNotSayThatItIsInSync(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	says := func(state replicate.SyncState) func() bool {
+		return func() bool { return n.status(n.hosts[0]).State == state }
+	}
+	w.within(time.Second, "it is in sync", says(replicate.Synced))
+	for _, p := range []*peer{n.owner, n.ada, n.ben, n.cam} {
+		p.crash()
+	}
+	w.within(time.Minute, "it is offline", says(replicate.Offline))
+	n.ada.start()
+	w.within(10*time.Second, "it is in sync again", says(replicate.Synced))
 }

@@ -12,4 +12,7 @@
 
 **Cost.** One reconnection for each such offer. While a drain is watched, each waiting space asks its spares every 5 s.
 
-**Still so.** A space's only host says "in sync" while it is cut off (`e2e/known/lone_host_says_in_sync.py`). On a full disk, `/healthz` passed while the host was idle and after a write of 10 bytes, which was saved. It failed from the first write that did not fit.
+**A space's only host** said "in sync" while it was cut off, since it is most of the hosts by itself. It now says "offline" while no member is connected, for it cannot tell whether they are away or it is.
+It serves and answers as before. The test is `TestALoneHostThatReachesNobodyDoesNotSayThatItIsInSync`.
+
+**Still so.** On a full disk, `/healthz` passed while the host was idle and after a write of 10 bytes, which was saved. It failed from the first write that did not fit.

@@ -28,6 +28,7 @@ import (
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 	"harborline/schema"
@@ -115,6 +116,8 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 			"if an owner removed it and the hosts below are gone too, ask an owner to add this peer again, so that it learns of their successors"
 	} else if status.Listed && out.State != schema.InSync {
 		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
+	} else if out.State == schema.Offline && status.Freshness.State == freshness.Current { // Only by its own word, as a space's only host is.
+		out.Reason, out.LastSync = arrival.Reasons[freshness.Offline], time.Time{}
 	} else if out.State != schema.InSync {
 		out.Reason = arrival.Reasons[status.Freshness.State]
 	} else if awaited := r.lockedDocuments(space, problem); awaited > 0 {

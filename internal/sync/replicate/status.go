@@ -210,7 +210,7 @@ func (rp *reporter) syncState(state freshness.State) SyncState {
 	switch {
 	case state == freshness.Full, s.needed():
 		return Behind
-	case s.membership == authority.Member && state == freshness.Current && (connected || s.host):
+	case s.membership == authority.Member && state == freshness.Current && connected:
 		return Synced
 	case !connected || state == freshness.Offline && s.membership == authority.Member:
 		return Offline
