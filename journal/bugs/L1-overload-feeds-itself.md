@@ -17,3 +17,6 @@ An earlier build with the same waits took 64 s, while the disk was busy with ano
 
 **Left.** Nothing caps the dials of one node. Writers are held back when most of one space's readers [fall behind](L3-burst-collapses.md), but this load is spread over many spaces and never sets that off.
 In a later run on a busy machine, 760 devices made up to 340 dials a second, often turning from their hosts to other members. Items stopped arriving about 65 s after the load, and dials with them. Its checks were not run.
+
+A cap was considered and not built. That rate is under one dial in 2 s for each device, so a cap low enough to bite would also keep a device that is really cut off from finding a colleague in time.
+A device has at most one dial under way to each peer, tries eight members at a time for each scope, and retries peers that keep failing in turn.
