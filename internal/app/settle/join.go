@@ -51,7 +51,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 
 // join returns what versions come to, and those whose content is not part of it.
 //
-//  1. An edit survives a deletion, with the changes that were made before that, as [joiner.takeDeleted] says.
+//  1. An edit survives a deletion, with the changes that were made before that, as deleted.go says.
 //  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
 //  3. Texts merge if [merge.Files] can merge them.
 //  4. Otherwise the later save wins, and the other is a loser. A loser that was
@@ -87,7 +87,8 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 			losers = append(losers, next)
 		}
 	}
-	return joined, losers, j.takeDeleted(joined, done, deletions, depth)
+	outdated, err := j.takeDeleted(joined, done, deletions, depth)
+	return joined, append(losers, outdated...), err
 }
 
 // split applies rule 1. A resolution, or the start of a conflict copy, is no

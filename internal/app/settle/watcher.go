@@ -15,7 +15,7 @@ import (
 )
 
 // Watcher settles in the background what no person is there to: typed versions
-// that no open editor has joined, an edit that crossed a rename, versions whose base was erased,
+// that no open editor has joined, an edit that crossed a rename, or a change and a deletion, versions whose base was erased,
 // this device's edits that a move left behind, and its puts of a file that turned out to be there already. Other concurrent versions
 // may be an application's own to merge, so it leaves them.
 type Watcher struct {
@@ -153,7 +153,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	if len(shown.LeftBehind) > 0 {
 		w.leftBehind.Store(in.Space, true)
 	}
-	joins := len(heads) > 1 && (w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads))
+	joins := len(heads) > 1 && (w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads) || w.joiner(ctx, in, resource).missesDeletedText(heads))
 	switch {
 	case err != nil:
 		return 0, err

@@ -291,3 +291,17 @@ func TestSectionsThatShareALineAreNotShuffledIntoOne(t *testing.T) {
 		t.Error("one's words under the other's name need no conflict copy")
 	}
 }
+
+func TestUntouchedKeepsOnlyWholeSentencesOfBothTexts(t *testing.T) {
+	for _, c := range []struct{ name, base, later, want string }{
+		{"a.md", "Robin told us.\n\nIt was sold.\n", "A clerk told us.\n\nIt was sold.\n", "It was sold.\n"},
+		{"a.md", "It was sold. She told Robin so. They left.\n", "It was sold. She told us so. They left.\n", "It was sold. They left.\n"},
+		{"a.md", "It was sold. She told Robin so.\n\nThey left.\n", "It was sold.\n\nThey left. More.\n", "It was sold.\n\nThey left.\n"},
+		{"a.md", "It was sold.\n\nRobin told us.\n\nThey left.\n", "It was sold.\n\nNew words.\n\nThey left.\n", "It was sold.\n\nThey left.\n"},
+		{"a.json", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", ""},
+	} {
+		if got := string(Untouched(c.name, []byte(c.base), []byte(c.later))); got != c.want {
+			t.Errorf("%q gives %q, want %q", c.base, got, c.want)
+		}
+	}
+}

@@ -175,6 +175,7 @@ func TestConcurrentWorkIsAllKept(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		o, other := r.owner, r.hire(authority.Write)
 		edited, removed := o.put(r.root, "edited", "base"), o.put(r.root, "removed", "base")
+		unchanged := o.put(r.root, "unchanged", "base")
 		r.settle()
 		other.setOffline(true)
 		for m, text := range map[*member]string{o: "mine", other: "theirs"} {
@@ -184,11 +185,13 @@ func TestConcurrentWorkIsAllKept(t *testing.T) {
 		o.put(r.root, "removed", "a deeper branch")
 		ok(o.Remove(t.Context(), r.root, removed.Resource))
 		other.put(r.root, "removed", "still needed")
+		ok(o.Remove(t.Context(), r.root, unchanged.Resource))
+		other.put(r.root, "unchanged", "still needed")
 		other.setOffline(false)
 		r.settle()
 
 		paths := o.paths(r.root)
-		if len(paths) != 4 || !slices.Equal(paths, other.paths(r.root)) || !strings.HasPrefix(paths[1], "new (conflict ") {
+		if len(paths) != 5 || !slices.Equal(paths, other.paths(r.root)) || !strings.HasPrefix(paths[1], "new (conflict ") {
 			t.Fatalf("one lists %q and the other %q", paths, other.paths(r.root))
 		}
 		if a, b := ok(o.read(r.root, paths[1])), ok(other.read(r.root, "new.md")); a == b {
@@ -197,7 +200,10 @@ func TestConcurrentWorkIsAllKept(t *testing.T) {
 		o.put(r.root, paths[1], "by its listed name")
 		o.expect(r.root, paths[1], "by its listed name")
 		o.expect(r.root, "removed", "still needed")
-		if e := o.put(r.root, "removed", "kept"); len(e.Parents) != 2 {
+		if e := o.put(r.root, "removed", "kept"); len(e.Heads) != 2 {
+			t.Error("the write swallowed the change that came before a concurrent deletion")
+		}
+		if e := o.put(r.root, "unchanged", "kept"); len(e.Parents) != 2 {
 			t.Error("the write did not settle the concurrent deletion")
 		}
 

@@ -14,6 +14,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Write says which document a new version belongs to.
@@ -227,7 +228,7 @@ func (e *edit) locate(w *Write) (err error) {
 	for i, head := range shown.doc.Heads {
 		switch {
 		case head == shown.item.ID:
-		case i < maxVersionsTried && e.s.holdsNoText(w.Resource, head):
+		case i < maxVersionsTried && e.s.addsNothing(head, shown.version):
 			e.parents = append(e.parents, head)
 		default:
 			e.others = append(e.others, head)
@@ -241,10 +242,17 @@ func (e *edit) awaitHistory(resource item.ResourceID) error {
 	return e.s.v.node.Latest.AwaitHistory(e.ctx, e.s.Space, resource)
 }
 
-// holdsNoText reports whether a write can follow a version unseen and lose nothing.
-func (s *scope) holdsNoText(resource item.ResourceID, id item.ID) bool {
-	ver, err := s.version(resource, id)
-	return errors.Is(err, document.ErrInvalid) || (err == nil && ver.Deleted)
+// addsNothing reports whether a write on the version that is shown can follow another head unseen, and lose nothing.
+// That is not so for the deletion of a text with changes of its own, which have yet to be merged.
+func (s *scope) addsNothing(head item.ID, shown *version) bool {
+	ver, err := s.version(shown.item.Resource, head)
+	if err != nil || !ver.Deleted || shown.Deleted {
+		return errors.Is(err, document.ErrInvalid) || err == nil && ver.Deleted
+	}
+	past, _ := s.pastOf(shown.item.Resource, []item.ID{shown.item.ID})
+	return !slices.ContainsFunc(s.v.node.Reader.Revisions(s.Space, shown.item.Resource, head), func(r replicate.Revision) bool {
+		return slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return !past[parent] })
+	})
 }
 
 // stillHere refuses to write where a document was before it moved away. An editor that was open by then goes on

@@ -73,6 +73,7 @@ var (
 	mergeJob  job[merged]
 	diffJob   job[[]merge.Edit]
 	choiceJob job[[]merge.Edit]
+	cutJob    job[[]byte]
 )
 
 func init() {
@@ -85,6 +86,7 @@ func init() {
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
 	choiceJob = newJob("choices", func(in texts) []merge.Edit { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B) })
+	cutJob = newJob("cut", func(in texts) []byte { return merge.Untouched(in.Name, in.Base, in.A) })
 }
 
 // Files is [merge.Files]. If that fails it is [merge.Favouring] of a, which is clean if [merge.OnlyAdded],
@@ -99,6 +101,15 @@ func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (te
 		return nil, false, nil
 	}
 	return out.Text, clean, nil
+}
+
+// Untouched is [merge.Untouched]. Failing all else, no sentence is.
+func Untouched(ctx context.Context, name string, base, later []byte) []byte {
+	text, err := cutJob.ask(ctx, texts{Name: name, Base: base, A: later})
+	if err != nil {
+		return nil
+	}
+	return text
 }
 
 // verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.

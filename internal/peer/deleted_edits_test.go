@@ -1,0 +1,77 @@
+package peer_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/tools/testnet"
+)
+
+// Ann changes a story and deletes it. An edit of the first text comes afterwards.
+func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
+	const (
+		named    = "We were told by Robin Example today.\n\nTwo.\n\nThree.\n"
+		cut      = "We were told today.\n\nTwo.\n\nThree.\n"
+		replaced = "We were told by a clerk today.\n\nTwo.\n\nThree.\n"
+		edited   = named + "\nFour.\n"
+		reworded = "We were told by Robin Example on Monday.\n\nTwo.\n\nThree.\n\nFour.\n"
+		gone     = ""
+	)
+	for name, c := range map[string]struct {
+		first, deleted, edit string
+		newcomer             bool
+		// next is put on the edit as soon as that is there.
+		next, want string
+		copied     bool
+	}{
+		"cut":                     {first: named, deleted: cut, edit: edited, want: cut + "\nFour.\n"},
+		"cut, and put at once":    {first: named, deleted: cut, edit: edited, next: named + "\nFive.\n", want: cut + "\nFive.\n"},
+		"replaced":                {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
+		"in the edited sentence":  {first: named, deleted: cut, edit: reworded, want: cut + "\nFour.\n", copied: true},
+		"replaced, with newcomer": {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: true},
+		"gone from the edit too":  {first: "Robin", deleted: "Somebody", edit: "Nobody", want: "Nobody"},
+		"no text":                 {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: gone, copied: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, hosts := t.Context(), testnet.Community(t, 1)
+			ann := testnet.Device(t, "ann", hosts...)
+			newSpace(t, ann, "paper")
+			first := must(item.ParseID(ann.Write(storyDoc, c.first, client.Saved).Version))(t)
+			at := located(t, ann, storyDoc)
+			ann.Write(storyDoc, c.deleted, client.Saved)
+			must(ann.Remove(ctx, testnet.Doc(storyDoc), client.WriteOptions{}))(t)
+			if c.newcomer {
+				ann.Share(testnet.Device(t, "cy", hosts...), "paper", client.Read)
+			}
+			v := ann.Running.Documents.Vault
+			hosts[0].Stop() // Nothing is joined until it is back.
+			until(t, "Ann to be cut off", func() bool { return !ann.Running.Documents.Node.Freshness(at.Scope.Space, at.Scope.ID).State.Current() })
+			must(v.Put(ctx, at.Scope, vault.Write{Resource: at.Resource, Parents: []item.ID{first}}, strings.NewReader(c.edit)))(t)
+			if c.next != "" {
+				ann.Write(storyDoc, c.next, client.Local)
+			}
+			hosts[0].Start()
+			until(t, "one head", func() bool { return len(ann.Running.Documents.Settler().Heads(at.Scope, at.Resource)) == 1 })
+			var got, want []string
+			for _, doc := range must(ann.List(ctx, "paper", client.ListOptions{}))(t) {
+				text := must(ann.ReadAll(ctx, testnet.Doc("paper:"+doc.Path), ""))(t)
+				got = append(got, fmt.Sprintf("copy %v: %s", strings.Contains(doc.Path, "conflict"), text))
+			}
+			if c.want != gone {
+				want = append(want, "copy false: "+c.want)
+			}
+			if c.copied {
+				want = append(want, "copy true: "+c.edit)
+			}
+			if slices.Sort(got); !slices.Equal(got, want) {
+				t.Errorf("there are %q, want %q", got, want)
+			}
+		})
+	}
+}
