@@ -129,6 +129,11 @@ func (a *asking) look() {
 	a.lookedAt, a.received = s.n.now, received
 }
 
+// saysOutOfTouch reports whether the other end is a host that has lost touch with the others. They may lack what it lists, or be out of reach.
+func (c *channel) saysOutOfTouch() bool {
+	return c.theirs&(protocol.Current|protocol.Lagging|protocol.RecordsLate) == protocol.RecordsLate
+}
+
 func (c *channel) suppliesBlobs() bool {
 	return c.link.well() && c.answered() && c.membership == authority.Member && c.theirs&protocol.Ready != 0 && !c.withRelay() && !c.space.room.short()
 }
@@ -144,7 +149,7 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 	case c == s.routes.primary && c.feed.usesRelay():
 		src.Tier, src.Relay = tierPrimary, s.routes.liveSource()
 		src.Received += src.Relay.link.port.Received()
-	case c == s.routes.primary && s.routes.sharesHosts():
+	case c == s.routes.primary && (s.routes.sharesHosts() || c.saysOutOfTouch()):
 		src.Tier = tierPrimary
 	case c.host:
 		src.Tier = tierHost
