@@ -135,7 +135,7 @@ func (p *Peer) shutDown() (err error) {
 // Home returns the peer's home.
 func (p *Peer) Home() *home.Home { return p.home }
 
-// Restart receives when the home has a new device key, has gained or lost its passphrase, or has a damaged archive.
+// Restart receives when the home has a new device key, has gained or lost its passphrase, has a damaged archive, or was rolled back.
 // Whoever runs the peer then closes it and starts it again, with [home.Home.Passphrase].
 func (p *Peer) Restart() <-chan struct{} { return p.restart }
 

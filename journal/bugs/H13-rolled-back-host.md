@@ -1,18 +1,33 @@
-# A host whose snapshot was rolled back serves a removed person
+# A host whose snapshot was rolled back served a removed person
 
-This is open. **Found by** the project's journal, and shown by e2e/known/rolled_back_host.py.
+**Found by** the project's journal. It is fixed wherever another host can know of the rollback, and no fix is possible elsewhere.
 
-**How it shows.** Of hosts A, B and C, C is down while A and B confirm a removal. A is put back to a snapshot, B goes down and C returns. A and C are a majority, and serve the removed reader.
+**How it showed.** Of hosts A, B and C, C is down while A and B confirm a removal. A is put back to a snapshot, B goes down and C returns. A and C were a majority, and served the removed reader.
 
-**Why no fix covers it.** Take a second history, in which A is simply switched off at the snapshot, C is down by then, and nobody is removed. When A and C start, their disks and all that they can hear are the same in both.
-In the second they must serve, since two of three hosts are up. A lone host has nobody to ask at all.
+**Cause.** Nothing on a disk shows that all of it was put back. A asked C for its records at the start, but C had never had the removal. It did know that A had gone on after the snapshot, and kept no proof of that.
 
-| Option | What it gives |
+**Fix.** A host stores a signed milestone at each start and every ten minutes, and gives it to its fellow hosts once it is durable. Each keeps the latest, and shows it first on every connection, so before any lease is given or taken.
+A host that is shown one that it has forgotten stops, marks its store as restored and starts again. That is what the manual had the operator do, and it covers all the host's spaces.
+
+A milestone of another incarnation of the store counts if it is dated after this one's first, and not in the future. That covers a host that was wiped or restored after the snapshot.
+The clock can only cause a needless catch-up there, or miss a rollback. The signature keeps a fellow host from stopping a peer at will.
+
+**Test.** `TestAHostThatWasRolledBackHearsOfItFromAFellowHost` and `TestAMilestoneFromALostDiskIsNotTakenForARollback`. The script with three hosts passed on the real program.
+
+**Cost.** A new message, and two new kinds of entry in the store. A host keeps about 150 bytes for every ten minutes in which it has a fellow host, and each of those rewrites one such entry as often.
+
+## What stays open, and why
+
+The rollback goes unnoticed if no host in reach has had a milestone since the snapshot. A lone host is the plain case, and e2e/known/rolled_back_host.py shows it.
+
+Take a second history, in which A is simply switched off at the snapshot, C is down by then, and nobody is removed. When A and C start, their disks and all that they can hear are the same in both.
+In the second they must serve, since two of three hosts are up.
+
+| Option | Why it lost |
 |---|---|
-| Ask the others at every start | A host does so now: it serves only once a majority has given it all their records, and takes the removal from any peer that has it |
+| Ask the others for their records at every start | A host does so too. It is of no use if those in reach missed the removal |
 | Count no host after a start until it has heard from one in every majority, as after a restore | Safe. But with one of three hosts down, any restart of another stops the space until the first is back, and a lone host waits for an admin after every start. When tried, `TestAllHostsRestartAtOnce` and two more of the simulation failed |
-| Each host remembers how far the others' stores had got | It would catch a rollback if C had met A since the snapshot, and not otherwise. It needs a new message and a write on every host for every other. Not built |
+| A counter of starts | A host that is rolled back and started twice has caught up with it. It also misses a snapshot of a running host |
+| A vote in each space at each start | It costs a signature and an entry for each space, and protects only the spaces of the host that tells |
 
-The script is a milder case than that: its snapshot is made by setting the files aside, and C has to meet the copy that goes on in their place.
-
-The operator can tell what the program cannot, so the manual has them delete `store/log/control`. The script's control shows that this holds.
+The operator can tell what the program cannot, so the manual still has them delete `store/log/control`.

@@ -180,6 +180,19 @@ func (m *Mem) Copy() *Mem {
 	return backup
 }
 
+// Snapshot is a Copy whose files pass for the very same ones, as those in a snapshot of a whole disk do.
+func (m *Mem) Snapshot() *Mem {
+	snapshot := m.Copy()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for name, node := range snapshot.names {
+		if original := m.names[name]; original != nil {
+			node.number, node.replaced = original.number, original.replaced
+		}
+	}
+	return snapshot
+}
+
 // Restore writes a backup's files over this disk's, in place, as a crashed or stopped machine's operator would.
 // Files that the backup lacks are left as they are.
 func (m *Mem) Restore(backup *Mem) {

@@ -120,6 +120,8 @@ func (d *decoder) message(t tag) Message {
 		return &Voids{IDs: d.recordIDs(MaxRecords)}
 	case tagLineage:
 		return &Lineage{Votes: d.voteList(), List: d.records().List}
+	case tagMilestone:
+		return ReadMilestone(&d.Reader)
 	case tagMotion:
 		return &Motion{Raw: d.Rest()}
 	case tagApproval:

@@ -61,6 +61,7 @@ const (
 	tagMotion
 	tagApproval
 	tagLineage
+	tagMilestone
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

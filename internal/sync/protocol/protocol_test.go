@@ -37,6 +37,7 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.ReadPublic{Request: 14, Resource: item.ResourceID{15}, Have: item.ID{16}, Content: true, Offset: 17},
 		&protocol.RawPublic{Request: 14, Proof: []byte("proof"), Blobs: [][]byte{{18}, {19, 20}}},
 		&protocol.Lineage{List: [][]byte{{21}, {22}}},
+		&protocol.Milestone{Yours: true, Disk: 23, At: 24, Signature: [64]byte{25}},
 	}
 }
 
@@ -56,7 +57,7 @@ func TestEveryMessageSurvivesTheWire(t *testing.T) {
 
 // typeOf pins the type numbers of the samples, in order.
 func typeOf(i int) int {
-	return []int{1, 2, 3, 4, 5, 6, 8, 7, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 51}[i]
+	return []int{1, 2, 3, 4, 5, 6, 8, 7, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 51, 52}[i]
 }
 
 func TestBadFramesAreRefused(t *testing.T) {

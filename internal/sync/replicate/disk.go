@@ -200,7 +200,9 @@ func (n *Node) Commit() {
 		}
 		return
 	}
+	before := d.durable
 	d.err, d.durable = nil, max(d.durable, ref)
+	n.milestones.afterCommit(before)
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.disk.payReceipts()

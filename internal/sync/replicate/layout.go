@@ -80,6 +80,9 @@ const (
 	// tagViewKept has a scope and a signer that was cut, whose earlier items stay in view until a tagViewEnded for that scope.
 	tagViewKept
 	tagViewEnded
+	// tagOwnMilestone and tagTheirMilestone have a host in place of a space, and a protocol.Milestone of that host's.
+	tagOwnMilestone
+	tagTheirMilestone
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -52,7 +52,8 @@ type Config struct {
 	// Archive, if set, takes old versions out of memory. ArchiveBatch, if set, is how many at a time while the node is small, and is for tests.
 	Archive      *archive.Archive
 	ArchiveBatch int
-	// MustRestart is called, under the node's lock, if the node has stopped because the archive is damaged. Another Open makes it again.
+	// MustRestart is called, under the node's lock, if the node has stopped because the archive is damaged or the disk was rolled back.
+	// Opening the store and the node again mends either.
 	MustRestart func()
 	// Community makes the node accept spaces that name it as a host.
 	Community bool
@@ -137,6 +138,7 @@ type Node struct {
 
 	disk        disk
 	archiver    archiver
+	milestones  milestones
 	events      eventQueue
 	fetches     fetches
 	stats       Stats
@@ -174,6 +176,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Reader.node, n.Latest.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n, n
 	n.watch.node, n.disk.node, n.archiver.node, n.fetches.node = n, n, n, n
+	n.milestones = milestones{node: n, own: ownMilestones{disk: n.diskID()}}
 	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
 	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}
 	if n.born = n.now; cfg.Slept != nil {

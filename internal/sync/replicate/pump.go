@@ -87,6 +87,7 @@ func (wr *writer) collect(w *write) (more bool) {
 			c.collectUrgent()
 		}
 	}
+	l.milestones.collect()
 	l.renewal.collect()
 	wr.collectAnswers()
 	wr.collectPublic()

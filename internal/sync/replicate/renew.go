@@ -101,6 +101,7 @@ func (r *renewal) collect() {
 
 func (r *renewal) onRenew(m *protocol.Renew) {
 	r.theirAsk, r.owed = m.Ask, true
+	r.link.milestones.afterRenew()
 	r.link.pumpNow.Ring()
 }
 

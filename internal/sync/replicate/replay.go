@@ -65,7 +65,12 @@ func (n *Node) replay() error {
 		}
 		n.disk.marks.note(&n.disk, b, ref)
 		r := flat.NewReader(b)
-		tag, s := metaTag(r.Uint8()), n.space(r.Key())
+		tag := metaTag(r.Uint8())
+		if tag == tagOwnMilestone || tag == tagTheirMilestone {
+			n.milestones.restore(tag, &r)
+			return nil
+		}
+		s := n.space(r.Key())
 		if found[s] == nil {
 			found[s] = &storedRecords{}
 			for _, past := range pasts[s.id] {

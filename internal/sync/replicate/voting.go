@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -172,8 +171,7 @@ func (vo *voting) cast() {
 	if decides && (!s.pending.mayVote() || own == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.votes.mayHaveOwn() })) {
 		return
 	}
-	incarnation := n.cfg.Store.Incarnation()
-	v := votes.Vote{Disk: binary.BigEndian.Uint64(incarnation[:]), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void(), Adopts: true}
+	v := votes.Vote{Disk: n.diskID(), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void(), Adopts: true}
 	if s.membership == authority.Former && (own == nil || own.Disk != v.Disk || own.Among == votes.UnknownHosts) {
 		v.Among = votes.UnknownHosts // It may have confirmed more than it is given back, which is only the past of its dismissal.
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 )
@@ -51,10 +52,30 @@ func (s *Store) identityWith(anchor string) (FileID, error) {
 func (s *Store) Reanchor() error {
 	s.tidyMu.Lock()
 	defer s.tidyMu.Unlock()
-	if err := s.checkOpen(); err != nil {
+	if err := s.checkOpen(); err != nil || s.disowned {
 		return err
 	}
 	return s.reanchor()
+}
+
+// Disown makes the next Open take the store for a restored copy. It is for one that was put back in a way that leaves no trace.
+func (s *Store) Disown() error {
+	s.tidyMu.Lock()
+	defer s.tidyMu.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	s.disowned = true
+	return s.belongTo(FileID{Number: math.MaxUint64, Born: math.MaxUint64})
+}
+
+// belongTo durably sets which files the header describes.
+func (s *Store) belongTo(id FileID) error {
+	s.headMu.Lock()
+	s.head.file = id
+	err := s.writeHeader()
+	s.headMu.Unlock()
+	return errors.Join(err, s.control.Sync())
 }
 
 // reanchor removes the old anchors last, so a crash leaves one that the header matches.
@@ -72,11 +93,7 @@ func (s *Store) reanchor() error {
 	if err != nil {
 		return err
 	}
-	s.headMu.Lock()
-	s.head.file = id
-	err = s.writeHeader()
-	s.headMu.Unlock()
-	if err = errors.Join(err, s.control.Sync()); err != nil {
+	if err := s.belongTo(id); err != nil {
 		return err
 	}
 	return s.remove(old...)

@@ -46,10 +46,11 @@ type Store struct {
 	flushMu sync.Mutex   // one writer at the end of the log
 	readMu  sync.RWMutex // excludes readers while entries are dropped or moved
 
-	tidyMu  sync.Mutex // one eraser, compactor or writer of indexes
-	doomed  []Ref      // dropped entries whose erasure is not yet recorded
-	erasing bool       // an erasure is recorded and not yet finished
-	litter  []string   // files that it has yet to remove
+	tidyMu   sync.Mutex // one eraser, compactor or writer of indexes
+	doomed   []Ref      // dropped entries whose erasure is not yet recorded
+	erasing  bool       // an erasure is recorded and not yet finished
+	litter   []string   // files that it has yet to remove
+	disowned bool       // the header must not be matched to these files again
 
 	headMu    sync.Mutex
 	head      header
