@@ -11,8 +11,6 @@ import (
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
 	"1069 with a wrong date":      "not converged within 1m0s: guest, in",
-	"1210 with hosts that retire": "host2 still has a lost scope on disk",
-	"2057 with hosts that retire": "before the removal, and is set aside",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

@@ -1,14 +1,14 @@
-# A saved write is set aside if its removal crossed new hosts and the saver restarts
+# A saved write was set aside if its removal crossed new hosts and the saver restarted
 
-**Found by** the simulation, in schedule 2057 with hosts that retire. It is open, and listed in `sim/known_test.go`.
+**Found by** the simulation, in schedule 2057 with hosts that retire.
 
-**How it shows.** A cut-off host saved a write 47 s before its author's removal. Three appointments of hosts crossed that removal. The write ends in review.
+**How it showed.** A cut-off host saved a write 47 s before its author's removal. Three appointments of hosts crossed that removal. The write ended in review.
 
-**How far it is traced.** The saver is believed, and all five votes arrive, but `clocks.Present.Judge` stays at `Open`.
-The saver and one other host are shown to have voted later. That is two of five, and one of the three new hosts is needed too.
-The date has no reading of their clocks, so `Present.order` can place their votes only with a claim as a second clock.
-The saver restarted a second after the old host's vote came, and a restart forgets the claims. The author, removed again by then, did not show its receipt afterwards.
-A colleague's device showed a receipt later, and that did not decide it either. Why was not traced.
+**Cause.** The vote of one new host was needed to show that the write came first. The date had no reading of that host's clock, so `Present.order` could place the vote only with a claim as a second clock.
+The saver had restarted, which forgets the claims, and the author did not show its receipt again.
 
-**Not tried.** The date's reading of another host's clock could be the second clock. Both that host and the saver had restarted here, so it needs an argument about two resets, or it lets a late edit count.
-`dateSurvives` in `sim/knowable_test.go` takes the author's copy of a receipt to be always at hand, which may ask too much.
+**Fix.** Where there is no claim, the date's readings of other hosts' clocks stand in for it (`Present.borneOut`), taken as late as the date's doubt allows. They can only put the write first where nothing was known.
+That is as safe as a claim, which may be a liar's. If the other host's clock was reset, the signer's still has to agree. If the signer's was, the reading is untouched, since it comes from a comparison in the run that made the date.
+A date of release 0.4.0 has no doubt, so nothing comes back at the upgrade.
+
+**Tests.** `TestAnotherHostsReadingStandsInForAClaimThatARestartForgot`. `TestNoSingleClockMakesALateWriteEarly` and `TestClocksThatAllDriftMakeNoLateWriteEarly` also play each story without a claim.

@@ -82,7 +82,11 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 		if slices.Contains(later, v.Host) {
 			continue
 		}
-		switch p.order(held, v) {
+		order := p.order(held, v)
+		if order == unknown && p.borneOut(held, v) {
+			order = itemFirst
+		}
+		switch order {
 		case itemFirst:
 			later = append(later, v.Host)
 		case voteFirst:
@@ -101,6 +105,21 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 		return Open
 	}
 	return verdict
+}
+
+// borneOut reports whether the date's other readings can stand in for a claim that is missing, and put the item before a vote
+// by a clock that it has no reading of. They are from comparisons in the run that made the date, so no reset of its first clock has touched them.
+func (p Present) borneOut(held Held, v Vote) bool {
+	if _, read := held.Date.by(v.Host); read || !held.Claimed.IsZero() || held.Date.Doubt == 0 {
+		return false
+	}
+	for _, r := range held.Date.Readings[1:] {
+		offset, compared := p.Offsets[r.Host]
+		if latest := time.Unix(0, r.At).Add(held.Date.Doubt - offset.Least); compared && latest.After(held.Claimed) {
+			held.Claimed = latest
+		}
+	}
+	return p.order(held, v) == itemFirst
 }
 
 // saw reports whether a voter's clock was compared in the run in which it voted. Otherwise it may have been

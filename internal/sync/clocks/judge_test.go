@@ -49,6 +49,8 @@ type story struct {
 	write, removal time.Duration
 	// restarted is set if host 0 has compared no clock since its start, and gone if it never comes back.
 	restarted, wiped, gone, authorLies bool
+	// unclaimed is set if no claim is at hand, and the date has no reading of host 2.
+	unclaimed bool
 }
 
 func (s story) verdict() Verdict {
@@ -60,6 +62,11 @@ func (s story) verdict() Verdict {
 	}
 	if held.Claimed = judge.at(healed).Add(-s.author.at(healed).Sub(s.author.at(s.write))); s.authorLies {
 		held.Claimed = epoch.AddDate(-50, 0, 0)
+	}
+	if s.unclaimed {
+		if held.Claimed = (time.Time{}); len(held.Date.Readings) > 1 {
+			held.Date.Readings, held.Date.Doubt = held.Date.Readings[:2], compare(signer, judge, 0, split-time.Second).Doubt(signer.at(s.write))
+		}
 	}
 	votes := []Vote{{Host: 1, At: judge.at(s.removal)}, {Host: 2, At: s.hosts[2].at(s.removal)}}
 	offsets := map[Host]Offset{1: {}, 2: compare(judge, s.hosts[2], healed).Offset()}
@@ -110,8 +117,10 @@ func TestNoSingleClockMakesALateWriteEarly(t *testing.T) {
 		default:
 			s.hosts[i] = wrong
 		}
-		if s.write >= s.removal+roundTrip && s.verdict() == Before {
-			t.Fatalf("a late write was taken to be early: %+v", s)
+		for _, s.unclaimed = range []bool{false, true} {
+			if s.write >= s.removal+roundTrip && s.verdict() == Before {
+				t.Fatalf("a late write was taken to be early: %+v", s)
+			}
 		}
 	}
 }
@@ -124,8 +133,10 @@ func TestClocksThatAllDriftMakeNoLateWriteEarly(t *testing.T) {
 		for _, c := range []*clock{&s.hosts[0], &s.hosts[1], &s.hosts[2], &s.author} {
 			c.drift = (r.Float64() - 0.5) * 0.06
 		}
-		if s.write >= s.removal+4*roundTrip && s.verdict() == Before {
-			t.Fatalf("a late write was taken to be early: %+v", s)
+		for _, s.unclaimed = range []bool{false, true} {
+			if s.write >= s.removal+4*roundTrip && s.verdict() == Before {
+				t.Fatalf("a late write was taken to be early: %+v", s)
+			}
 		}
 	}
 }

@@ -65,3 +65,25 @@ func TestDriftDoesNotHideAVoteThatTwoClocksPutFirst(t *testing.T) {
 		t.Error("the late edit counts")
 	}
 }
+
+// The judge, host 1, saved a write and has restarted since, so it has no claim. It had compared its clock with that of host 2 alone.
+// Host 3 is needed to show that the cut was not confirmed, and voted a minute after the date.
+func TestAnotherHostsReadingStandsInForAClaimThatARestartForgot(t *testing.T) {
+	held := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		slow, doubt time.Duration
+		want        Verdict
+	}{
+		"its clock was right":                        {0, time.Second, Before},
+		"its clock was slow, and has been put right": {2 * time.Minute, time.Second, Open},
+		"the reading may be off by more":             {0, 2 * time.Minute, Open},
+		"the date does not say by how much":          {0, 0, Open},
+	} {
+		date := Date{Witness: true, Doubt: c.doubt, Readings: []Reading{{Host: 1, At: held.UnixNano(), Run: 1}, {Host: 2, At: held.Add(c.slow).UnixNano(), Run: 1}}}
+		ballot := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{Host: 3, At: held.Add(time.Minute), Run: 1}}}
+		judge := Present{Now: held.Add(5 * time.Minute), Offsets: map[Host]Offset{1: {Run: 2}, 2: {Run: 2}, 3: {Run: 1}}}
+		if got := judge.Judge(Held{Date: date}, ballot); got != c.want {
+			t.Errorf("%s: the verdict is %d", name, got)
+		}
+	}
+}
