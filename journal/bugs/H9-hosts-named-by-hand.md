@@ -21,9 +21,23 @@ Taking the owner's signature alone was rejected: a stolen device could then make
 **Cause.** A host resigned, the other two confirmed that, and it was switched off. The owner had dismissed those two without having seen it. To her and the new hosts, the resignation then needed the answer of the host that had gone.
 
 **Fix.** For a change of hosts that another has crossed, a former host's latest signed vote counts. All 24 seeds pass. Counting it only where no voter is still a host left 10 failing.
-It is not counted for other changes, since a signed vote outlives a lost disk. That risk is left for a crossed change, if the host is wiped, catches up without the change, and is cut off before anyone has its next vote.
+It is not counted for other changes, since a signed vote outlives a lost disk.
 
 **Test.** `TestASpaceGoesOnAfterAResignationHasCrossedTheOtherDismissals`. `playMove` now requires the new hosts to be at work before any override.
+
+## A forgotten resignation confirmed a removal
+
+**Found by** a model that reviewed that fix, in the simulation.
+
+**How it showed.** A host resigned with only the owner in reach, who had dismissed a second. It lost its disk, and caught up from the others without either record. Minutes later the owner reached the third host alone.
+Her device still had the old vote, counted it, and so took that host for the only one. It called a removal confirmed while the other two went on serving the removed person.
+
+**Cause.** The third host had the later vote, but a device asks for votes only when it is in doubt.
+
+**Fix.** Before a peer says that it has a record, it sends the latest vote of each dismissed host of that time which has changed disks and is not for the record (`voteFlow.correct`). The test is `TestAResignationThatItsHostHasForgottenConfirmsNoRemoval`.
+
+**Still open.** A partition can begin after the wiped host has caught up, and before its next vote has reached the third. `TestAForgottenResignationCountsIfAPartitionHidesItsHostsNextVote` expects that.
+To close it, a wiped host would have to stay out of every majority until most others had stored word of its new disk, which takes a new message. To stop counting signed votes would stop spaces again. Neither was built.
 
 ## A dismissed host did not find them
 

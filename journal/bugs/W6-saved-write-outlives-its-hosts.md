@@ -22,7 +22,33 @@ A host is now believed for a cut if it was a host then, the other hosts replaced
 Those are the removals in the minutes between its last word and its replacement. It could have vouched for any edit of theirs then, so the second history gains time but no new power. It cannot take back a vote, so earlier removals stay closed to it.
 The tests are `TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt`, `TestAHostThatAPersonRemovedIsNotBelieved` and `TestAReplacedHostsKeyBackdatesNothingForARemovalThatItVotedOn`, which also pins the price.
 
-**Still open:** the host was replaced before the removal, a person removed it, or it had heard of the cut while cut off. To believe it then would let any former host's key backdate an edit for any writer who is ever removed, or overrule an owner's distrust.
+**Still open:** the host was replaced before the removal, a person removed it, or it had heard of the cut before it was replaced. To believe it then would let any former host's key backdate an edit for any writer who is ever removed, or overrule an owner's distrust.
 The write goes to review, where one command brings it back.
 
 **What the fix broke.** Its tester, a model, saw an edit that 0.4.0 had set aside come back over a redaction at the upgrade. A replaced host is now believed only for a revoke or a remove that shows it is not by that release (`TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside`). So it is not believed about a retired device.
+
+## What a review of that trust found
+
+A model that had not written it read the change, and showed two faults in the simulation.
+
+**One wrong clock made a late edit count.** The cut-off host started with a slow clock, as a machine does that has no battery and no network, and saved an edit after the removal. It was put right, and replaced.
+It then showed its own receipt. The judge takes a receipt's date and its age for two clocks, and here both were that one. A former host that has restarted now leaves its own reading out of the date (`evidence.toShow`),
+so its receipt is like any device's. The author's copy still has the reading, with her own clock as the second. The test is `TestNoSingleClockMakesALateEditOnAReplacedHostEarly`.
+The cost: if that host restarted both before and after the write while it was cut off, and the author never returns, the write goes to review.
+
+**The order of a heal decided whether a write stayed.** The leaver could bring her removal to the replaced host a moment before it heard that it was out. It voted, and that was taken for its say as a host.
+A vote now counts as its say only if it is dated no later than the confirmation of its dismissal. A hostile host gains nothing by misdating votes, since it could as well withhold them.
+An honest host whose clock ran ahead, and whose key is stolen later, is believed about the removals that it voted on within that lead of its replacement.
+The tests are `TestAnEarlyEditOutlivesAReplacedHostThatHearsOfTheRemovalFromItsAuthor` and `TestAnEarlyEditOutlivesARestartOfItsReplacedHost`.
+
+## Why the open case has no fix
+
+`e2e/known/saved_write_outlives_its_hosts.py` plays the first of these histories. In both, a host and a writer are cut off, the others replace the host, and the writer is then removed.
+
+| | Saved in time | Backdated |
+|---|---|---|
+| Before the replacement | The host saves her edit, and signs a receipt | Nothing is written |
+| After the removal | Nothing is written | She signs the same edit, and with the former host's key the same receipt |
+
+Nothing crossed the partition, so every other peer holds the same records and votes in both, and is then sent the same bytes. It must give both the same answer.
+To keep the edit is to let the key of any host that was ever replaced backdate for anyone who is ever removed. So it waits for review, which destroys nothing.

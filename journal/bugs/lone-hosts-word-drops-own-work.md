@@ -10,3 +10,6 @@ the blobs of a write for which it had given a receipt, though only one host had 
 **Fix.** The device drops blobs only if the answer also says that a second holder has confirmed. With two hosts or more, "on most hosts" always comes with that.
 
 **Test.** `TestALoneHostsWordLetsNoDeviceDropItsOwnWork` in `sim`, which failed before the fix.
+
+**Looked at, and left.** `receipts.shown` also takes such a late answer, for "on every host". A host has all the records that a write names, so the answer was true at a moment after the write.
+That is the same as an answer that arrives just before a host is added. This was only read, not run.

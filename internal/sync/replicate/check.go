@@ -99,6 +99,7 @@ func (cs *checks) putChecked() {
 	cs.theirs = slices.DeleteFunc(cs.theirs, finished)
 	if m.Overrides = s.pending.overridesOf(m.Confirmed); len(m.Kept)+len(m.Confirmed) > 0 {
 		m.Unheard = cs.unheard(slices.Concat(m.Kept, m.Confirmed))
+		cs.channel.votes.correct(m.Kept)
 		cs.channel.put(m)
 	}
 }

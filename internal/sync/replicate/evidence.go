@@ -244,9 +244,22 @@ func (ev *evidence) show() {
 				break
 			}
 			r.shownOn = append(slices.DeleteFunc(r.shownOn, func(old *channel) bool { return old.closed }), c)
-			c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: r.Dated})
+			c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: ev.toShow(r)})
 		}
 	}
+}
+
+// toShow returns a receipt as it is sent. A judge takes its date and its age for two clocks, but in one that this node gave as a host
+// they are the same clock. If that may have been reset since, only the readings of the other hosts' clocks stay in the date.
+func (ev *evidence) toShow(r *datedReceipt) *protocol.Dated {
+	n, date := ev.space.n, r.Date
+	if r.signer != n.self || date.IsZero() || date.Readings[0].Host != clocks.HostOf(n.self) {
+		return r.Dated
+	}
+	if date.Readings[0].Run != n.clockRun() {
+		date.Readings, date.Witness = date.Readings[1:], false
+	}
+	return protocol.SignDated(n.cfg.Device, date, r.IDs)
 }
 
 // judge vouches for the items that were in time. Those that are still open wait for the next lease.
@@ -358,7 +371,14 @@ func (sc *scope) believes(device identity.DeviceID, cut authority.RecordID) bool
 	expelled := func(x authority.Grant) bool {
 		return slices.ContainsFunc(g.CutsEnding(device, sc.id, []authority.RecordID{x.ID}), byPerson)
 	}
-	hadItsSay := func(v *votes.Vote) bool { return v.Voter == device && !v.Covers(g, dismissals[0]) }
+	hadItsSay := func(v *votes.Vote) bool {
+		if v.Voter != device || v.Covers(g, dismissals[0]) {
+			return false
+		}
+		// It may hear of the cut before it hears that it is out, as from the leaver. A vote that it casts then is no host's.
+		dismissed, known := s.voting.book.ConfirmedAt(g, dismissals[0], len(g.HostingAt(dismissals[0]).Hosts))
+		return !known || !v.At.After(dismissed)
+	}
 	r := g.Record(cut)
 	ofThisRelease := (r.Kind() == authority.KindRevoke || r.Kind() == authority.KindRemove) && r.Heritable()
 	return ofThisRelease && len(dismissals) == 1 && !byPerson(dismissals[0]) && slices.Contains(g.HostingAt(cut).Hosts, device) &&

@@ -90,6 +90,21 @@ func (f *voteFlow) bring() {
 	f.put(list, false)
 }
 
+// correct goes before this node's word that it has some records. The other end may add to that word the signed vote of a host
+// which has gone, and must first hear if that host has since lost its disk and voted without them.
+func (f *voteFlow) correct(kept []authority.RecordID) {
+	c := f.channel
+	g, book := c.space.graph, &c.space.voting.book
+	if c.membership != authority.Member {
+		return
+	}
+	f.put(slices.DeleteFunc(f.latest(f.has), func(v *votes.Vote) bool {
+		return g.IsHost(v.Voter) || !slices.ContainsFunc(kept, func(id authority.RecordID) bool {
+			return book.Forgot(v.Voter, g, id) && slices.Contains(g.HostingAt(id).Hosts, v.Voter)
+		})
+	}), false)
+}
+
 func (f *voteFlow) worthAsking() bool {
 	c := f.channel
 	s := c.space

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
+)
+
+// onAReplacedHost has Ada write on a host that is cut off with her, before her removal or after it. The other hosts then replace that one.
+// apart befalls them before both, and after once the host has been replaced.
+func onAReplacedHost(t *testing.T, late bool, apart, after func(office)) (d office, edit *write) {
+	t.Helper()
+	w, d := newOffice(t, 5, 3, 3)
+	d.owner.start()
+	w.run(20 * time.Second)
+	w.net.split(d.peers[0], d.ada)
+	w.run(3 * time.Second)
+	apart(d)
+	w.run(5 * time.Second)
+	if !late {
+		edit = d.save(d.ada, d.root, "edit")
+		w.run(10 * time.Second)
+	}
+	w.must(d.remove(d.owner, d.ada, d.root))
+	if w.run(5 * time.Second); late {
+		edit = d.save(d.ada, d.root, "edit")
+	}
+	w.within(testWaits.Urgent+3*reviewEvery, "the host is replaced", func() bool { return !d.ben.graphs[d.id].IsHost(d.peers[0].id) })
+	after(d)
+	w.run(5 * time.Second)
+	w.net.heal()
+	w.run(90 * time.Second)
+	return d, edit
+}
+
+func TestNoSingleClockMakesALateEditOnAReplacedHostEarly(t *testing.T) {
+	for name, who := range map[string]func(office) *peer{
+		"her host's": func(d office) *peer { return d.peers[0] },
+		"a voter's":  func(d office) *peer { return d.peers[1] },
+		"her own":    func(d office) *peer { return d.ada },
+	} {
+		for _, skew := range []time.Duration{year, -year, 20 * time.Second, -20 * time.Second} {
+			for _, skews := range [][2]time.Duration{{skew, 0}, {0, skew}, {skew, skew}} {
+				for _, returns := range []bool{true, false} {
+					t.Run(fmt.Sprintf("%s clock is off by %v and then %v, she returns: %t", name, skews[0], skews[1], returns), func(t *testing.T) {
+						d, late := onAReplacedHost(t, true, func(d office) { who(d).resetClock(skews[0]) }, func(d office) {
+							if who(d).resetClock(skews[1]); !returns {
+								d.ada.crash()
+							}
+						})
+						if late.currentOn(d.ben) {
+							t.Error("it counts")
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestAnEarlyEditOutlivesARestartOfItsReplacedHost(t *testing.T) {
+	restart := func(d office) { d.peers[0].restart() }
+	alone := func(d office) { d.ada.crash() }
+	for name, faults := range map[string][2]func(office){
+		"before it, and she never returns": {restart, alone},
+		"after it, and she never returns":  {func(office) {}, func(d office) { restart(d); alone(d) }},
+		"both before and after it":         {restart, restart},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if d, early := onAReplacedHost(t, false, faults[0], faults[1]); !early.currentOn(d.ben) {
+				t.Error("it is set aside")
+			}
+		})
+	}
+}
+
+func TestAnEarlyEditOutlivesAReplacedHostThatHearsOfTheRemovalFromItsAuthor(t *testing.T) {
+	d, early := onAReplacedHost(t, false, func(office) {}, func(d office) {
+		host := d.peers[0]
+		d.w.net.heal()
+		d.w.net.split(host)
+		d.w.net.withhold = func(_ *end, frame []byte) bool { // So that nothing is judged or handed over until the host's vote is there.
+			_, isEvidence := decoded[*protocol.Evidence](frame)
+			_, isReceipt := decoded[*protocol.Receipt](frame)
+			return isEvidence || isReceipt
+		}
+		d.w.run(20 * time.Second)
+		d.w.net.heal()
+		d.w.net.split(host, d.ada)
+		d.w.run(time.Minute)
+		if g := host.graphs[d.id]; !g.IsHost(host.id) || g.Membership(d.ada.id) != authority.Former {
+			t.Fatal("the host has not heard of her removal alone")
+		}
+		d.w.net.heal()
+		d.w.net.split(d.owner, d.ben) // It sends that vote only if it next meets a host.
+		d.w.run(20 * time.Second)
+		d.w.net.withhold = nil
+		d.ada.restart()
+		host.restart()
+	})
+	if !early.currentOn(d.ben) {
+		t.Error("it is set aside")
+	}
+}
+
+// forgetAResignation has a host resign with only the owner in reach, who has dismissed a second. The first then loses its disk and catches up without
+// either record. After some time the owner and the third host are cut off, and she removes Ada. It reports whether that is called confirmed.
+func forgetAResignation(t *testing.T, after time.Duration) bool {
+	t.Helper()
+	w, n := newBureau(t, 3)
+	g := n.owner.graphs[n.id]
+	i := slices.IndexFunc(n.hosts, func(p *peer) bool { return p.id == g.Senior(g.Hosts()) })
+	stays, resigns, dismissed := n.hosts[i], n.hosts[(i+1)%3], n.hosts[(i+2)%3]
+	w.net.split(resigns, n.owner)
+	w.must(n.remove(n.owner, dismissed, n.root))
+	w.must(n.remove(resigns, resigns, n.root))
+	w.run(20 * time.Second)
+	resigns.crash()
+	w.run(5 * time.Minute)
+	w.net.heal()
+	w.net.split(n.owner)
+	resigns.wipe()
+	w.within(time.Minute, "it has caught up", func() bool { return !resigns.node.RecordFreshness(n.id).Unproven })
+	w.run(after)
+	w.net.heal()
+	w.net.split(stays, n.owner)
+	w.run(30 * time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	confirmed := w.until(time.Minute, n.nothingPending)
+	w.run(pastLease)
+	n.delivers(n.cam, n.ada) // The other two are most of the hosts that they know.
+	return confirmed
+}
+
+func TestAResignationThatItsHostHasForgottenConfirmsNoRemoval(t *testing.T) {
+	if forgetAResignation(t, 5*time.Minute) {
+		t.Error("the removal is called confirmed, and she is still served")
+	}
+}
+
+// This is one of the README's known issues, so it expects the wrong answer.
+func TestAForgottenResignationCountsIfAPartitionHidesItsHostsNextVote(t *testing.T) {
+	if !forgetAResignation(t, 0) {
+		t.Error("the removal now stays pending, so ask for that here and take the known issue out of the README")
+	}
+}
