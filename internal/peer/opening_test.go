@@ -178,7 +178,7 @@ func TestAReissuedGrantOpensNothingThatWasDeleted(t *testing.T) {
 	until(t, "Ben to be an admin", func() bool { return must(c.ben.Can(ctx, "me", client.Admin, "news"))(t).Allowed })
 	c.ana.Stop()
 	must(c.ben.Revoke(ctx, client.RevokeRequest{Who: dan.Self.Card, Scope: "news", Waiting: patiently}))(t)
-	for _, p := range []*testnet.Peer{c.ben, dan, c.host} {
+	for _, p := range []*testnet.Peer{c.ben, c.cat, dan, c.host} { // Any of them could tell Ana of the revoke before she makes hers.
 		p.Stop()
 	}
 	c.ana.Start()
