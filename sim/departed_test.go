@@ -298,22 +298,52 @@ func TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside(t *t
 	}
 }
 
-func TestReadersTestifyToARetirementThatIsPassedOnOnlyByTheDeviceThatMadeIt(t *testing.T) {
-	for _, madeHere := range []bool{true, false} {
-		n, work := loseTheOnlyWriter(t)
-		w := n.w
-		n.laptop.crash()
-		notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
-		if w.must(err); madeHere {
-			n.owner.node.Cuts.Retiring(n.laptop.id)
-		}
-		_, err = n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
-			return g.RelayNotices(identity.Card{Retirements: []identity.Retirement{notice}})
+// Where the work is not current, it waits for review. For an owner with another device, that is one of the README's known issues.
+func TestReadersTestifyToAPassedOnRetirementOnlyIfNoOtherDeviceCanHaveHadItConfirmed(t *testing.T) {
+	for name, c := range map[string]struct {
+		madeElsewhere, desktopBefore, desktopSince, restarts, restored, current bool
+	}{
+		"her only device made it":       {current: true},
+		"it has restarted since":        {restarts: true, current: true},
+		"it has been put back since":    {restored: true},
+		"another device made it":        {madeElsewhere: true},
+		"she had another device then":   {desktopBefore: true},
+		"she has linked another by now": {desktopSince: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, work := loseTheOnlyWriter(t)
+			w := n.w
+			n.laptop.crash()
+			notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
+			w.must(err)
+			off := w.addPeer("desktop", n.recovery, false)
+			off.crash()
+			desktop := off.device.Chain()
+			before := identity.Card{Person: n.owner.device.Person(), Devices: []identity.Chain{n.owner.device.Chain(), n.laptop.device.Chain()}}
+			now := before
+			now.Retirements = []identity.Retirement{notice}
+			switch {
+			case c.madeElsewhere:
+				before = now
+			case c.desktopBefore:
+				before.Devices = append(slices.Clip(before.Devices), desktop)
+			case c.desktopSince:
+				now.Devices = append(slices.Clip(now.Devices), desktop)
+			}
+			n.owner.node.Cuts.Retiring(before, notice)
+			n.owner.settle()
+			switch w.run(time.Second); {
+			case c.restarts:
+				n.owner.restart()
+			case c.restored:
+				n.owner.restoreInPlace(n.owner.disk.Copy())
+			}
+			_, err = n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) { return g.Admit(now) })
+			w.must(err)
+			w.net.heal()
+			if w.run(2 * time.Minute); work.currentOn(n.owner) != c.current || work.setAsideOn(n.owner) == c.current {
+				t.Errorf("her work is current: %t; it is set aside: %t", work.currentOn(n.owner), work.setAsideOn(n.owner))
+			}
 		})
-		w.must(err)
-		w.net.heal()
-		if w.run(2 * time.Minute); work.currentOn(n.owner) != madeHere {
-			t.Errorf("made here: %t; her work is current: %t", madeHere, !madeHere)
-		}
 	}
 }

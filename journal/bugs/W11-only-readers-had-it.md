@@ -15,4 +15,11 @@ Letting a reader vouch was rejected: one that is offline during the retirement c
 
 **What the fix broke.** Its tester, a model, got a thief's edit counted after a confirmed retirement. A second device of the owner, or the first after a crash or a restore, still held the cut as unconfirmed, and believed a reader who had missed it.
 Testimony is now heard only by the device that signed the cut, until it stops (`TestAThiefsEditGainsNothingFromAnOwnerWhoForgotThatTheRetirementWasConfirmed`). If it restarts before a reader has confirmed, the work goes to review.
-That left out a retirement that was made before the space had come, which is only passed on there, and the tester showed the first bug again. The device now remembers whom it was the first to retire (`TestReadersTestifyToARetirementThatIsPassedOnOnlyByTheDeviceThatMadeIt`).
+That left out a retirement that was made before the space had come, which is only passed on there, and the tester showed the first bug again. The device now remembers whom it was the first to retire.
+
+Another model tester broke that twice, on real processes. The owner's desktop had passed the retirement on and had it confirmed, and the device that made it later believed a reader who had missed it, so a thief's edit counted.
+And what the device remembered went at a restart, so that all her work was set aside if she switched it off before the space came.
+Now it must leave her no other device, by her card then and by the space's records when the reader speaks. It stores that with the store's incarnation, so a restart keeps it and a restored copy does not.
+The test is `TestReadersTestifyToAPassedOnRetirementOnlyIfNoOtherDeviceCanHaveHadItConfirmed`.
+
+**Still open.** If she has another device that lacks the work, and retires the laptop before the space has come, the work goes to review. The retiring device cannot tell a desktop that has been off from one that had the retirement confirmed out of its reach.

@@ -58,9 +58,7 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
-	if !slices.ContainsFunc(s.Self.Card().Retirements, func(earlier identity.Retirement) bool { return earlier.Retires(target) }) {
-		s.Node.Cuts.Retiring(target.Device())
-	}
+	s.Node.Cuts.Retiring(s.Self.Card(), notice)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
 		return schema.Retirement{}, err
 	}

@@ -14,7 +14,7 @@ import (
 // Cuts follows the records that take access away: it waits for the hosts to confirm them, and takes an admin's review of late ones.
 type Cuts struct {
 	node *Node
-	// retiring are the devices that this one has retired since it started.
+	// retiring are the devices that this one has retired with this store, while it was its person's only other one.
 	retiring map[identity.DeviceID]bool
 }
 

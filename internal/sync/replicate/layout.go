@@ -83,6 +83,8 @@ const (
 	// tagOwnMilestone and tagTheirMilestone have a host in place of a space, and a protocol.Milestone of that host's.
 	tagOwnMilestone
 	tagTheirMilestone
+	// tagRetiring has a device that this one has retired in place of a space, and the incarnation of the store.
+	tagRetiring
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -66,8 +66,12 @@ func (n *Node) replay() error {
 		n.disk.marks.note(&n.disk, b, ref)
 		r := flat.NewReader(b)
 		tag := metaTag(r.Uint8())
-		if tag == tagOwnMilestone || tag == tagTheirMilestone {
+		switch tag { // These are of no space.
+		case tagOwnMilestone, tagTheirMilestone:
 			n.milestones.restore(tag, &r)
+			return nil
+		case tagRetiring:
+			n.Cuts.restoreRetiring(&r)
 			return nil
 		}
 		s := n.space(r.Key())

@@ -1,9 +1,11 @@
 package replicate
 
 import (
+	"bytes"
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/flat"
 	"harborline/internal/identity"
 	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/gate"
@@ -71,15 +73,36 @@ func (s *space) surelyUnconfirmed(cut authority.RecordID) bool {
 		return false
 	}
 	came, r := s.arrivals.atCut[cut], s.graph.Record(cut)
-	made := came.own || r.Kind() == authority.KindRetire && s.n.Cuts.retiring[r.Notice().Device()]
+	made := came.own || r.Kind() == authority.KindRetire && s.n.Cuts.retiring[r.Chain().Device()] && !s.hasSibling()
 	return made && came.had > s.n.cfg.Store.Recovery().Last
 }
 
-// Retiring says that this device is the first to retire another. It may pass that on only later, in a space that has yet to come.
-func (cs *Cuts) Retiring(device identity.DeviceID) {
-	cs.node.lock()
-	defer cs.node.unlock()
-	put(&cs.retiring, device, true)
+// hasSibling reports whether this device's person has another in the space. That may have passed a retirement on first, and had it confirmed.
+func (s *space) hasSibling() bool {
+	return slices.ContainsFunc(s.graph.Devices(s.n.cfg.Device.Person()), func(c identity.Chain) bool { return c.Device() != s.n.self })
+}
+
+// Retiring takes a person's card as it is before this device adds a retirement to it. This device may pass that on only later, in a space that has
+// yet to come. It can then be sure that nobody has had it confirmed there only if it is the first to make it, and leaves the person no other device.
+func (cs *Cuts) Retiring(card identity.Card, notice identity.Retirement) {
+	n := cs.node
+	n.lock()
+	defer n.unlock()
+	if card.Retired(notice.Chain()) || slices.ContainsFunc(card.Live(), func(c identity.Chain) bool { return c.Device() != n.self && !notice.Retires(c) }) {
+		return
+	}
+	put(&cs.retiring, notice.Device(), true)
+	incarnation := n.cfg.Store.Incarnation()
+	n.disk.remember(append(flat.AppendKey([]byte{byte(tagRetiring)}, notice.Device()), incarnation[:]...))
+	n.disk.wantSync()
+}
+
+// restoreRetiring reads such a mark at the start. A store that has been put back may have forgotten that the retirement was confirmed.
+func (cs *Cuts) restoreRetiring(r *flat.Reader) {
+	device, incarnation := identity.DeviceID(r.Key()), cs.node.cfg.Store.Incarnation()
+	if bytes.Equal(r.Rest(), incarnation[:]) {
+		put(&cs.retiring, device, true)
+	}
 }
 
 // isTestimony reports whether a receipt on a device is one: nobody else gives it one that has no date.
