@@ -40,7 +40,11 @@ func (j *job) eraseGuestCopies(at locate.Document, twins ...item.ID) {
 		return
 	}
 	if level, _ := j.Catalog.LevelIn(at.Scope); level < authority.Admin || !j.dryRun && j.Guests.Tend(j.ctx, at, twins...) != nil {
-		j.stays("a guest's copy, until the device of an admin is next online")
+		edits := ""
+		if level < authority.Admin && j.Guests.MayHaveEdits(at) {
+			edits = "; an edit of the guest's that has yet to reach the team may then become a conflict copy"
+		}
+		j.stays("a guest's copy, until the device of an admin is next online%s", edits)
 		return
 	}
 	if j.out.Version == "" { // The share ends, so the guest is not among those whom the erasure waits for.

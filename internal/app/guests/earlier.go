@@ -13,7 +13,7 @@ import (
 
 // An erasure, a restore or a colleague's work from before the share can make a text current that was never meant for its guest.
 
-var earlierDraft = schema.Warning{Kind: schema.WarnHidden, Field: "its text", Value: "it is from before the document was shared, or was made from such a draft"}
+var earlierDraft = schema.Warning{Kind: schema.WarnHidden, Field: "its text", Value: "it is from before the document was shared or its author had heard of that, or was made from such a draft"}
 
 // drafts judges the versions of the original.
 type drafts struct {
@@ -32,7 +32,8 @@ type draft struct {
 // isEarlier reports whether a version of the original has a text that the copy never had, and that comes from before the share:
 //
 //  1. it was restored, or repeats a version from before the shared one;
-//  2. it was made of a version that does. If it is just one of its parents again, only that counts.
+//  2. it is a file from someone who had not heard of the share, so that the guard could not ask about its guest;
+//  3. it was made of a version that does. If it is just one of its parents again, only that counts.
 //
 // A merge with no conflict keeps each side's cuts. So once it is vetted, one side that is not earlier is enough.
 // What cannot be read counts as earlier.
@@ -69,8 +70,11 @@ func (ds *drafts) judge(d draft) (bool, error) {
 	if err != nil || version.AfterGap && knew && ds.sharedIsGone() { // It may have been among the erased parents.
 		return false, err
 	}
-	sources := version.Parents // 2
+	sources := version.Parents // 3
 	if !slices.Contains([]document.Action{document.Joined, document.Conflicted, document.Renamed, document.Mirrored}, version.Action) {
+		if !knew && !version.Typed { // 2
+			return true, nil
+		}
 		d.vetted = d.vetted || knew
 	} else if parent, repeats, err := ds.sameAmongOurs(version, func(old item.ID) bool { return slices.Contains(sources, old) }); err != nil {
 		return false, err

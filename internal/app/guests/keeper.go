@@ -156,7 +156,8 @@ func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID
 		return err
 	}
 	defer s.turns.Unlock(l.Resource)
-	erased, copyErased := s.Vault.Trail(l.original()).Fate == vault.FateErased, s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
+	trail := s.Vault.Trail(l.original())
+	erased, copyErased := trail.Fate == vault.FateErased, s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
 	if grants := s.grantsOf(l); len(grants) > 0 && (erased || copyErased || s.wasDeleted(l)) {
 		if _, err := s.revoke(l, authority.RecordID{}); err != nil {
 			return err
@@ -166,10 +167,10 @@ func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID
 	}
 	switch {
 	case erased:
-		return s.eraseAll(ctx, l.group)
+		return s.eraseCopy(ctx, l, trail.Last())
 	case copyErased:
 		return nil
-	case !s.Node.Freshness(l.team.Space, l.team.ID).State.Current() || !s.Node.Freshness(l.team.Space, l.group.ID).State.Current():
+	case !s.isCurrent(l):
 		return errNotCurrent
 	}
 	r := s.newRound(ctx, l, known)
@@ -180,12 +181,7 @@ func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID
 	return nil // Its arrival is an event.
 }
 
-// eraseAll erases a share's copy, with its comments and conflict copies.
-func (s *Service) eraseAll(ctx context.Context, group vault.Scope) error {
-	for _, doc := range s.Node.Latest.Documents(group.Space, group.ID) {
-		if _, err := s.Vault.EraseDocument(ctx, group, doc.Resource); err != nil && !errors.Is(err, vault.ErrNotFound) {
-			return err
-		}
-	}
-	return nil
+// isCurrent reports whether this device has all of a share's two scopes.
+func (s *Service) isCurrent(l link) bool {
+	return s.Node.Freshness(l.team.Space, l.team.ID).State.Current() && s.Node.Freshness(l.team.Space, l.group.ID).State.Current()
 }

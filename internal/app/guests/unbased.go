@@ -44,9 +44,7 @@ func (r *round) lacksBase(v vault.Revision) (bool, error) {
 // keepBeside makes a conflict copy of a version that lacks its base, unless a later one of the guest's has its words.
 // That goes where the original is now, if nobody new would read it there. It reports false if there is no such place.
 func (r *round) keepBeside(v vault.Revision) (kept bool, _ error) {
-	if slices.ContainsFunc(r.theirs, func(later vault.Revision) bool {
-		return slices.Contains(later.Parents, v.Version) && !later.Deleted && !later.SetAside && later.Action != document.Mirrored
-	}) {
+	if r.goesOn(v) {
 		return true, nil
 	}
 	trail := r.Vault.Trail(r.original())
@@ -58,6 +56,13 @@ func (r *round) keepBeside(v vault.Revision) (kept bool, _ error) {
 		_, err = r.settler().SaveCopy(r.ctx, version, trail.Current.Scope, trail.Current.Path)
 	}
 	return err == nil, err
+}
+
+// goesOn reports whether a later version of the guest's has the words of one of the copy's. One that ends a conflict may not.
+func (r *round) goesOn(v vault.Revision) bool {
+	return slices.ContainsFunc(r.theirs, func(later vault.Revision) bool {
+		return slices.Contains(later.Parents, v.Version) && !later.Deleted && !later.SetAside && later.Action != document.Mirrored && later.Action != document.Conflicted
+	})
 }
 
 // keptBeside returns the guest's versions whose words the team has in a conflict copy.

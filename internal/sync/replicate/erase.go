@@ -229,6 +229,19 @@ func (er *Eraser) WasErased(space authority.SpaceID, scope authority.ScopeID, re
 	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.versions) == 0 && (len(d.whole) > 0 || d.erasedOneByOne())
 }
 
+// ErasedWhole reports whether the erasure of a resource also covers versions that have yet to arrive.
+func (er *Eraser) ErasedWhole(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil {
+		return false
+	}
+	d := sc.s.documents[resource]
+	return len(sc.erasures.whole) > 0 || d != nil && d.scope == sc && len(d.whole) > 0
+}
+
 // erasedOneByOne reports whether versions were erased, and the orders name none before or after those that is left. An order can come ahead of such a one.
 func (d *document) erasedOneByOne() (erased bool) {
 	left := func(id item.ID) bool { return d.ghost(id) == nil && d.find(id) == nil }

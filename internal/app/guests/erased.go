@@ -1,0 +1,104 @@
+package guests
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"harborline/internal/app/leftovers"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/replicate"
+)
+
+// A share's copy is erased with its original. An admin's erasure of the whole document covers what had yet to reach it.
+// Any other names its versions, so the guest's edits that nobody had taken in become conflict copies first.
+
+// eraseCopy erases a share's copy, with its comments and conflict copies. erased is where its original was last.
+func (s *Service) eraseCopy(ctx context.Context, l link, erased vault.Doc) error {
+	if eraser := &s.Node.Eraser; s.guestCouldWrite(l) && !eraser.ErasedWhole(erased.Scope.Space, erased.Scope.ID, erased.Resource) &&
+		!eraser.WasErased(l.group.Space, l.group.ID, l.copyID()) {
+		if kept, err := s.newRound(ctx, l, new(sums)).keepUntaken(erased.Scope); err != nil {
+			return err
+		} else if !kept {
+			return leftovers.Note(s.Vault, vault.Doc{Scope: l.group, Resource: l.copyID()}, leftovers.Copy)
+		}
+	}
+	for _, doc := range s.Node.Latest.Documents(l.group.Space, l.group.ID) {
+		if _, err := s.Vault.EraseDocument(ctx, l.group, doc.Resource); err != nil && !errors.Is(err, vault.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// MayHaveEdits reports whether any guest of a document has been able to edit it.
+func (s *Service) MayHaveEdits(at locate.Document) bool {
+	return slices.ContainsFunc(s.linksOf(at), s.guestCouldWrite)
+}
+
+// guestCouldWrite reports whether a share has ever let anyone write.
+func (s *Service) guestCouldWrite(l link) (could bool) {
+	_ = s.Node.Graph(l.group.Space, func(g *authority.Graph) { // an unknown space has no grants
+		could = slices.ContainsFunc(g.Grants(), func(grant authority.Grant) bool { return grant.Scope == l.group.ID && grant.Level >= authority.Write })
+	})
+	return could
+}
+
+// keepUntaken saves, as conflict copies in a scope, the guest's edits that were never taken in. It reports false if they cannot go there.
+func (r *round) keepUntaken(in vault.Scope) (kept bool, err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, cutsWait)
+	defer cancel()
+	if !r.isCurrent(r.link) || r.Node.AwaitCuts(ctx, r.group.Space, r.group.ID) != nil || r.Node.Latest.AwaitHistory(ctx, r.group.Space, r.copyID()) != nil {
+		return false, errNotCurrent
+	}
+	if r.theirs, err = r.Vault.Log(r.group, r.copyID()); errors.Is(err, vault.ErrNotFound) { // It was deleted before this admin came.
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	settled, err := r.settled()
+	if err != nil {
+		return false, err
+	}
+	for _, v := range r.theirs {
+		if settled[v.Version] || v.SetAside || v.Deleted || r.goesOn(v) {
+			continue
+		} else if level, _ := r.Catalog.LevelIn(in); level < authority.Write || in != r.team && r.settler().Widens(r.team, in) { // an unknown space gives no rights
+			return false, nil
+		} else if err := r.saveBeside(v, in); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// saveBeside makes a conflict copy of a version, and waits until the loss of this device would not lose it.
+func (r *round) saveBeside(v vault.Revision, in vault.Scope) error {
+	if v.Locked {
+		return vault.ErrNoKey
+	}
+	version, err := r.Vault.Stat(r.group, r.copyID(), v.Version)
+	if err != nil {
+		return err
+	}
+	made, err := r.settler().SaveCopy(r.ctx, version, in, path.Base(version.Path))
+	if errors.Is(err, replicate.ErrErased) { // It was made before, and is not wanted.
+		return nil
+	} else if err != nil || made.Author != r.Device.ID() {
+		return err
+	}
+	safe := replicate.Saved
+	if moves.IsAlone(r.Node, r.Device.ID(), in) {
+		safe = replicate.Local
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, cutsWait)
+	defer cancel()
+	if _, err := r.Node.Writes.Await(ctx, in.Space, made.Version, safe); err != nil {
+		return errNotCurrent
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package peer_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+// awaitCopyErased waits until the editor has erased all that the guest's copy had.
+func (s sharedStory) awaitCopyErased(t *testing.T) {
+	t.Helper()
+	group := must(s.editor.Running.Names.Scope(s.group))(t)
+	until(t, "the copy to be erased", func() bool {
+		return len(s.editor.Running.Guests.Node.Latest.Documents(group.Space, group.ID)) == 0
+	})
+}
+
+func TestAWritersErasureLeavesTheTeamAGuestsEditThatNoAdminHadTakenIn(t *testing.T) {
+	t.Parallel()
+	const his = sharedText + "\nFour.\n"
+	s := shareStory(t, client.Write)
+	s.editor.Stop()
+	s.gus.Write(s.copy, sharedText+"\nFou\n", client.Saved)
+	s.gus.Write(s.copy, his, client.Saved)
+	must(s.reporter.Erase(t.Context(), eraseOf(storyDoc, "")))(t)
+	s.editor.Start()
+	s.awaitConflictCopy(t, his)
+	s.awaitCopyErased(t)
+	s.awaitEnd(t)
+	if docs := must(s.editor.List(t.Context(), "paper", client.ListOptions{}))(t); len(docs) != 2 {
+		t.Errorf("the team has %+v", docs)
+	}
+}
+
+func TestAnErasureLeavesNoConflictCopyOfWhatItCovers(t *testing.T) {
+	for name, erase := range map[string]func(*testing.T, sharedStory){
+		"a writer's, with no edit": func(t *testing.T, s sharedStory) {
+			must(s.reporter.Erase(t.Context(), eraseOf(storyDoc, "")))(t)
+		},
+		"an admin's, with an edit that she had not seen": func(t *testing.T, s sharedStory) {
+			s.editor.Stop()
+			s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)
+			s.gus.Stop()
+			s.hosts[0].Stop()
+			at := located(t, s.editor.Start(), storyDoc)
+			must(s.editor.Running.Guests.Vault.EraseDocument(t.Context(), at.Scope, at.Resource))(t)
+			s.hosts[0].Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := shareStory(t, client.Write)
+			erase(t, s)
+			s.awaitCopyErased(t)
+			if docs := must(s.editor.List(t.Context(), "paper", client.ListOptions{Deleted: true}))(t); len(docs) != 1 {
+				t.Errorf("the team has %+v", docs)
+			}
+		})
+	}
+}
+
+func TestAFileFromAWriterWhoHadNotHeardOfAShareIsHeld(t *testing.T) {
+	const file = "Ines is the source.\n"
+	c := newColleagues(t)
+	s := sharedStory{editor: c.ana, gus: testnet.Device(t, "gus", c.host)}
+	befriend(t, c.ana, s.gus)
+	share := client.ShareRequest{Doc: testnet.Doc("news:story.md"), Who: "gus", Level: client.Read}
+	c.apart(func() {
+		shared := must(c.ana.ShareDocument(t.Context(), share))(t)
+		must(s.gus.Join(t.Context(), shared.Link))(t)
+		s.copy = shared.Group + ":story.md"
+		s.gus.AwaitText(s.copy, draft)
+		s.gus.Stop()
+	}, func() { c.ben.Write("news:story.md", file, client.Local) })
+	c.ana.AwaitText("news:story.md", file)
+	testnet.Eventually(t, "a round", func() error { return c.ana.Running.Guests.Tend(t.Context(), located(t, c.ana, "news:story.md")) })
+	if text := string(must(c.ana.ReadAll(t.Context(), testnet.Doc(s.copy), ""))(t)); strings.Contains(text, "Ines") {
+		t.Fatalf("the guest's copy has become %q", text)
+	}
+	share.Confirmed = true
+	must(c.ana.ShareDocument(t.Context(), share))(t)
+	s.gus.Start().AwaitText(s.copy, file)
+	c.ana.Write("news:story.md", file+"More.\n", client.Saved)
+	s.gus.AwaitText(s.copy, file+"More.\n")
+}
