@@ -61,6 +61,8 @@ type Erasure struct {
 	KeptFor []string `json:"kept_for,omitempty"`
 	// HostsOnly is set if the space is so large that only its hosts are listed.
 	HostsOnly bool `json:"hosts_only,omitempty"`
+	// Guests is set if a guest may have a copy that Done and Pending do not cover. A device whose share has ended drops it without reporting.
+	Guests bool `json:"guests,omitempty"`
 }
 
 // ListedErasure is an erasure that this person made, with its scope. What it destroyed has no name any more.

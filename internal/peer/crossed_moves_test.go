@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -236,43 +237,63 @@ func TestAMoveOntoADocumentThatBeganAlikeIsRefused(t *testing.T) {
 }
 
 func TestALaterAdminWhoErasesAStrayCopyLeavesTheHistoryOfTheStory(t *testing.T) {
-	for name, noted := range map[string]bool{"called off, then moved out of sight": true, "forgotten, then moved within sight": false} {
+	for name, move := range map[string]struct {
+		noted bool
+		to    string
+	}{
+		"called off, then moved out of sight": {true, "other:story.md"},
+		"forgotten, then moved out of sight":  {false, "other:story.md"},
+		"forgotten, then moved within sight":  {false, "news/legal:story.md"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c, ctx := newColleagues(t), t.Context()
 			c.withGroups("desk", "legal")
+			newSpace(t, c.ana, "other", c.host)
 			v, story, desk := c.ana.Running.Documents.Vault, located(t, c.ana, "news:story.md"), must(c.ana.Running.Names.Scope("news/desk"))(t)
 			stray, _, err := v.Copy(ctx, story.Scope, story.Resource, desk, "story.md")
 			if err != nil {
 				t.Fatal(err)
 			}
-			to := "news/legal:story.md"
-			if noted {
-				newSpace(t, c.ana, "other", c.host)
-				to = "other:story.md"
-				if err := leftovers.Note(v, vault.Doc{Scope: desk, Resource: stray.Resource}, leftovers.Copy); err != nil {
-					t.Fatal(err)
-				}
+			if move.noted {
+				must(0, leftovers.Note(v, vault.Doc{Scope: desk, Resource: stray.Resource}, leftovers.Copy))(t)
 			}
-			must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc(to), confirmedAndSaved))(t)
+			must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc(move.to), confirmedAndSaved))(t)
 			c.awaitPaths(c.cat, "news")
 			c.ana.Write("news:next.md", "next", client.Saved)
 			dan := testnet.Device(t, "Dan", c.host)
 			c.ana.Share(dan, "news", client.Admin)
 			dan.AwaitText("news/desk:story.md", draft)
-			if noted {
+			if move.noted {
 				c.awaitUnerased(dan, "news/desk:story.md")
-			} else {
-				dan.AwaitText(to, draft)
+			} else if move.to != "other:story.md" {
+				dan.AwaitText(move.to, draft)
 			}
 			until(t, "Dan to hold the old place", func() bool {
-				v := dan.Running.Documents.Vault
-				first, _ := v.Stat(desk, stray.Resource, stray.Version)
-				_, found := v.WithheldOrigin(first)
-				return found
+				_, err := dan.Running.Documents.Vault.Stat(story.Scope, story.Resource, item.ID{})
+				return errors.Is(err, vault.ErrWithheld)
 			})
 			if told := must(dan.Erase(ctx, eraseOf("news/desk:story.md", "")))(t); len(told.MovedFrom) > 0 || len(told.Stays) == 0 {
 				t.Errorf("it is erased in %q too, and %q stays", told.MovedFrom, told.Stays)
 			}
 		})
 	}
+}
+
+func TestAnAdminWhoCameAfterTwoMovesErasesTheHistoryAtBothOldPlaces(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("desk", "legal")
+	must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedAndSaved))(t)
+	must(c.ana.Move(ctx, testnet.Doc("news/desk:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
+	c.ana.Write("news:next.md", "next", client.Saved)
+	dan := testnet.Device(t, "Dan", c.host)
+	c.ana.Share(dan, "news", client.Admin)
+	dan.AwaitText("news/legal:story.md", draft)
+	erasure := client.EraseRequest{Doc: testnet.Doc("news/legal:story.md"), DryRun: true}
+	until(t, "Dan to find both old places", func() bool { told, _ := dan.Erase(ctx, erasure); return len(told.MovedFrom) == 2 })
+	erasure.DryRun = false
+	must(dan.Erase(ctx, erasure))(t)
+	until(t, "the history to be erased", func() bool {
+		_, err := c.cat.ReadAll(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}, c.story.Version)
+		return client.CodeOf(err) == client.CodeNotFound
+	})
 }

@@ -130,6 +130,7 @@ func TestAnErasedVersionLeavesTheGuestsConflictCopyToo(t *testing.T) {
 		return (len(heads) < 2 || guest.Join(ctx, at.Scope, at.Resource, heads) == nil) && len(listed()) == 2
 	})
 	s.editor.Start()
+	s.awaitConflictCopy(t, his)
 	until(t, "the guest's versions", func() bool {
 		ours, _ := s.editor.Log(ctx, testnet.Doc(s.copy))
 		return len(ours) >= len(must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t))

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,4 +85,21 @@ func TestAFileFromAWriterWhoHadNotHeardOfAShareIsHeld(t *testing.T) {
 	s.gus.Start().AwaitText(s.copy, file)
 	c.ana.Write("news:story.md", file+"More.\n", client.Saved)
 	s.gus.AwaitText(s.copy, file+"More.\n")
+}
+
+func TestAnErasureSaysThatItDoesNotWaitForAGuestWhoseShareItEnded(t *testing.T) {
+	t.Parallel()
+	ctx, s := t.Context(), shareStory(t, client.Read)
+	s.gus.Stop()
+	s.editor.AwaitText("paper:secret-plan.md", "Nobody outside may know.")
+	if must(s.editor.Erase(ctx, eraseOf("paper:secret-plan.md", "")))(t).Guests {
+		t.Error("a document that was never shared is said to have guests")
+	}
+	if !must(s.editor.Erase(ctx, eraseOf(storyDoc, "")))(t).Guests {
+		t.Error("the erasure says nothing of the guest")
+	}
+	listed := must(s.editor.Erasures(ctx, "paper"))(t)
+	if others := slices.DeleteFunc(slices.Clone(listed), func(x client.ListedErasure) bool { return x.Guests }); len(listed) < 3 || len(others) != 1 {
+		t.Errorf("the erasures are %+v", listed)
+	}
 }

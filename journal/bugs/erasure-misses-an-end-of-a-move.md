@@ -4,8 +4,9 @@
 - **How it showed.** Two people moved one story to two groups while apart. Erasing one copy took the old place too, and said nothing of the other copy.
   And an admin who was let in after a move was told that the old history stayed, though she had the right there. She could neither list it nor erase it.
 - **Cause.** Only the end of the original says where it went. Of two ends only one was read, and a newcomer can read none.
-- **Fix.** Every end of an original is read before it is erased. A copy that `mv` makes also names its origin, which counts if the inventory withholds that as moved away, by the same device.
-  It does not count if the move was called off, or another readable copy names the same origin. A model tester showed that erasing a stray copy otherwise took a live story's drafts (`TestALaterAdminWhoErasesAStrayCopyLeavesTheHistoryOfTheStory`).
-- **Tests.** `TestErasingOneOfTwoMovesThatWereMadeApartNamesTheOther` and `TestAnAdminWhoCameAfterAMoveErasesTheHistoryAtTheOldPlace`.
-- **Cost.** 32 bytes in a moved document's first version.
-- **Left.** A later admin goes back one move only, and not at all if it was made by 0.4.0 or in a synced folder, or if she cannot read the copy's first version. The [admins who can read it are then asked](erasure-stops-at-a-move.md).
+- **Fix.** Every end of an original is read before it is erased. An inventory that withholds a move's end also says which document that move made, so a later admin follows the same links as anyone else, through any number of moves.
+  A link counts if no inventory contradicts it, and the device that ended the one document began the other.
+- **Tried first.** Following the origin that a copy names. That says where a copy came from, and not where the original went. A model tester showed that erasing a stray copy then took a live story's drafts. Looking for other copies of the same origin missed those that the admin could not read. It also reached only one move back.
+- **Tests.** `TestErasingOneOfTwoMovesThatWereMadeApartNamesTheOther`, `TestAnAdminWhoCameAfterTwoMovesErasesTheHistoryAtBothOldPlaces` and `TestALaterAdminWhoErasesAStrayCopyLeavesTheHistoryOfTheStory`.
+- **Cost.** 64 bytes in an inventory for each document that has moved away.
+- **Left.** An admin whom 0.4.0 let in has an inventory without those links. She is told what stays, and the [admins who can read it are asked](erasure-stops-at-a-move.md). A file that was dragged between synced folders leaves no link for anyone.

@@ -6,4 +6,3 @@
 - **Fix.** A conflict copy's ID follows from the version that it was made of. Each round erases those of the copy's erased versions, whenever they arrive. One that the guest has edited has work that is nowhere else, so it stays and `erase` names it.
 - **Test.** `TestAnErasedVersionLeavesTheGuestsConflictCopyToo`.
 - **Cost.** None.
-- **Still so.** When a whole document is erased, its share ends first, so the erasure does not wait for the guest. `erase` says that an offline guest's copy stays for now, and `erasures` does not (`e2e/known/erase_forgets_offline_guest.py`).

@@ -60,6 +60,8 @@ type job struct {
 	takedowns []*schema.Takedown
 	// moves is loaded by movedInto.
 	moves map[item.ResourceID][]vault.Entry
+	// followed are the withheld originals that have been seen to. Writers can make the moves go round.
+	followed []vault.Doc
 }
 
 type made struct {

@@ -37,15 +37,12 @@ func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
 func (j *job) eraseEarlier(at locate.Document) error {
 	earlier := j.movedInto(at.Resource)
 	delete(j.moves, at.Resource) // Writers can make the moves go round.
-	if first := j.first(at); first.Action == document.MovedHere && !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) {
-		origin, found := j.Vault.WithheldOrigin(first)
-		if was := (locate.Document{Scope: origin.Scope, Resource: origin.Resource}); !found || !j.mayEraseWhole(was) || j.mayHaveGoneElsewhere(origin.Resource, first) {
-			j.stays(staysWhereItWas)
-		} else if err := j.eraseOld(was, at); err != nil {
-			return err
-		} else {
-			j.stays("any history from before it came to %s, which was before you were let in; the admins who can read that are asked to erase it", j.Catalog.ScopePath(was.Scope))
-		}
+	withheld := j.withheldOrigins(at)
+	if len(withheld) == 0 && j.first(at).Action == document.MovedHere && !slices.ContainsFunc(earlier, func(old vault.Entry) bool { return old.Scope != at.Scope }) {
+		j.stays(staysWhereItWas)
+	}
+	if err := j.eraseWithheld(withheld, at); err != nil {
+		return err
 	}
 	for _, old := range earlier {
 		was := locate.Document{Scope: old.Scope, Resource: old.Resource}
@@ -66,27 +63,34 @@ func (j *job) eraseEarlier(at locate.Document) error {
 	return nil
 }
 
-// mayHaveGoneElsewhere reports whether a withheld original may have gone on as another document than the one that begins with first:
-// that move was called off, or the same device made a second copy. Its history is then that of a document which nobody named.
-func (j *job) mayHaveGoneElsewhere(original item.ResourceID, first vault.Entry) bool {
-	if leftovers.MayBeCopy(j.Vault, vault.Doc{Scope: first.Scope, Resource: first.Resource}) {
-		return true
-	}
+// withheldOrigins returns what a document was in other scopes, before this device was let in there.
+func (j *job) withheldOrigins(at locate.Document) (origins []vault.Doc) {
 	for _, space := range j.Node.Spaces() {
 		for _, id := range j.Catalog.ReadableScopes(space) {
-			for _, doc := range j.Node.Latest.Documents(space, id) {
-				history := j.Node.Reader.History(space, doc.Resource)
-				if doc.Resource == first.Resource || len(history) == 0 || history[0].Author != first.Author {
-					continue
-				}
-				other, _ := j.Vault.Stat(vault.Scope{Space: space, ID: id}, doc.Resource, history[0].ID) // One that is withheld names none.
-				if origin, err := j.Vault.Origin(other); err != nil || origin == original {
-					return true
-				}
+			if in := (vault.Scope{Space: space, ID: id}); in != at.Scope {
+				origins = append(origins, j.Vault.WithheldOrigins(in, at.Doc())...)
 			}
 		}
 	}
-	return false
+	return slices.DeleteFunc(origins, func(origin vault.Doc) bool { return slices.Contains(j.followed, origin) })
+}
+
+// eraseWithheld erases the originals of a moved document that this device cannot read, or says that they stay.
+func (j *job) eraseWithheld(origins []vault.Doc, moved locate.Document) error {
+	j.followed = append(j.followed, origins...)
+	for _, origin := range origins {
+		was := locate.Document{Scope: origin.Scope, Resource: origin.Resource}
+		if moved.Scope == publication.ScopeOf(moved.Scope.Space) || !j.mayEraseWhole(was) {
+			j.stays(staysWhereItWas)
+			continue
+		} else if len(j.withheldOrigins(was)) == 0 {
+			j.stays("any history from before it came to %s, which was before you were let in; the admins who can read that are asked to erase it", j.Catalog.ScopePath(was.Scope))
+		}
+		if err := j.eraseOld(was, moved); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 const (

@@ -61,6 +61,7 @@ func (s *Service) report(ctx context.Context, erasures []made) schema.Erasure {
 	space := erasures[len(erasures)-1].in.Space
 	here := slices.DeleteFunc(slices.Clone(erasures), func(x made) bool { return x.in.Space != space })
 	out := s.describe(space, s.await(ctx, here, 0, func(replicate.Progress) bool { return true }))
+	out.Guests = slices.ContainsFunc(erasures, func(x made) bool { return s.Guests.MayOutlast(vault.Doc{Scope: x.in, Resource: s.progress(ctx, x).Resource}) })
 	if len(here) == len(erasures) {
 		return out
 	}
@@ -74,6 +75,7 @@ func (s *Service) report(ctx context.Context, erasures []made) schema.Erasure {
 			out.Pending = append(out.Pending, holder)
 		}
 	}
+	out.Guests = out.Guests || rest.Guests
 	out.Refused, out.Disputed = out.Refused || rest.Refused, out.Disputed || rest.Disputed
 	out.KeptFor, out.HostsOnly = append(out.KeptFor, rest.KeptFor...), out.HostsOnly || rest.HostsOnly
 	return out
@@ -112,7 +114,8 @@ func (s *Service) describe(space authority.SpaceID, p replicate.Progress) schema
 		return list
 	}
 	return schema.Erasure{ID: describe.ID(p.Erasure), Confirmed: p.Confirmed, Refused: p.Refused, Disputed: p.Disputed, Hosts: p.Hosts,
-		Done: holders(p.Done), Pending: holders(p.Waiting), KeptFor: describe.IDs(p.KeptFor), HostsOnly: p.HostsOnly}
+		Done: holders(p.Done), Pending: holders(p.Waiting), KeptFor: describe.IDs(p.KeptFor), HostsOnly: p.HostsOnly,
+		Guests: s.Guests.MayOutlast(vault.Doc{Scope: vault.Scope{Space: space, ID: p.Scope}, Resource: p.Resource})}
 }
 
 // List returns this person's erasures in a space.

@@ -35,6 +35,17 @@ func (s *Service) eraseCopy(ctx context.Context, l link, erased vault.Doc) error
 	return nil
 }
 
+// MayOutlast reports whether a guest's device can keep what is erased of a document, or of a share's group, without being waited for.
+// The erasure in a copy waits for its guest only while the share lasts, and only an admin makes one.
+func (s *Service) MayOutlast(erased vault.Doc) bool {
+	if s.Catalog.GuestGroup(erased.Scope) != nil {
+		return len(s.grantsOf(link{group: erased.Scope})) == 0
+	}
+	return slices.ContainsFunc(s.linksOf(locate.Document{Scope: erased.Scope, Resource: erased.Resource}), func(l link) bool {
+		return !s.mayTend(l.team) || len(s.grantsOf(l)) == 0 || s.Vault.Trail(erased).Fate == vault.FateErased
+	})
+}
+
 // MayHaveEdits reports whether any guest of a document has been able to edit it.
 func (s *Service) MayHaveEdits(at locate.Document) bool {
 	return slices.ContainsFunc(s.linksOf(at), s.guestCouldWrite)

@@ -43,6 +43,8 @@ const (
 	Coming
 	// Belated only renamed a text that a concurrent version has replaced or deleted.
 	Belated
+	// Onward withholds nothing. It stands beside a [Departure], and its subject is the document that the move made.
+	Onward
 )
 
 // Subject is the start of a resource's ID.

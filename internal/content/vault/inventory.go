@@ -195,11 +195,21 @@ func (s *scope) whyWithheld(id item.ID) (why seal.Reason, withheld bool) {
 	}
 	for _, l := range s.listingsOf(id) {
 		reason, _, withholds := l.Withholds()
-		if withholds && reason != seal.Coming {
+		if withholds && reason != seal.Coming && reason != seal.Onward {
 			why, withheld = max(why, reason), true
 		}
 	}
 	return why, withheld
+}
+
+// onwardOf returns the listings that say where a version moved its document to.
+func (s *scope) onwardOf(id item.ID) (onward []seal.Listing) {
+	for _, l := range s.listingsOf(id) {
+		if why, _, withholds := l.Withholds(); withholds && why == seal.Onward && !slices.Contains(onward, l.Listing) {
+			onward = append(onward, l.Listing)
+		}
+	}
+	return onward
 }
 
 func (s *scope) hasHorizon() bool { return len(s.latestHorizons()) > 0 }

@@ -56,6 +56,7 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 		switch {
 		case known && ver.movedAway():
 			why = seal.Departure
+			sh.withheld = append(sh.withheld, seal.Withhold(head, ver.Successor, seal.Onward))
 		case known && ver.Deleted:
 			why = seal.Deletion
 		case slices.Contains(shown.belated, head):
@@ -63,7 +64,9 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 		case errors.Is(err, document.ErrInvalid): // Its key opens nothing, and shows that there is nothing to wait for.
 			sh.current = append(sh.current, head)
 		case !known:
-			why, known = s.whyWithheld(head)
+			if why, known = s.whyWithheld(head); why == seal.Departure {
+				sh.withheld = append(sh.withheld, s.onwardOf(head)...)
+			}
 		}
 		if known {
 			sh.withheld = append(sh.withheld, seal.Withhold(head, doc.Resource, why))

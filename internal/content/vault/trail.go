@@ -162,30 +162,33 @@ func (v *Vault) Origin(first Entry) (item.ResourceID, error) {
 	return ver.Origin, nil
 }
 
-// WithheldOrigin returns the document that a version was moved from, if that was before this device was let in there.
-// As any writer can name any resource, it counts only if the same device moved that one away. Where to cannot be read.
-func (v *Vault) WithheldOrigin(first Entry) (Doc, bool) {
-	origin, err := v.Origin(first)
-	if err != nil || origin == (item.ResourceID{}) {
-		return Doc{}, false
+// WithheldOrigins returns the documents of a scope that moved away to become another before this device was let in.
+// Any reader can write an inventory. So one counts only if all agree on where it went, and the same device began the other.
+func (v *Vault) WithheldOrigins(in Scope, of Doc) (origins []Doc) {
+	s, err := v.scope(in)
+	if err != nil || !s.needsInventory() {
+		return nil
 	}
-	for _, space := range v.node.Spaces() {
-		doc, held := v.node.Reader.Document(space, origin)
-		if !held {
+	var withheld []listing
+	s.withInventory(func(x *inventory) { withheld = slices.Clone(x.withheld) })
+	for _, l := range withheld {
+		if l.Listing != seal.Withhold(l.Item, of.Resource, seal.Onward) || len(s.onwardOf(l.Item)) > 1 {
 			continue
 		}
-		s, err := v.scope(Scope{space, doc.Scope})
-		if err != nil {
-			break
+		end, err := s.item(item.Version, l.Item)
+		if err != nil || !MayHaveBegun(end.Author, v.node.Reader.History(of.Scope.Space, of.Resource)) {
+			continue
 		}
 		// With another head, it may have been moved to a second place, or hold an edit that waits.
-		if _, err := s.show(doc); errors.Is(err, ErrWithheld) && len(doc.Heads) == 1 {
-			why, _ := s.whyWithheld(doc.Heads[0])
-			end, err := s.item(item.Version, doc.Heads[0])
-			return Doc{s.Scope, doc.Resource}, err == nil && why == seal.Departure && end.Author == first.Author
+		doc, _ := v.node.Reader.Document(in.Space, end.Resource)
+		why, _ := s.whyWithheld(l.Item)
+		if origin := (Doc{in, end.Resource}); why == seal.Departure && slices.Equal(doc.Heads, []item.ID{l.Item}) && !slices.Contains(origins, origin) {
+			if _, err := s.show(doc); errors.Is(err, ErrWithheld) {
+				origins = append(origins, origin)
+			}
 		}
 	}
-	return Doc{}, false
+	return origins
 }
 
 // MayHaveBegun reports whether a device wrote the first version of a history or, if that has been erased, any.

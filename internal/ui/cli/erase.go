@@ -121,6 +121,7 @@ func describeErasure(x client.Erasure, done string) string {
 		pending = append(pending, fmt.Sprintf("%d more", more))
 	}
 	state := cmp.Or(when(x.Confirmed, "Confirmed."), "Not confirmed yet.")
+	guests := when(x.Guests, " A guest's device does not report, and keeps its copy until it is online and has heard.")
 	switch {
 	case x.Refused:
 		return "Refused: nothing was destroyed."
@@ -129,9 +130,11 @@ func describeErasure(x client.Erasure, done string) string {
 	case len(x.KeptFor) > 0:
 		return state + " Part of it stays on every peer, for the sake of version " + short(x.KeptFor[0]) + ", which builds on it. Erase that version too."
 	case len(pending) > 0:
-		return state + " Yet to erase it, when next online: " + strings.Join(pending, ", ") + "."
+		return state + " Yet to erase it, when next online: " + strings.Join(pending, ", ") + "." + guests
 	case x.HostsOnly:
 		return state + " Every host has " + done + ". In a space this large, devices do not report."
+	case x.Guests:
+		return state + " Every host and member has " + done + "." + guests
 	}
 	return state + " Every peer has " + done + "."
 }
