@@ -61,7 +61,9 @@ func (s *Service) report(ctx context.Context, erasures []made) schema.Erasure {
 	space := erasures[len(erasures)-1].in.Space
 	here := slices.DeleteFunc(slices.Clone(erasures), func(x made) bool { return x.in.Space != space })
 	out := s.describe(space, s.await(ctx, here, 0, func(replicate.Progress) bool { return true }))
-	out.Guests = slices.ContainsFunc(erasures, func(x made) bool { return s.Guests.MayOutlast(vault.Doc{Scope: x.in, Resource: s.progress(ctx, x).Resource}) })
+	out.Guests = slices.ContainsFunc(erasures, func(x made) bool {
+		return s.Guests.MayOutlast(vault.Doc{Scope: x.in, Resource: s.progress(ctx, x).Resource})
+	})
 	if len(here) == len(erasures) {
 		return out
 	}
