@@ -9,7 +9,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/invitations"
-	"harborline/internal/app/links"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/peer"
@@ -55,18 +54,43 @@ func TestASourceThatHasStoppedWaitingDoesNotUseUpTheLink(t *testing.T) {
 // Whoever could set an alias's hosts against the public ranking would see which peers it avoids.
 func TestASourcesLinkNamesNeitherItsSpaceNorItsHosts(t *testing.T) {
 	t.Parallel()
-	const peers = 16 // At least six are strangers to the reporter, so seeds are the hosts by chance in one link of 20 at most.
+	const peers = 16 // At least six are strangers to the reporter, so all the hosts are seeds by chance in one link of five at most.
 	reporter := testnet.Device(t, "Rita", testnet.Community(t, peers)...)
-	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"} {
 		invited := must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: name}))(t)
 		link, space := invited.Link, must(authority.ParseSpaceID(invited.Space))(t)
 		if bytes.Contains(must(codec.Find("hlinvite1", link))(t), space[:]) {
 			t.Fatal("the link names the space")
 		}
-		hosts := hostKeys(t, reporter, name)
-		if slices.ContainsFunc(must(invitations.ParseTicket(link))(t).Seeds, func(seed links.Host) bool { return !slices.Contains(hosts, seed.Key.String()) }) {
+		if seeds := seedKeys(t, link); slices.ContainsFunc(hostKeys(t, reporter, name), func(host string) bool { return !slices.Contains(seeds, host) }) {
 			return
 		}
 	}
-	t.Error("every link's seeds are the hosts of its space")
+	t.Error("every link names all the hosts of its space")
+}
+
+func seedKeys(t *testing.T, link string) (keys []string) {
+	t.Helper()
+	for _, seed := range must(invitations.ParseTicket(link))(t).Seeds {
+		keys = append(keys, seed.Key.String())
+	}
+	return keys
+}
+
+// In a small network the same three peers are often the farthest from the newsroom, as hosts and as seeds.
+func TestASourcesLinkNamesAPeerThatOutlastsItsHosts(t *testing.T) {
+	t.Parallel()
+	reporter := testnet.Device(t, "Rita", testnet.Community(t, 7)...)
+	newSpace(t, reporter, "paper")
+	newsroom := hostKeys(t, reporter, "paper")
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		seeds := seedKeys(t, must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: name}))(t).Link)
+		hosts := hostKeys(t, reporter, name)
+		if !slices.ContainsFunc(seeds, func(seed string) bool { return !slices.Contains(hosts, seed) }) {
+			t.Errorf("the link to %s names only its hosts", name)
+		}
+		if slices.ContainsFunc(seeds, func(seed string) bool { return slices.Contains(newsroom, seed) }) {
+			t.Errorf("the link to %s names a host of the newsroom", name)
+		}
+	}
 }

@@ -10,4 +10,16 @@
 
 **Test.** `TestAnOwnerRecoversASpaceWhoseHostsHaveAllChangedWithNobodyOnline` and `TestASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged`.
 
-**Cost.** A source or an alias that has no records and reaches no host shows its address, under a throwaway key, to the peers that it asks. A source whose link names only peers that have gone still needs `--peer`.
+**Cost.** A source or an alias that has no records and reaches no host shows its address, under a throwaway key, to the peers that it asks.
+
+## The link named only the space's hosts
+
+**Found by** the same script, which still failed in two runs of three.
+
+**Cause.** A link named the three peers that are farthest from the reporter, and the space's three hosts are chosen in the same way. In a small network they were often the same, so draining the hosts left the source nobody to ask.
+
+**Fix.** A link names four. More would not fit a QR code in a terminal, and would show more plainly which peers the alias avoids. The script then passed eight times of eight.
+
+**Test.** `TestASourcesLinkNamesAPeerThatOutlastsItsHosts`.
+
+**Limit.** A source keeps nothing but the link and the code. Once every peer in the link has gone, only `--peer` can lead them to the network.

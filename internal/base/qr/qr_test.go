@@ -12,7 +12,7 @@ import (
 )
 
 func TestAnInvitationFitsATerminalAndMatchesItsImage(t *testing.T) {
-	link := "hlinvite1" + strings.Repeat("abc234", 85)
+	link := "hlinvite1" + strings.Repeat("abc234", 100)
 	lines, err := qr.Lines(link)
 	if err != nil {
 		t.Fatal(err)
