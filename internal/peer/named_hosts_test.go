@@ -7,6 +7,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/note"
+	"harborline/internal/app/records"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/tools/testnet"
@@ -73,5 +74,25 @@ func TestAFirstPolicyLeavesOutTheHostsThatAnOwnerAdded(t *testing.T) {
 				t.Errorf("replaceable after host auto: %v, want all %d", hosts, len(peers))
 			}
 		})
+	}
+}
+
+// Another owner's device can get the record before the note that says "by hand". In a space that never had a policy, nothing else tells it.
+func TestADismissalThatHasOutrunItsNoteIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 4)
+	ana := testnet.Device(t, "Ana", peers...)
+	online := offline(ana) // So that no review comes before the dismissal.
+	s, space := ana.Running.Hosting, foundWithoutPolicy(t, ana, peers[:3])
+	must(0, s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
+		cut, err := g.Revoke(s.Device, records.HoldGrants(g, g.Hosts()[:1])[0].ID, false)
+		return []*authority.Record{cut}, err
+	}))(t)
+	online()
+	ana.Write("desk:a", "text", client.Replicated)
+	ana.AwaitStatus("to be in sync", func(s client.Status) bool { return s.Attached && s.Spaces[0].State == client.InSync })
+	ana.Running.ReviewHosts(ctx)
+	if hosts := must(ana.Hosts(ctx, "desk"))(t); len(hosts) != 2 {
+		t.Errorf("the hosts are %+v", hosts)
 	}
 }
