@@ -56,6 +56,8 @@ type Reporter struct {
 	Devices *devices.Service
 	Monitor *health.Monitor
 
+	// Free returns the room on the home's disk, if that is known.
+	Free func() (bytes int64, known bool)
 	// FolderProblems has a line for each synced folder that needs the user.
 	FolderProblems func() (lines []string)
 }
@@ -266,9 +268,12 @@ func (r *Reporter) peerState(space replicate.SpaceStatus, other replicate.PeerSt
 // DiskProblem tries to write out what is buffered, which fails while the disk is full.
 func (r *Reporter) DiskProblem() error { return r.Store.Flush() }
 
-// Health fails if the peer cannot write to its disk.
+// leastRoom is the free space, in bytes, below which a disk counts as full. A little always stays over.
+const leastRoom = 1 << 20
+
+// Health fails if the peer cannot write to its disk, or if that is full and no write has met it yet.
 func (r *Reporter) Health() (schema.Health, error) {
-	if r.DiskProblem() != nil { // its text has a path, and strangers may ask
+	if free, known := r.Free(); known && free < leastRoom || r.DiskProblem() != nil { // its text has a path, and strangers may ask
 		return schema.Health{}, schema.Errorf(schema.CodeFull, "the disk is full or failing").WithHint("free some space, or check the disk")
 	}
 	return schema.Health{Ready: r.Life.Ctx.Err() == nil}, nil

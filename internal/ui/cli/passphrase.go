@@ -177,7 +177,7 @@ func setPassphrase(ctx context.Context, c *client.Client, h *home.Home, old, pas
 	for await.Sleep(ctx, resealPoll) == nil {
 		// The settings change only after the old peer has stopped, so whoever answers then is the new one.
 		if now, err := home.Open(h.Dir()); err == nil && now.Sealed() == (passphrase != "") {
-			if _, err := c.Health(ctx); err == nil {
+			if isRunning(ctx, c) {
 				return nil
 			}
 		}

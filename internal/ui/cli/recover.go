@@ -37,7 +37,7 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		})
 		return err
 	}
-	if _, err = c.Health(ctx); err == nil {
+	if isRunning(ctx, c) {
 		err = ask()
 	} else {
 		err = r.withNewPeer(ctx, e, file, peers, ask)
@@ -50,6 +50,12 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			WithHint("run this again before you put the recovery file away, unless you have been removed from them, since those never arrive")
 	}
 	return cmp.Or(e.result(found, func() { describeRecovery(e, found) }), err)
+}
+
+// isRunning reports whether the home's peer answers, if only to say that its disk is full.
+func isRunning(ctx context.Context, c *client.Client) bool {
+	_, err := c.Health(ctx)
+	return err == nil || client.CodeOf(err) == client.CodeFull
 }
 
 func allArrived(found client.Recovered) bool {

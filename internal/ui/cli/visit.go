@@ -206,8 +206,7 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 
 // borrowHome makes dir fit to hold a socket, through which other commands find the peer.
 func borrowHome(ctx context.Context, c *client.Client, dir string) (remove func(), err error) {
-	_, running := c.Health(ctx)
-	if _, err := home.Open(dir); client.CodeOf(err) != client.CodeNotFound || running == nil {
+	if _, err := home.Open(dir); client.CodeOf(err) != client.CodeNotFound || isRunning(ctx, c) {
 		return nil, client.Errorf(client.CodeExists, "%s is in use by another identity", dir).WithHint("put --home NEW-FOLDER before the command")
 	}
 	remove = func() {}
