@@ -8,3 +8,16 @@
 - **Tests.** `TestAPeerThatIsAskedForALostSpaceIsNotShownWhoAsks`, `TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey`.
 - **Cost.** A mesh request has changed, so a peer of the earlier release does not answer it. In a small network the warning is more frequent. Peers that an earlier release asked are not known.
 - **Still so.** Which peers an alias avoids can hint at the reporter's newsroom, as [the manual](../../docs/reporters/sources.md#who-learns-what) says (`e2e/known/source_hosts_hint_at_newsroom.py`).
+
+## Why the hint cannot be removed
+
+In a network of six peers with the newsroom on three, a source's space with three hosts has two choices. It takes the other three, and whoever sees them can name the newsroom's. Or it takes one of the newsroom's, whose operator then sees that the reporter's address and hours have a source.
+The second is the leak that the avoidance is there to stop, and the worse one. In any network, peers that are never chosen show in enough samples, and peers that are sometimes chosen see a source.
+
+| Option | Why it lost |
+|---|---|
+| Choose among all peers | The newsroom's own machines then host some of its sources |
+| Avoid some random peers as well | Six peers have none to spare. In a larger network the newsroom's are still the only ones that all a newsroom's reporters avoid |
+| Give all her sources the same hosts | It changes nothing with six peers, and elsewhere lets those hosts count her sources and link them |
+
+The hint takes the hosts of several spaces that are known to be one reporter's, or a very small network.
