@@ -12,6 +12,7 @@ import (
 
 	"harborline/internal/app/alias"
 	"harborline/internal/app/describe"
+	"harborline/internal/app/devices"
 	"harborline/internal/app/input"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -36,7 +37,7 @@ func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (sch
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	if err := as.learn(); err != nil {
-		return out, err
+		return out, devices.RecoveryStopped(err)
 	}
 	all := slices.Collect(maps.Values(as.table.Get()))
 	spaces := make([]schema.RecoveredSpace, len(all))

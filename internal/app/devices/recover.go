@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
 	"harborline/internal/app/home"
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
@@ -51,7 +52,10 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	if err != nil {
 		return schema.Recovered{}, err
 	}
-	patience := cmp.Or(time.Duration(req.Timeout), recoveryWait)
+	if err := s.Ledger.CheckRoom(ctx); err != nil {
+		return schema.Recovered{}, err
+	}
+	patience, here := cmp.Or(time.Duration(req.Timeout), recoveryWait), s.hostlessSpaces()
 	bounded, cancel := s.Life.Bound(ctx, patience)
 	defer cancel()
 	if err := s.Mesh.Recover(bounded, recovery); err != nil {
@@ -62,7 +66,7 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	var spaces []schema.RecoveredSpace
 	var keysDue time.Time
 	s.Life.Poll(bounded, patience, func() bool {
-		spaces = s.recoveredSpaces()
+		spaces = s.recoveredSpaces(here)
 		if slices.ContainsFunc(spaces, func(s schema.RecoveredSpace) bool { return !s.Arrived }) {
 			keysDue = time.Now().Add(keyWait)
 			return false
@@ -70,12 +74,11 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 		return time.Now().After(keysDue) || !slices.ContainsFunc(spaces, func(s schema.RecoveredSpace) bool { return s.Locked })
 	})
 	s.Vault.Recover(nil)
-	if err := cmp.Or(s.recoverName(), s.Joining.RememberSpaces(s.Node.Spaces()), s.Node.Sync(ctx)); err != nil {
-		return schema.Recovered{}, err
+	if err = cmp.Or(s.recoverName(), s.Joining.RememberSpaces(s.Node.Spaces()), s.Node.Sync(ctx)); err == nil {
+		err = ConfirmDevices(s.Home, slices.Collect(maps.Keys(s.ownDevices()))...) // The answer lists them, so they need no announcing.
 	}
-	// The answer lists the other devices, so they need no announcing.
-	if err := ConfirmDevices(s.Home, slices.Collect(maps.Keys(s.ownDevices()))...); err != nil {
-		return schema.Recovered{}, err
+	if err != nil {
+		return schema.Recovered{}, RecoveryStopped(err)
 	}
 	return schema.Recovered{
 		Identity: s.Self.Identity(), Contacts: len(s.Contacts.Table.Get()), Spaces: spaces,
@@ -83,8 +86,22 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	}, nil
 }
 
+// RecoveryStopped returns what to report of an error that came after the person's list.
+func RecoveryStopped(err error) error {
+	return describe.Partly("this device has your list of spaces", err)
+}
+
+// hostlessSpaces returns the spaces without hosts that this device has already. They may have nowhere to arrive from.
+func (s *Service) hostlessSpaces() []authority.SpaceID {
+	return slices.DeleteFunc(s.Node.Spaces(), func(space authority.SpaceID) bool {
+		status, _ := s.Node.SpaceStatus(space)
+		hostless, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) { return len(g.Hosts()) == 0, nil })
+		return !hostless || status.Membership != authority.Member || status.Freshness.Unproven
+	})
+}
+
 // recoveredSpaces describes the spaces on the person's list, apart from those that they have lost or that were deleted.
-func (s *Service) recoveredSpaces() []schema.RecoveredSpace {
+func (s *Service) recoveredSpaces(here []authority.SpaceID) []schema.RecoveredSpace {
 	spaces := []schema.RecoveredSpace{}
 	for key := range s.Mesh.List() {
 		id, listed := strings.CutPrefix(key, ownlist.SpaceEntry+"/")
@@ -93,7 +110,8 @@ func (s *Service) recoveredSpaces() []schema.RecoveredSpace {
 		if !listed || err != nil || status.Membership == authority.Former || s.Catalog.Deleted(catalog.RootOf(space)) {
 			continue
 		}
-		arrived := status.Membership == authority.Member && status.Freshness.State.Current()
+		state := status.Freshness.State
+		arrived := status.Membership == authority.Member && (state.Current() || slices.Contains(here, space) && !state.InProgress())
 		spaces = append(spaces, schema.RecoveredSpace{
 			Space: id, Name: s.Catalog.ScopeNames(space)[space.Root()], Arrived: arrived, Locked: arrived && !s.Catalog.KnowsNames(space),
 		})
@@ -146,11 +164,26 @@ func (s *Service) ReplaceKeyAfter(ctx context.Context, req schema.RecoveryReques
 	if err != nil {
 		return schema.Device{}, err
 	}
+	if err := s.Ledger.CheckRoom(ctx); err != nil {
+		return schema.Device{}, err
+	}
 	successor := identity.NewDevice(recovery)
 	if err := prepare(recovery, successor); err != nil {
 		return schema.Device{}, err
 	}
-	if err := cmp.Or(ConfirmDevices(s.Home, append(s.Device.Chain().Devices(), successor.ID())...), s.ExtendCard(successor.Card())); err != nil {
+	if err := ConfirmDevices(s.Home, append(s.Device.Chain().Devices(), successor.ID())...); err != nil {
+		return schema.Device{}, err
+	}
+	device, err := s.changeKey(ctx, successor)
+	if err != nil {
+		return device, describe.Partly("this device still has its old key; a new one may be listed among your devices, and its invitations may have ended", err)
+	}
+	return device, nil
+}
+
+// changeKey makes a new key known, hands it all that the old one has, and rings Restart.
+func (s *Service) changeKey(ctx context.Context, successor *identity.Device) (schema.Device, error) {
+	if err := s.ExtendCard(successor.Card()); err != nil {
 		return schema.Device{}, err
 	}
 	for _, space := range s.Node.Spaces() {

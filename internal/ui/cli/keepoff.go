@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"harborline/client"
 )
@@ -63,10 +62,6 @@ func (r deviceRenewCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
-	held, err := c.Spaces(ctx)
-	if err != nil {
-		return err
-	}
 	var unfinished error
 	renewed, err := during(e, "Taking a new key", func() (client.Device, error) {
 		restarting, cancel := context.WithTimeout(ctx, restartTimeout)
@@ -75,7 +70,7 @@ func (r deviceRenewCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		if err != nil {
 			return device, err
 		}
-		if found, err := c.Recover(ctx, client.RecoveryRequest{Recovery: recovery}); err != nil || !allArrived(stillToArrive(found, held)) {
+		if found, err := c.Recover(ctx, client.RecoveryRequest{Recovery: recovery}); err != nil || !allArrived(found) {
 			unfinished = client.Errorf(client.CodeTimeout, "the key is replaced, but not every space has arrived").
 				WithHint("once this device is online, run `harborline recover FILE` to open them")
 		}
@@ -88,14 +83,4 @@ func (r deviceRenewCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		e.say("This device has a new key, and is fetching the spaces that were kept off it. Its open invitations and sources' links have ended.")
 		e.say("The old key may have been copied. End it with `harborline device retire %s --recovery-file FILE`.", short(old.Device))
 	}), unfinished)
-}
-
-// stillToArrive leaves out the spaces without hosts that this device could read before. They have nowhere to arrive from.
-func stillToArrive(found client.Recovered, held []client.Space) client.Recovered {
-	found.Spaces = slices.DeleteFunc(slices.Clone(found.Spaces), func(r client.RecoveredSpace) bool {
-		return slices.ContainsFunc(held, func(s client.Space) bool {
-			return s.Space == r.Space && len(s.Hosts) == 0 && slices.Contains([]client.Level{client.Read, client.Write, client.Admin}, s.Level)
-		})
-	})
-	return found
 }
