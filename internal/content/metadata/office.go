@@ -141,6 +141,8 @@ const (
 	croppedPicture  = "a cropped picture, whose edges are still in the file"
 	hiddenSheet     = "a hidden sheet"
 	hiddenCells     = "hidden rows or columns"
+	coveredCells    = "cells that a merge covers"
+	blankedCells    = "cells whose format or protection hides what is in them"
 	hiddenShape     = "a hidden shape or layer"
 	embeddedFile    = "another file, of which the page may show only a part"
 	attachedFile    = "an attached file, which no page shows"

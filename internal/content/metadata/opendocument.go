@@ -72,9 +72,9 @@ func openDocumentSetting(p part, e *element) {
 	}
 }
 
-func (e *element) isHeaderOrFooter() bool {
-	return e.is("header", "header-left", "header-first", "footer", "footer-left", "footer-first")
-}
+var headersAndFooters = []string{"header", "header-left", "header-first", "footer", "footer-left", "footer-first"}
+
+func (e *element) isHeaderOrFooter() bool { return e.is(headersAndFooters...) }
 
 func (e *element) isNamed(name string) bool { return e != nil && e.attr("name") == name }
 
@@ -88,12 +88,7 @@ func holdsOpenDocumentText(e *element) bool {
 		"note-continuation-notice-forward", "note-continuation-notice-backward") {
 		return true
 	}
-	for ; e != nil; e = e.parent {
-		if e.is("p", "h", "math") {
-			return true
-		}
-	}
-	return false
+	return e.within("p", "h", "math") != nil
 }
 
 var clipped = regexp.MustCompile(`[ (,]0*\.?0*[1-9]`)
@@ -120,6 +115,8 @@ func openDocumentElement(p part, e *element) {
 	case e.is("table-row", "table-column") && e.attr("visibility") != "" && e.attr("visibility") != "visible",
 		isSliver(e.attr("column-width") + e.attr("row-height")):
 		p.add(Hidden, "", hiddenCells)
+	case e.attr("cell-protect") == "hidden-and-protected":
+		p.add(Hidden, "", blankedCells)
 	case e.is("table-row-properties") && e.attr("text-changes-only") == "false":
 		p.add(Hidden, "", trackedRow)
 	case e.is("drawing-page-properties") && e.attr("visibility") == "hidden":

@@ -80,6 +80,7 @@ func readOpenXML(p part, members []member) []member {
 	p.withoutUnusedHeaders(members)
 	p.withoutUnusedRelationships(members, original)
 	members = p.withoutUnrelatedParts(members)
+	p.reportCoveredCells(members)
 	p.reportUnshownWords(members, func(name string) bool { return openXMLBody.MatchString(name) && !openXMLStyles.MatchString(name) })
 	return members
 }
@@ -135,6 +136,9 @@ func (e *element) switchesOn() bool { return e.attr("val") == "" || isOn(e.attr(
 
 // cropsAway matches an amount above zero.
 var cropsAway = regexp.MustCompile(`^[0.]*[1-9]`)
+
+// blankFormat matches a format of Excel's whose section for numbers, or for text, is empty.
+var blankFormat = regexp.MustCompile(`^;|^([^;]*;){3}$`)
 
 func openXMLElement(p part, e *element) {
 	isWord := e.Name.Space == "w"
@@ -208,6 +212,10 @@ func openXMLElement(p part, e *element) {
 	case "row", "col":
 		if isOn(e.attr("hidden")) || isSliver(e.attr("width")+e.attr("ht")) {
 			p.add(Hidden, "", hiddenCells)
+		}
+	case "numFmt", "protection":
+		if blankFormat.MatchString(e.attr("formatCode")) || isOn(e.attr("hidden")) {
+			p.add(Hidden, "", blankedCells)
 		}
 	case "sld":
 		if show := e.attr("show"); show != "" && !isOn(show) {

@@ -21,6 +21,8 @@ var (
 	pdfDrawingTypes   = []string{"FunctionType", "ShadingType", "HalftoneType"}
 	// pdfTables is the keys whose dictionaries have keys of the writer's choosing.
 	pdfTables = setOf("Font XObject ExtGState ColorSpace Pattern Shading Properties CharProcs Dests RoleMap ClassMap Colorants N D")
+	// pdfViews is the ways to show a place on a page.
+	pdfViews = setOf("XYZ Fit FitH FitV FitR FitB FitBH FitBV")
 	// pdfSideKeys is what a document can do without, and what it gives away.
 	pdfSideKeys = map[string]Finding{
 		"Thumb":        {Kind: Hidden, Value: thumbnail},
@@ -60,6 +62,9 @@ func (d *pdf) copy(object types.Object, at pdfPlace) types.Object {
 				at = pdfPlace{string(family), at.key}
 			}
 		}
+		if d.leadsToCutPage(object) {
+			d.add(Hidden, "PDF", "a bookmark of a page that was cut out")
+		}
 		kept := make(types.Array, 0, len(object))
 		for _, value := range object {
 			if value = d.copy(value, at); value != nil || at.key != "Annots" && at.key != "Fields" && at.key != "Kids" {
@@ -76,6 +81,15 @@ func (d *pdf) copy(object types.Object, at pdfPlace) types.Object {
 		return d.stream(object, at)
 	}
 	return object
+}
+
+// leadsToCutPage reports whether an array is a place on a page that is gone, in a document with bookmarks. One may have that page's heading.
+func (d *pdf) leadsToCutPage(array types.Array) bool {
+	if len(array) < 2 || !pdfViews[d.name(array[1])] || d.peek(*d.doc.Root).(types.Dict)["Outlines"] == nil {
+		return false
+	}
+	page, isReference := array[0].(types.IndirectRef)
+	return array[0] == nil || isReference && !d.pages[int(page.ObjectNumber)]
 }
 
 func (d *pdf) reference(to types.IndirectRef, at pdfPlace) types.Object {
@@ -226,6 +240,9 @@ func (d *pdf) hiddenContent(dict types.Dict, at pdfPlace) {
 	}
 	if d.isAnnotation(dict) && d.name(dict["Subtype"]) == "Redact" {
 		d.add(Hidden, "PDF", "a redaction that was marked but never applied")
+	}
+	if choices, _ := d.resolve(dict["Opt"]).(types.Array); len(choices) > 1 {
+		d.add(Hidden, "PDF", "the choices of a drop-down, of which a page may show only one")
 	}
 	const hiddenOrNoView = 2 | 32
 	if flags, _ := d.resolve(dict["F"]).(types.Integer); dict["Rect"] != nil && flags&hiddenOrNoView != 0 {

@@ -38,6 +38,14 @@ func remnantExamples() []example {
 		return story(sections, related("header header1.xml", "settings settings.xml"),
 			"word/header1.xml", "<w:t>"+header+"</w:t>", "word/settings.xml", "<w:settings>"+settings+"</w:settings>")
 	}
+	bookmarked := func(page string, objects ...string) string {
+		return pdfOf(append([]string{"<</Type/Catalog/Pages 2 0 R/Outlines<</First<</Title(Ben)/Dest[" + page + "/Fit]>>>>>>",
+			"<</Type/Pages/Kids[<</Type/Page/Parent 2 0 R>>]/Count 1>>"}, objects...))
+	}
+	covered := func(header, before string) string {
+		return open(`<style:style style:name="P1" style:master-page-name="Letter"/><office:text>`+before+`<text:p text:style-name="P1"/></office:text>`, "styles.xml",
+			`<s><style:master-page style:name="Standard"><style:header><text:p>`+header+`</text:p></style:header></style:master-page><style:master-page style:name="Letter"/></s>`)
+	}
 	const blip, pictures = `<a:blip r:embed="r0"/>`, "/Resources<</XObject<</A 5 0 R/B#20b 6 0 R>>>>/Contents 4 0 R"
 	photo, pixels := plainPhoto(), stream("/Subtype/Image", "pixels")
 	return []example{
@@ -69,6 +77,10 @@ func remnantExamples() []example {
 		{"pictures that a page draws", pdfFile(pictures, "<<>>", stream("", "/A Do"), stream("/BBox[0 0 1 1]", "/B#20b Do"), pixels), "", ""},
 		{"the picture of a page that was cut", pdfFile(pictures, "<<>>", stream("", "/A Do"), pixels, stream("/Subtype/Image", "Ada")), "hidden", ""},
 		{"the field of a page that was cut", pdfFile("/Fields[<</Subtype/Widget/Rect[0 0 1 1]/V(Ada)/P 4 0 R>>]", "<<>>", "<</Type/Page>>"), "hidden", ""},
+		{"the choices of a PDF's drop-down", pdfFile("/Annots[<</Subtype/Widget/Rect[0 0 1 1]/V(clerk)/Opt[(clerk)(Ben)]>>]", "<<>>"), "hidden", "hidden"},
+		{"the bookmark of a page that was cut", bookmarked("null", "<<>>"), "hidden", "hidden"},
+		{"the bookmark of a page that was only unlinked", bookmarked("4 0 R", "<</Author(Ada)>>", "<</Type/Page>>"), "author Ada, hidden", "hidden"},
+		{"the bookmark of a page that stays", bookmarked("0", "<<>>"), "", ""},
 		{"a hidden field", pdfFile("/Annots[<</Subtype/Widget/Rect[0 0 1 1]/F 2/V(Ben)>>]", "<<>>"), "hidden", "hidden"},
 		{"a text attached to a PDF", pdfFile("/AF[<</F(a.txt)/EF<</F 4 0 R>>>>]", "<<>>", stream("", "Ben")), "hidden", "hidden"},
 		{"a row that is tracked", open(`<style:table-row-properties loext:text-changes-only="false"/>`), "hidden", "hidden"},
@@ -76,6 +88,10 @@ func remnantExamples() []example {
 		{"a left footer that is switched off", open(`<style:footer-left style:display="false"><text:p>Ada</text:p></style:footer-left>`), "hidden", ""},
 		{"the header of a page style that no page uses", styled("Ada", ""), "hidden", ""},
 		{"the header of a page style in use", styled("Ben", `<style:style style:master-page-name="Letter"/>`), "", ""},
+		{"the header of the default page style, which no page has", covered("Ada", ""), "hidden", ""},
+		{"the header of the default page style, which the first page has", covered("Ben", "<text:p/>"), "", ""},
+		{"an unused header in a text whose part has a number", word("_rels/.rels", related("officeDocument word/document2.xml"), "word/document2.xml", section("first", ""),
+			"word/_rels/document2.xml.rels", related("header header1.xml"), "word/header1.xml", "<w:t>Ada</w:t>"), "hidden", ""},
 		{"a header on show", open(`<style:header><text:p>Ben</text:p></style:header>`), "", ""},
 		{"a sheet's unused first header", word("xl/worksheets/sheet1.xml", `<headerFooter differentOddEven="1"><firstHeader>Ada</firstHeader></headerFooter>`), "hidden", ""},
 		{"a sheet's unused even footer", word("xl/worksheets/sheet1.xml", `<headerFooter differentFirst="1"><evenFooter>Ada</evenFooter></headerFooter>`), "hidden", ""},

@@ -36,7 +36,11 @@ func word(parts ...string) string {
 
 // pdfFile has one page, with these entries. It numbers its objects from 3. The first is the document's properties.
 func pdfFile(page string, objects ...string) string {
-	objects = append([]string{"<</Type/Catalog/Pages 2 0 R>>", "<</Type/Pages/Kids[<</Type/Page/Parent 2 0 R" + page + ">>]/Count 1>>"}, objects...)
+	return pdfOf(append([]string{"<</Type/Catalog/Pages 2 0 R>>", "<</Type/Pages/Kids[<</Type/Page/Parent 2 0 R" + page + ">>]/Count 1>>"}, objects...))
+}
+
+// pdfOf numbers objects from 1. The first is the catalog, and the third the properties.
+func pdfOf(objects []string) string {
 	file, table := "%PDF-1.7\n", ""
 	for i, object := range objects {
 		table += fmt.Sprintf("%010d 00000 n \n", len(file))

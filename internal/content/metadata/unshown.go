@@ -16,7 +16,7 @@ var (
 	// typedAttributes hold whatever someone typed. Each is an attribute's name, or an element's and an attribute's.
 	typedAttributes = setOf(`string-value string-value-phonetic key1 key2 label current-value author hint prompt promptTitle error errorTitle tooltip
 		filter/val customFilter/val filter-condition/value filter-set-item/value listItem/value listItem/displayText listEntry/val label/value
-		default/val alias/val tag/val helpText/val statusText/val cfRule/text inputCells/val param/value`)
+		default/val alias/val tag/val helpText/val statusText/val cfRule/text inputCells/val param/value data-pilot-member/name`)
 	// formulaHolders are the elements and attributes that hold a formula, in which only what is quoted is words.
 	formulaHolders = setOf(`f formula formula1 formula2 definedName calculatedColumnFormula totalsRowFormula condition expression condition/value`)
 	// layoutAttributes are codes, or name a style, font, bookmark, picture, sheet or link. So are those that match layoutAttribute.
@@ -43,14 +43,15 @@ type wording struct {
 	text bytes.Buffer
 	kept []keptValue
 	// fields has the code so far of each of Word's fields that is open.
-	fields []string
+	fields  []string
+	masters masters
 }
 
 type keptValue struct{ member, place, value string }
 
 // reportUnshownWords looks through the cleaned members that make up the document.
 func (p part) reportUnshownWords(members []member, isBody func(name string) bool) {
-	var w wording
+	w := wording{masters: mastersOf(members)}
 	for _, m := range members {
 		if isBody(m.Name) {
 			scan(m.content, func(e *element) { w.read(m.Name, e) })
@@ -96,6 +97,12 @@ func (w *wording) read(member string, e *element) {
 		onText(func(code string) { w.fields[len(w.fields)-1] += code })
 	case formulaHolders[name]:
 		onText(func(formula string) { w.keepQuoted(member, name, formula) })
+	case w.masters.mayHide(member, e):
+		onText(func(text string) {
+			w.kept = append(w.kept, keptValue{member, "a slide master", emptyPlaceholder.ReplaceAllString(text, "")})
+		})
+	case e.within("covered-table-cell") != nil:
+		onText(func(text string) { w.kept = append(w.kept, keptValue{member, coveredCells, text}) })
 	case e.is("option"), e.is("p") && e.parent.is("help-message", "error-message"):
 		onText(func(text string) { w.kept = append(w.kept, keptValue{member, name, text}) })
 	case !e.is("binary-data"):

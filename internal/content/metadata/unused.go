@@ -137,14 +137,18 @@ func (p part) unlist(members []member, list string, gone func(*element) bool) {
 	}
 }
 
+var wordText = regexp.MustCompile(`^word/document\d*\.xml$`)
+
+func isWordText(m member) bool { return wordText.MatchString(m.Name) }
+
 // withoutUnusedNotes drops the footnotes and endnotes whose marks are not in the cleaned text.
 func (p part) withoutUnusedNotes(members []member) {
-	text, marked := contents(members)["/word/document.xml"], map[[2]string]bool{}
+	text, marked := slices.IndexFunc(members, isWordText), map[[2]string]bool{}
 	for i, m := range members {
 		if m.Name != "word/footnotes.xml" && m.Name != "word/endnotes.xml" {
 			continue
 		}
-		if text == nil || !scan(text, func(e *element) {
+		if text < 0 || !scan(members[text].content, func(e *element) {
 			if kind, is := strings.CutSuffix(e.Name.Local, "Reference"); is {
 				marked[[2]string{kind, e.attr("id")}] = true
 			}
@@ -164,7 +168,7 @@ func (p part) withoutUnusedNotes(members []member) {
 // withoutUnusedHeaders drops the references to Word's headers and footers for first or even pages, where those are switched off.
 // A section that has none of its own shows that of the section before.
 func (p part) withoutUnusedHeaders(members []member) {
-	i := slices.IndexFunc(members, func(m member) bool { return m.Name == "word/document.xml" })
+	i := slices.IndexFunc(members, isWordText)
 	var evenPages bool
 	if i < 0 || !scan(contents(members)["/word/settings.xml"], func(e *element) { evenPages = evenPages || e.is("evenAndOddHeaders") && e.switchesOn() }) {
 		return
@@ -193,10 +197,11 @@ func (p part) withoutUnusedHeaders(members []member) {
 	}), members[i].content)
 }
 
-// withoutUnusedPageHeaders drops the headers and footers of an OpenDocument's page styles that nothing names. Pages that name none have the first.
+// withoutUnusedPageHeaders drops the headers and footers of an OpenDocument's page styles that nothing names. Pages before any that names one have the first.
 func (p part) withoutUnusedPageHeaders(members []member) {
-	all, used := contents(members), map[string]bool{"Standard": true, "Default": true}
-	first := true
+	all := contents(members)
+	first := !beginsWithPageStyle(all["/content.xml"])
+	used := map[string]bool{"Standard": first, "Default": first}
 	for _, name := range []string{"/content.xml", "/styles.xml"} {
 		if !scan(all[name], func(e *element) {
 			if used[e.attr("master-page-name")] = true; e.is("master-page") {
@@ -213,6 +218,19 @@ func (p part) withoutUnusedPageHeaders(members []member) {
 			}
 		}), members[i].content)
 	}
+}
+
+// beginsWithPageStyle reports whether the first paragraph or table of an OpenDocument's text names a page style.
+func beginsWithPageStyle(content []byte) (does bool) {
+	names, begun := map[string]bool{}, false
+	scan(content, func(e *element) {
+		if e.is("style") {
+			names[e.attr("name")] = e.attr("master-page-name") != ""
+		} else if body := e.within("text"); !begun && body != nil && e.is("p", "h", "table") {
+			begun, does = true, e.parent == body && names[e.attr("style-name")]
+		}
+	})
+	return does
 }
 
 // openDocumentAsset matches the members that serve only if the text refers to them, and captures the name that it would use.

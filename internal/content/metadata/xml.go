@@ -42,6 +42,14 @@ type element struct {
 
 func (e *element) is(names ...string) bool { return e != nil && slices.Contains(names, e.Name.Local) }
 
+// within returns the nearest element with one of these names, from this one outwards, or nil.
+func (e *element) within(names ...string) *element {
+	for e != nil && !e.is(names...) {
+		e = e.parent
+	}
+	return e
+}
+
 func (e *element) attr(name string) string {
 	if i := slices.IndexFunc(e.Attr, func(a xml.Attr) bool { return a.Name.Local == name }); i >= 0 {
 		return e.Attr[i].Value
