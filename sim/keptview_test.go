@@ -63,3 +63,32 @@ func TestAViewThatIsKeptThroughARestartEndsForGood(t *testing.T) {
 		t.Error("a restart brought her late edit back")
 	}
 }
+
+// The write that has the cut stops at each of many bytes in turn, and the process is then killed.
+func TestATornWriteOfACutKeepsALeaversWorkInView(t *testing.T) {
+	sawCut := false
+	for room := int64(0); room < 1000; room += 50 {
+		w, n := newBureau(t, 3)
+		story := n.save(n.ada, n.root, "story")
+		w.run(time.Minute)
+		w.net.split(n.owner, n.ada, n.ben)
+		w.run(30 * time.Second)
+		n.ben.node.Commit()
+		disk := n.ben.disk
+		disk.SetCapacity(disk.Used() + room)
+		n.ben.filled = true
+		n.removeInTheRoom()
+		w.run(time.Second)
+		w.net.split(n.ben)
+		disk.Kill()
+		torn := disk.Snapshot()
+		n.ben.replaceDisk(torn)
+		sawCut = sawCut || n.ben.graphs[n.id].Len() == n.owner.graphs[n.id].Len()
+		if !story.currentOn(n.ben) {
+			t.Errorf("it has gone from his view after a write of %d bytes", room)
+		}
+	}
+	if !sawCut {
+		t.Error("the cut never reached his disk")
+	}
+}

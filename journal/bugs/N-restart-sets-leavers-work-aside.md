@@ -16,4 +16,6 @@ The fix was undone once, when seeds 157 and 2138 failed with it. Both showed old
 
 **Cost.** A small entry in a device's store for each signer and scope that a cut touches, and one more for the scope. No fsync.
 
-**What is left.** A crash that takes the first mark, or a cut from before the upgrade, leaves the work set aside on that device until it meets a host.
+The first mark used to follow the cut in the store, so a torn write could leave the cut without it. It now goes ahead of the cut (`TestATornWriteOfACutKeepsALeaversWorkInView`).
+
+**What is left.** A cut that came while the store could not write, or before the upgrade, has no mark. A restart then leaves the work set aside on that device until it meets a host.

@@ -15,6 +15,15 @@ type keptViews struct {
 	byScope map[authority.ScopeID]map[string]store.Ref
 }
 
+// keepViews goes before the storing of new cuts, so that no crash leaves a cut without its marks. A mark without its cut changes nothing.
+func (s *space) keepViews(revoker bool) {
+	for _, sc := range s.scopes {
+		if !sc.recountsAtOnce(revoker) {
+			sc.keepView(slices.DeleteFunc(slices.Clone(sc.signers), func(sg *signer) bool { return !sg.live || sc.counts(sg) }))
+		}
+	}
+}
+
 // keepView stores that what some signers supported until now stays in view until the next recount.
 func (sc *scope) keepView(retired []*signer) {
 	s := sc.s
@@ -25,6 +34,10 @@ func (sc *scope) keepView(retired []*signer) {
 			s.recounts.kept.note(sc.id, key, ref)
 		}
 	}
+}
+
+func (sc *scope) keepsViewOf(sg *signer) bool {
+	return sc.s.recounts.kept.byScope[sc.id][string(appendSignerKey(nil, sg.device, sg.grants))] != 0
 }
 
 func (k *keptViews) note(scope authority.ScopeID, signerKey []byte, ref store.Ref) {

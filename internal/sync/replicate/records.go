@@ -269,10 +269,12 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	for _, c := range s.channels {
 		c.link.port.Recall()
 	}
+	revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
 	if s.lastCut != lastCut {
 		for _, l := range n.links { // A write outlives its channel.
 			l.port.Recall()
 		}
+		s.keepViews(revoker)
 	}
 	for _, r := range added {
 		n.audit(Audit{Kind: AuditRecord, Space: s.id, Record: r, Void: s.graph.IsVoid(r.ID()), Ref: s.storeRecord(r)})
@@ -285,7 +287,6 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		s.reassess(fromUser)
 	}
 	if s.lastCut != lastCut {
-		revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
 		s.afterCut(revoker)
 	}
 	if len(newHosts) > 0 {

@@ -305,12 +305,12 @@ func (s *space) afterCut(revoker bool) {
 		switch retired := sc.retireSigners(); {
 		case len(retired) == 0 && !sc.heldOver:
 			continue
-		case sc.held && (s.host || revoker && sc.vouchLevel() != authority.None):
+		case sc.recountsAtOnce(revoker):
 			sc.recountAndTell(sc.inTime())
 		default:
 			sc.staleSupport = true
 			sc.askForVouches()
-			sc.keepView(retired)
+			sc.keepView(slices.DeleteFunc(retired, sc.keepsViewOf)) // Those that no new record has cut.
 			s.recounts.at = s.wakeIn(recountAfter)
 		}
 		some = true
@@ -319,6 +319,11 @@ func (s *space) afterCut(revoker bool) {
 		s.arrivals.passOnCutOff()
 		s.evidence.afterCut()
 	}
+}
+
+// recountsAtOnce reports whether this node waits for no vouches after a cut, since it signs them itself.
+func (sc *scope) recountsAtOnce(revoker bool) bool {
+	return sc.held && (sc.s.host || revoker && sc.vouchLevel() != authority.None)
 }
 
 // askForVouches has a writer compare with its hosts before it recounts, or on a slow link every writer would repeat the vouches that are on their way.
