@@ -291,7 +291,14 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 	isVoid := func(id authority.RecordID) bool { return old.IsVoid(id) != slices.Contains(flips, id) }
 	var past hostHistory
 	changes, tightenings := map[authority.RecordID]freshness.Change{}, tightenings{space: s}
+	leasesBefore, lease := map[authority.RecordID]authority.LeaseSeconds{}, authority.DefaultLease
 	revised, err := old.Revised(isVoid, func(g *authority.Graph, r *authority.Record) {
+		if r.Kind() == authority.KindSetting {
+			leasesBefore[r.ID()] = lease
+		}
+		if r.NeedsConfirming() {
+			lease = g.Lease()
+		}
 		if change := past.note(g, r); !change.IsZero() {
 			changes[r.ID()] = change
 		}
@@ -302,6 +309,11 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 		return false
 	}
 	s.graph, s.tightenings, s.voting.past = revised, tightenings, past
+	for _, p := range s.pending.list {
+		if p.leaseBefore != 0 { // The lease that it replaces may have been a void record's.
+			p.leaseBefore = leasesBefore[p.id]
+		}
+	}
 	for _, id := range flips {
 		status := madeVoid
 		if !revised.IsVoid(id) {
