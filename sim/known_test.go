@@ -9,9 +9,7 @@ import (
 )
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
-var knownFailures = map[string]string{
-	"1069 with a wrong date": "not converged within 1m0s: guest, in",
-}
+var knownFailures = map[string]string{}
 
 // showsFailure is set in the environment of the process that plays one of them.
 const showsFailure = "HARBORLINE_SHOW_KNOWN_FAILURE"

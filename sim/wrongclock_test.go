@@ -193,6 +193,26 @@ func TestALoneHostWithASlowClockHeedsAWriterWhoSaysThatTheDateHasCome(t *testing
 	}
 }
 
+// Bert drops off just before the date, so the slow host still has his word against it when Ann says that it has come.
+func TestADenialOfADateEndsWithItsConnection(t *testing.T) {
+	d := newDesk(t, 1)
+	temp := d.w.person("temp")
+	d.hosts[0].setClock(-year)
+	d.w.run(30 * time.Second)
+	d.grantFor(temp, 5*time.Minute)
+	d.w.run(10 * time.Second)
+	d.owner.crash()
+	d.admin.crash()
+	temp.setClock(-year)
+	d.w.run(4*time.Minute + 48*time.Second)
+	d.w.net.split(d.bert)
+	d.w.run(10 * time.Minute)
+	unseen := d.story(d.ann, 100)
+	if d.w.run(time.Minute); temp.received[unseen.entry.Version] > 0 {
+		t.Error("it was served after its date")
+	}
+}
+
 func TestOneFastClockHoldsAGuestUpOnlyUntilAColleagueDeniesIt(t *testing.T) {
 	d := newDesk(t, 1)
 	temp := d.w.person("temp")
@@ -207,6 +227,26 @@ func TestOneFastClockHoldsAGuestUpOnlyUntilAColleagueDeniesIt(t *testing.T) {
 	d.w.run(time.Minute)
 	d.bert.start()
 	d.w.within(20*time.Second, "the guest gets it", func() bool { return story.readBy(temp) == nil })
+}
+
+// This is one of the README's known issues, so it expects the delay until the clock is set right.
+func TestOneFastClockHoldsUpAGuestWhoHasNoOtherColleague(t *testing.T) {
+	d := newDesk(t, 1)
+	temp := d.w.person("temp")
+	d.grantFor(temp, time.Hour)
+	d.w.run(10 * time.Second)
+	for _, p := range []*peer{d.ann, d.admin, d.bert} {
+		p.crash()
+	}
+	d.owner.setClock(year)
+	d.w.run(2 * time.Minute) // Until the host has given the others up.
+	story := d.story(d.owner, 100)
+	arrived := func() bool { return story.readBy(temp) == nil }
+	if d.w.until(2*time.Minute, arrived) {
+		t.Fatal("the guest now gets it, so ask for that here and take the known issue out of the README")
+	}
+	d.owner.setClock(0)
+	d.w.within(time.Minute, "the guest gets it", arrived)
 }
 
 // playWrongClocks is a fault schedule in which one machine's clock is set back and forth. Meanwhile

@@ -13,3 +13,6 @@ Whatever is written after the date comes from a device that says so first.
 
 **Cost.** With one host or none, one fast clock holds up a guest until another colleague is online. The guest's `status` says only that too few hosts are in reach.
 A host that has met no right clock since the date cannot know, and still sends what was written before it.
+
+**What the fix missed.** A model found this in the simulation. A colleague who dropped off just before the date still seemed to deny it, and the host did not look again when it gave that connection up. It went on serving the guest.
+It now looks again (`TestADenialOfADateEndsWithItsConnection`). The stale denial still holds until then, for up to 45 s.

@@ -177,6 +177,9 @@ func (c *channel) detach() {
 	if c.opener || c.host || !s.host {
 		s.reroute()
 	}
+	if len(s.expiries.dated) > 0 {
+		s.wakeIn(0) // Its word may be all that stood against an end date.
+	}
 	c.restep()
 }
 
