@@ -147,7 +147,11 @@ func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
 		if doc.Resource == "" {
 			return s.Vault.Lookup(at.Scope, doc.Path)
 		}
-		return s.Vault.Stat(at.Scope, at.Resource, item.ID{})
+		entry, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{})
+		if err == nil && !entry.Deleted {
+			entry.Path = s.Vault.NameOf(entry)
+		}
+		return entry, err
 	})
 	if err != nil {
 		return schema.Document{}, locate.About(doc, err)

@@ -324,6 +324,10 @@ func TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired(t *testing.T) {
 	spare.submit("Retire it")
 	spare.see("Retired in 1 space")
 	n.can(t, thief, client.Read, "Courier", false)
+	laptop.see("has been retired")
+	laptop.seeNo("main", "A new device acts as you")
+	laptop.click("Recent")
+	laptop.see("It is locked out of your spaces")
 }
 
 // closedAddress returns an address on this machine where whoever calls is hung up on.

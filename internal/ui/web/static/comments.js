@@ -9,7 +9,7 @@ import { noteFocus } from './focus.js';
 import { Passages } from './passages.js';
 import { aboutAccess, aboutErasure, isMe, listen, live, may, scopeOf } from './store.js';
 import { button, dialog, field, onSubmit } from './ui.js';
-import { capital, count, explain, someone, stateChip, when } from './words.js';
+import { count, explain, stateChip, subject, when } from './words.js';
 
 /**
  * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string }} Comment
@@ -160,7 +160,7 @@ export class CommentPanel {
    * @param {boolean} hasReplies
    */
   #comment(c, hasReplies) {
-    const name = capital(someone({ [c.author]: c.author_name }, c.author));
+    const name = subject({ [c.author]: c.author_name }, c.author);
     const erase = () => changeDialog({
       title: hasReplies ? 'Erase this comment and its replies?' : 'Erase this comment?',
       body: h('p', 'It is destroyed on every colleague’s device and on the hosts. This cannot be undone.'),

@@ -13,6 +13,7 @@ import { count } from './words.js';
 
 /** @returns {Device[]} */
 const devices = () => store.devices;
+export const isRetired = () => devices().some((d) => d.this && d.retired);
 export const deviceID = (/** @type {string} */ id) => h('span.code.id', id.slice(0, 12));
 export const deviceName = (/** @type {Device} */ d) => d.name || `Device ${d.device.slice(0, 12)}`;
 
@@ -53,7 +54,7 @@ function deviceRow(d) {
 }
 
 reviewKinds.push({
-  pick: () => devices().filter((d) => d.new || d.unreviewed),
+  pick: () => devices().filter((d) => !isRetired() && (d.new || d.unreviewed)),
   card: (/** @type {Device} */ d) => (d.retired
     ? reviewCard([named(deviceName(d)), ' let people in before it was retired'], h('p', 'They keep their access until you have checked them.'), retireButton(d))
     : reviewCard(['A new device acts as you: ', named(deviceName(d))], h('p', 'It was ', named(origin(d)), '. If you do not know it, retire it now.'), retireButton(d), confirm(d))),

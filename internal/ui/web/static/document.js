@@ -64,7 +64,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
           doc = { ...doc, pinned: (await call('pin', { doc: ref(doc), pinned: !doc.pinned })).pinned };
           showHeading();
         }),
-        may('write', scope) && !guestCopy && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc)), button('Delete', () => deleteDocument(doc))],
+        may('write', scope) && !guestCopy && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc, erased.signal)), button('Delete', () => deleteDocument(doc, erased.signal))],
         may('admin', scope) && !guestCopy && button('Share', () => shareDocument(doc)),
         may('write', scope) && !guestCopy && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
       ], may('write', scope) && button('Erase', () => erase(doc)));

@@ -48,37 +48,52 @@ export function downloadText(path, text) {
 export const placeField = (scope) => field('Space or group', select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), scope),
   'If it goes to another, its history and comments stay behind, under Deleted.');
 
-export async function moveDocument(doc) {
+/** @param {AbortSignal} erased It closes the dialog, which has the document's name. */
+export async function moveDocument(doc, erased) {
   await settled(doc);
   let known = doc.path;
   const name = /** @type {HTMLInputElement} */ (input('path', { value: known }));
+
+  /** Returns the current version, if that still has the name that the dialog knows. */
+  async function unrenamed() {
+    const { path, version } = await call('document', ref(doc));
+    if (path === known) return version;
+    if (name.value === known) name.value = path;
+    known = path;
+    throw new Error(`someone has just renamed it to “${path}”. Check the name, and press Save again`);
+  }
+
+  /** The peer refuses if the version is no longer current. If that was only an edit, the move is tried on the next. */
+  const move = (to, base) => withConsent((consent, asked = base) => call('move', { from: ref(doc), to, base: asked, ...consent })).catch(async (error) => {
+    const next = error.code === 'conflict' ? await unrenamed() : base;
+    if (next === base) throw error;
+    return move(to, next);
+  });
+
   const moved = await dialog({
     title: 'Rename or move',
     action: 'Save',
+    until: erased,
     body: [
       field('Name', name, 'Write folder/name to put it in a folder.'),
       placeField(doc.scope),
     ],
     submit: async (to) => {
-      const { path } = await call('document', ref(doc));
-      if (path !== known) {
-        if (name.value === known) name.value = path;
-        known = path;
-        throw new Error(`someone has just renamed it to “${path}”. Check the name, and press Save again`);
-      }
-      const written = await withConsent((consent, base) => call('move', { from: ref(doc), to, base, ...consent }));
+      const written = await move(to, await unrenamed());
       return Boolean(written) && { scope: to.scope, ...written };
     },
   });
   if (moved) location.hash = docHref(moved);
 }
 
-export async function deleteDocument(doc) {
+/** @param {AbortSignal} erased */
+export async function deleteDocument(doc, erased) {
   await settled(doc);
   const done = await dialog({
     title: ['Delete ', named(baseName(doc.path)), '?'],
     body: h('p', `It leaves the list for everyone. Its history is not erased: anyone in ${place(doc.scope)} can still read it under Deleted.`),
     action: 'Delete',
+    until: erased,
     danger: true,
     submit: () => withConsent(() => call('delete', ref(doc))),
   });

@@ -6,11 +6,11 @@ import { download } from './files.js';
 import { latestAnswer } from './latest.js';
 import { aboutDocument, changed, live, may } from './store.js';
 import { button, checkbox, paged, primary, select, toast } from './ui.js';
-import { capital, count, docHref, explain, personName, size, someone, when } from './words.js';
+import { count, docHref, explain, personName, size, subject, when } from './words.js';
 
 const context = 240; // characters kept on each side of a change
 
-export const authorOf = (version) => capital(someone({ [version.author]: version.author_name }, version.author));
+export const authorOf = (version) => subject({ [version.author]: version.author_name }, version.author);
 
 /** Whether a version waits for someone's decision. */
 const toReview = (v) => v.set_aside || v.left_behind;

@@ -1,6 +1,6 @@
 // The first page: what changed lately, or how to begin.
 import { call } from './api.js';
-import { findSpaces } from './devices.js';
+import { findSpaces, isRetired } from './devices.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { staleBanner } from './freshness.js';
 import { invitationList } from './invite.js';
@@ -16,7 +16,7 @@ export function homePage(page, signal) {
   const [notice, invitations, body] = [h(''), h(''), h('')];
   fill(page, h('header.heading', h('h1', 'Recent')), notice, staleBanner(signal), invitations, body);
   // The answer to an invitation can come days later, and "used" means that it may have been intercepted.
-  invitationList(invitations, signal, (i) => i.received && (i.state === 'waiting' || (i.state !== 'admitted' && !readable().length)));
+  invitationList(invitations, signal, (i) => i.received && (i.state === 'waiting' || (i.state === 'used' && Date.parse(i.expires) > Date.now()) || (i.state !== 'admitted' && !readable().length)));
   fromStore(signal, waiting, (n) => fill(notice, n > 0 && banner('warn', `${count(n, 'thing waits', 'things wait')} for your review.`, link('#/review', 'Review', '.button'))));
   const reload = live({
     signal,
@@ -26,10 +26,12 @@ export function homePage(page, signal) {
     failed: (error) => fill(body, banner('bad', explain(error))),
     draw: ([{ documents, left_out }, scopes]) => fill(body, leftOut(left_out), documents.length
       ? h('ul.rows', documents.map((doc) => documentRow(doc, { detail: place(doc.scope) })))
-      : !left_out.length && (scopes.length ? empty('No documents yet', 'Open a space to write or upload the first one.') : welcome())),
+      : isRetired() ? retired() : !left_out.length && (scopes.length ? empty('No documents yet', 'Open a space to write or upload the first one.') : welcome())),
   });
-  fromStore(signal, readable, reload);
+  fromStore(signal, () => [readable(), isRetired()], reload);
 }
+
+const retired = () => empty('This device has been retired', 'It is locked out of your spaces. If that was not your doing, use your recovery code on another computer.');
 
 const welcome = () => h('.cards',
   h('section.card', h('h2', 'Start a space'), h('p', 'A space holds a newsroom’s or a story’s documents. You decide who is in it, and nobody else can read it.'), primary('New space', newSpace, { drawing: 'plus' })),

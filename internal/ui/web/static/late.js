@@ -5,7 +5,7 @@ import { changeDialog } from './confirmation.js';
 import { h, named } from './dom.js';
 import { changed } from './store.js';
 import { button, primary, toast } from './ui.js';
-import { allowance, audience, capital, count, personName, place } from './words.js';
+import { allowance, count, grantee, personName, place } from './words.js';
 
 /**
  * @typedef {{person?: string, group?: string, scope: string, level: string, can_share?: boolean}} Grant
@@ -15,7 +15,7 @@ import { allowance, audience, capital, count, personName, place } from './words.
 /** @param {LateCut} cut */
 export function lateCutCard({ space, record, held, by, grants, also = [], names }) {
   const at = named(place(space));
-  const sentence = (/** @type {Grant} */ grant) => `${grant.level === 'hold' ? 'A host' : capital(audience(grant, names))} can ${allowance(grant)}`;
+  const sentence = (/** @type {Grant} */ grant) => `${grantee(grant, names)} can ${allowance(grant)}`;
   const listed = () => h('ul', grants.map((grant) => h('li', sentence(grant))), also.map((text) => h('li', `It would also ${text}`)));
   const reject = async () => {
     const { skipped } = await call('late/review', { space, record, accept: false });

@@ -6,7 +6,7 @@ import { aboutScope, live, liveNames, may, scopeOf } from './store.js';
 import { droppedFiles, folderActions } from './tree.js';
 import { button, paged, report } from './ui.js';
 import { pickedFiles, uploadFiles } from './uploads.js';
-import { baseName, capital, count, docHref, explain, folderHref, folderOf, foldersByHref, size, someone, stateChip, when } from './words.js';
+import { baseName, count, docHref, explain, folderHref, folderOf, foldersByHref, size, stateChip, subject, when } from './words.js';
 
 export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
   const flag = (tone, text) => h('span.tag.' + tone, text);
@@ -43,7 +43,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
     const entries = [...[...inside].filter(([name]) => name), ...(inside.get('') ?? [])];
     const row = (entry) => (Array.isArray(entry)
       ? folderRow(...entry, folderHref(entry[1][0], folder() + entry[0]))
-      : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: capital(someone(names, entry.author)) }));
+      : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: subject(names, entry.author) }));
     if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
     else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
     else fill(rows, empty('No documents yet', writable && 'Write one, or drop files and folders here.'));

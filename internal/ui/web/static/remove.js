@@ -54,7 +54,7 @@ export async function remove(scope, target, name) {
   if (done.pending) return showPending(progress, () => (name === 'yourself' ? !statusOf(space)?.pending?.length : isSettled(space)));
   if (!done.remaining.length) return void toast(`${summary(done)} ${progress}`);
   await dialog({
-    title: [named(capital(name)), ' can still get in'],
+    title: [named(name === 'yourself' ? 'You' : name), ' can still get in'],
     body: [done.remaining.map((route) => routeBanner(route, done.names, name)), progress && h('p.muted', `The rest was removed. ${progress}`)],
   });
 }

@@ -6,7 +6,7 @@ import { deviceName, recoveryField } from './devices.js';
 import { banner, h, named } from './dom.js';
 import { rootOf, store } from './store.js';
 import { dialog, field, select, toast } from './ui.js';
-import { allowance, audience, capital, count, list, when } from './words.js';
+import { allowance, count, grantee, list, when } from './words.js';
 
 /**
  * @typedef {import('./devices.js').Device} Device
@@ -68,7 +68,7 @@ const alsoRetired = (d) => banner('note', d.this ? 'It linked this device, which
 function spaceReview({ name = 'a space', grants, names, stale }) {
   const choice = (/** @type {Grant} */ g) => {
     const control = select(g.grant, [['', 'Choose…'], ['keep', 'Keep'], ['end', 'Remove']], g.level === 'hold' ? 'keep' : '');
-    return field(named(`${g.level === 'hold' ? 'A host' : capital(audience(g, names))} can ${allowance(g)}`), Object.assign(control, { required: true }));
+    return field(named(`${grantee(g, names)} can ${allowance(g)}`), Object.assign(control, { required: true }));
   };
   return [
     grants.length > 0 && [h('h3', 'It let these into ', named(name)), grants.map(choice)],

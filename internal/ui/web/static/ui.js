@@ -56,14 +56,14 @@ export function onSubmit(form, problem, submit) {
 
 /**
  * Opens a modal form. `submit` gets its values: if it throws the form shows why, and
- * if it returns false the form stays open. Resolves to its result, or to nothing if cancelled.
+ * if it returns false the form stays open. Resolves to its result, or to nothing if it is cancelled or `until` ends.
  * @type {(options: {
- *   title: unknown, body?: unknown, action?: string | false, danger?: boolean,
+ *   title: unknown, body?: unknown, action?: string | false, danger?: boolean, until?: AbortSignal,
  *   submit?: (values: Record<string, any>, closed: AbortSignal) => unknown,
  *   opened?: (parts: { form: HTMLFormElement, confirm: HTMLButtonElement, closed: AbortSignal }) => void,
  * }) => Promise<any>}
  */
-export function dialog({ title, body, action, danger, submit = () => true, opened }) {
+export function dialog({ title, body, action, danger, until, submit = () => true, opened }) {
   const id = 'dialog-title-' + document.querySelectorAll('dialog').length; // one can open over another
   const problem = h('', { role: 'alert' });
   const confirm = action && h(danger ? 'button.danger' : 'button.primary', action);
@@ -78,6 +78,7 @@ export function dialog({ title, body, action, danger, submit = () => true, opene
   });
   const [refocus, openedAt] = [noteFocus(), location.hash];
   addEventListener('hashchange', () => location.hash !== openedAt && el.close(), { signal: closed.signal });
+  until?.addEventListener('abort', () => el.close(), { signal: closed.signal });
   document.body.append(el);
   el.showModal();
   opened?.({ form, confirm, closed: closed.signal });

@@ -60,7 +60,7 @@ export async function visitPage() {
     end();
   }
 
-  function end(why = 'Harborline has stopped, and has kept nothing.') {
+  function end(why = 'Harborline has stopped, and has kept nothing of your visit.') {
     left.abort();
     sessionStorage.clear();
     showAlone(empty('You have left', why, 'Close this tab, and clear the browser’s history if someone else may look at it.'));

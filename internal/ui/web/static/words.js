@@ -32,13 +32,16 @@ export function personName(names, id) {
 /** A person's name in a sentence about them. */
 export const someone = (names, id) => (isMe(id) ? 'you' : personName(names, id));
 export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
+/** The same at the start of a sentence. A name keeps its spelling, since “carl” and “Carl” may be two people. */
+export const subject = (names, id) => (isMe(id) ? 'You' : personName(names, id));
 
 export const levels = { read: 'Can read', write: 'Can edit', admin: 'Admin' };
 const verbs = { hold: 'store', read: 'read', write: 'edit', admin: 'run' };
 
 export const audience = (grant, names) => (grant.group ? `everyone in ${grant.group === 'closed' ? 'a closed group' : place(grant.group)}` : someone(names, grant.person));
+export const grantee = (grant, names) => (grant.level === 'hold' ? 'A host' : grant.group ? capital(audience(grant)) : subject(names, grant.person));
 export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}${grant.until ? ` until ${new Date(grant.until).toLocaleString()}` : ''}`;
-export const grantSentence = (grant, names) => `${capital(someone(names, grant.issuer))} let ${audience(grant, names)} ${allowance(grant)}.`;
+export const grantSentence = (grant, names) => `${subject(names, grant.issuer)} let ${audience(grant, names)} ${allowance(grant)}.`;
 
 const states = {
   unsent: ['warn', 'Not saved', 'What you typed is only in this tab.'],
