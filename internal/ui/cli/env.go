@@ -11,7 +11,6 @@ import (
 	"golang.org/x/term"
 
 	"harborline/client"
-	"harborline/internal/ui/apijson"
 )
 
 // env is a command's way to its home and to the user.
@@ -55,7 +54,7 @@ func (e *env) result(value any, text func()) error {
 		text()
 		return e.writeErr
 	}
-	encoded, err := apijson.Marshal(value)
+	encoded, err := marshal(value)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/ui/apijson"
 )
 
 func TestListedFieldsAreThereWhenTheyAreEmpty(t *testing.T) {
@@ -21,10 +20,11 @@ func TestListedFieldsAreThereWhenTheyAreEmpty(t *testing.T) {
 		"device list": client.Device{}, "device retire": client.Retirement{}, "space list": client.Space{}, "invite create": client.Invitation{},
 		"invite list": client.Invitation{}, "source invite": client.Invitation{}, "grants": client.Grant{}, "publish create": published,
 		"follow start": client.Followed{}, "follow list": client.Followed{}, "host list": client.Host{},
+		"shares": []client.Share{{}}, "access-log": []client.AccessChange{{}}, "log": []client.Version{{}}, "revoke": client.Revocation{}, "publish withdraw": withdrawal{},
 		"search": client.SearchResult{Hits: []client.Hit{{}}},
 	} {
 		row := regexp.MustCompile("(?m)^\\| `" + command + "`[^|]*\\| `([^`]+)`").FindSubmatch(page)
-		answer, err := apijson.Marshal(empty)
+		answer, err := marshal(empty)
 		if row == nil || err != nil {
 			t.Fatalf("%s has the row %q: %v", command, row, err)
 		}

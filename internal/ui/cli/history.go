@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/ui/apijson"
 )
 
 type logCmd struct {
@@ -42,7 +41,7 @@ type jsonPages[Entry any] struct {
 }
 
 func (p *jsonPages[Entry]) add(page []Entry) error {
-	encoded, err := apijson.Marshal(page)
+	encoded, err := marshal(page)
 	if err == nil && len(page) > 0 {
 		p.write(cmp.Or(when(p.begun, ","), "[") + string(printableJSON(encoded[1:len(encoded)-1])))
 		p.begun = true

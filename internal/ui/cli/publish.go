@@ -85,7 +85,7 @@ func (p publishWithdrawCmd) Run(ctx context.Context, e *env, c *client.Client) e
 	if !stands(err) {
 		return err
 	}
-	return cmp.Or(e.result(w, func() {
+	return cmp.Or(e.result(withdrawal{w, w.Takedown}, func() {
 		if w.Takedown != nil && w.Takedown.Confirmed {
 			e.say("Withdrew %s, and most hosts have confirmed it. Copies that readers saved cannot be taken back.", w.Path)
 		} else {
