@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/note"
 	"harborline/tools/testnet"
 )
 
@@ -49,13 +50,7 @@ func TestRepeatingAnImportUndoesNoColleaguesChange(t *testing.T) {
 // importNotes imports one file as news:notes, and reports whether it was taken.
 func (c *colleagues) importNotes(t *testing.T, text string, dated time.Time) bool {
 	t.Helper()
-	out, err := c.ana.Import(t.Context(), "news", func(yield func(client.File, error) bool) {
-		yield(client.File{Path: "notes", Time: dated, Size: int64(len(text)), Content: strings.NewReader(text)}, nil)
-	}, client.WriteOptions{})
-	if len(out.LeftOut)+len(out.Documents) != 1 || (err == nil) != (len(out.LeftOut) == 0) {
-		t.Fatalf("the import gives %+v: %v", out, err)
-	}
-	return err == nil
+	return importAs(t, c.ana, "news:notes", text, dated)
 }
 
 func TestRepeatingAnImportBringsNothingBack(t *testing.T) {
@@ -115,6 +110,98 @@ func TestRepeatingAnImportBringsNothingBack(t *testing.T) {
 				t.Error("a file that was put by itself is still left out")
 			}
 		})
+	}
+}
+
+func TestAnImportBringsNothingBackThatAColleagueImportedAndErased(t *testing.T) {
+	const named, redacted = "The source is Bob.", "The source is X."
+	dated, future := time.Date(2020, 1, 1, 0, 0, 0, 123, time.UTC), time.Date(2120, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, whole := range map[string]bool{"a version": false, "a document": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.importNotes(t, named, dated)
+			erased, again := must(n.ana.Stat(t.Context(), testnet.Doc("news:notes")))(t).Version, future
+			if n.ana.Write("news:notes", redacted, client.Saved); whole {
+				erased, again = "", dated
+			}
+			n.ben.AwaitText("news:notes", redacted)
+			at := located(t, n.ben, "news:notes")
+			must(n.ana.Erase(t.Context(), eraseOf("news:notes", erased)))(t)
+			n.ana.Write("news:later", "It follows the erasure.", client.Saved)
+			n.ben.AwaitText("news:later", "It follows the erasure.")
+			until(t, "the erasure and its note", func() bool {
+				notes, _ := n.ben.Running.Documents.Vault.Notes(at.Scope, note.ErasedFiles{}.Topic())
+				return n.ben.Running.Documents.Node.Eraser.ErasedIn(at.Scope.Space, at.Scope.ID)[at.Resource] && (!whole || len(notes) > 0)
+			})
+			n.ana, n.ben = n.ben, n.ana
+			for range 2 {
+				if n.importNotes(t, named, again) {
+					t.Fatal("the erased text was taken")
+				}
+			}
+			n.ana.Write("news:notes", "Put by itself.", client.Saved)
+			if !n.importNotes(t, "Put by itself.", future) || !n.importNotes(t, "And changed.", future) {
+				t.Error("the name stays closed to imports")
+			}
+		})
+	}
+}
+
+// importAs imports one file, and reports whether it was taken.
+func importAs(t *testing.T, p *testnet.Peer, doc, text string, dated time.Time) bool {
+	t.Helper()
+	at := testnet.Doc(doc)
+	out, err := p.Import(t.Context(), at.Scope, func(yield func(client.File, error) bool) {
+		yield(client.File{Path: at.Path, Time: dated, Size: int64(len(text)), Content: strings.NewReader(text)}, nil)
+	}, client.WriteOptions{Consent: client.Consent{Confirmed: true}})
+	if len(out.LeftOut)+len(out.Documents) != 1 || (err == nil) != (len(out.LeftOut) == 0) {
+		t.Fatalf("the import gives %+v: %v", out, err)
+	}
+	return err == nil
+}
+
+func TestAnImportAtADocumentsNewPlaceUndoesNothing(t *testing.T) {
+	const named, redacted = "The source is Bob.", "The source is X."
+	longAgo, future := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2120, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct {
+		to, file string
+		dated    time.Time
+		erased   bool
+	}{
+		"moved":                    {to: "news/probe:notes", file: named, dated: future},
+		"moved, and touched up":    {to: "news/probe:notes", file: named + "\n", dated: longAgo},
+		"renamed":                  {to: "news:done", file: named, dated: future},
+		"renamed, and then erased": {to: "news:done", file: named, dated: future, erased: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newColleagues(t), t.Context()
+			must(n.ana.CreateGroup(ctx, "news/probe"))(t)
+			n.importNotes(t, named, longAgo)
+			n.ana.Write("news:notes", redacted, client.Saved)
+			must(n.ana.Move(ctx, testnet.Doc("news:notes"), testnet.Doc(c.to), client.WriteOptions{}))(t)
+			if c.erased {
+				must(n.ana.Erase(ctx, eraseOf(c.to, "")))(t)
+			}
+			if importAs(t, n.ana, c.to, c.file, c.dated) {
+				t.Error("the old file was taken")
+			}
+			if !importAs(t, n.ana, c.to, "Later work.", future) {
+				t.Error("later work was left out")
+			}
+		})
+	}
+}
+
+func TestAnImportUndoesNoEditOfAGuest(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	s.editor.Write(storyDoc, "Ines told us so.\n", client.Saved)
+	s.gus.AwaitText(s.copy, "Ines told us so.\n")
+	touched := time.Now()
+	s.gus.Write(s.copy, "A clerk told us so.\n", client.Saved)
+	s.editor.AwaitText(storyDoc, "A clerk told us so.\n")
+	if importAs(t, s.editor, storyDoc, "Ines told us so today.\n", touched) {
+		t.Error("a file from before the guest's edit was taken")
 	}
 }
 

@@ -6,3 +6,4 @@
 - **Fix.** `recover`, `device link`, the web app and the manual name what does not come along, and `source list` says where the others are. Deleted spaces are not listed.
 - **Test.** `TestARecoveryListsNoDeletedSpace`, `TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired`.
 - **Cost.** Follows are named, not brought.
+- **What is left.** `e2e/known/follows_stay_behind.py`. Bringing them was not tried. They would share the person's list, whose 1 MiB recovery needs for spaces, and would make each device dial hosts that its user had only followed from another.

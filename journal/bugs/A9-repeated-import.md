@@ -9,5 +9,12 @@
   Another then showed that an old file overwrote a document that a colleague had renamed into its name. So the rename that first gives a document the name does count, and a file is compared with the name's earlier documents even while another has it.
 - **Test.** `TestRepeatingAnImportUndoesNoColleaguesChange`, `TestRepeatingAnImportBringsNothingBack`, `TestAColleaguesRenameKeepsNoEditOutOfAnImport`, `TestRepeatingAnImportOverwritesNoDocumentThatHasTakenTheName`.
 - **Cost.** An import reads the history of each document that exists already, and rewrites `imported.json`. A clock that is ahead can have a good file left out, and so can a fingerprint that matches by chance. To import a deleted directory anew, its files need new dates or another path.
-- **What is left.** A device that has no note of a file cannot know that it was erased or renamed: another imported it, an earlier release did, or the peer was killed during that import.
-  Leaving out every new file that is dated before some erasure in the scope would refuse most old archives.
+- **More of the kind,** from model testers. The notes were by name and scope, so renaming or moving the folder hid them. A guest's edit is signed by the device that passes it on, and counted as that device's own, in synced folders too.
+  A device with no note brought back what was erased, and so did `folder add` of an imported directory.
+  Contents are now looked up under any name, and a guest's edit and a move count as someone else's change. With no note, a document that has lost a version to an erasure is not replaced.
+  Whoever erases a document notes a fingerprint of its files' sizes and dates in the scope (`note/erased.go`).
+  The tests are `TestAnImportAtADocumentsNewPlaceUndoesNothing`, `TestAnImportUndoesNoEditOfAGuest`, `TestAnImportBringsNothingBackThatAColleagueImportedAndErased`,
+  `TestAFileThatBringsBackWhatAGuestTookOutIsHeld` and `TestAnImportedDirectoryThatBecomesAFolderBringsNothingErasedBack`. It costs one small note for each erased file, and more files that have to be put by themselves.
+- **What is left.** A copy with other dates, on a device that never imported the file (`e2e/known/import_of_a_copy_revives_erased.py`). Only its name or its words could tell it,
+  and a shared fingerprint of those would let every later reader test guesses at what was erased. Leaving out every new file that is dated before some erasure would refuse most old archives, and the rest of an import that was cut short.
+  Nor is a file known at its folder's new scope if its document ended before the move. That looks just like an import that went to the wrong scope, was erased there, and is repeated in the right one.

@@ -10,6 +10,8 @@
 Checking out an older commit in which the marker was committed is a backup byte for byte, so only git can tell them apart (`folder/checkout.go`). Its index must have the marker's time, and its log a checkout or a reset that ended just then. The index alone was tried and undone:
 a model tester showed that `git status`, which a shell's prompt runs, records the same times, and a real backup then undid a redaction for everyone.
 `git restore .` leaves no line in that log, and a checkout that takes over two seconds leaves it too late. Both are still taken for a backup, which destroys nothing.
+The files' times of birth were measured as further evidence, since git locks its index before it writes and `git status` only after a copy. In 81 of 100 restores the index and the marker were born in one tick of the clock, which proves no order.
+No copy tied with the `git status` after it in 100 runs, but on a coarser clock one can, and would then undo a redaction. A prompt's `git status` can also replace the index before it is read. So that rule was not adopted.
 A backup without its marker is, byte for byte and date for date, what an edit back to the earlier text leaves, so no rule can tell those.
 
 **Test.** `TestASearchAndReplaceOverAFolderIsNoBackup`, `TestAFileThatBringsBackWhatAColleagueTookOutIsHeld`, `TestACheckoutThatBringsAnOlderMarkerIsAnEdit`, `TestABackupUndoesNothingThoughGitLooksAtIt`.

@@ -41,11 +41,10 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	if err := s.Arrival.AwaitDocuments(ctx, in, unknown); err != nil {
 		return schema.Imported{}, err
 	}
-	_, earlier, err := s.loadImports(in.ID)
+	judge, err := s.newImportJudge(in)
 	if err != nil {
 		return schema.Imported{}, err
 	}
-	judge := importJudge{s, in, earlier, s.Node.Eraser.ErasedIn(in.Space, in.ID)}
 	var (
 		mu       sync.Mutex
 		versions []item.ID

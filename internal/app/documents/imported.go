@@ -3,6 +3,7 @@ package documents
 import (
 	"bytes"
 	"encoding/gob"
+	"iter"
 	"maps"
 	"slices"
 
@@ -46,16 +47,57 @@ func (all imports) add(file importedFile) {
 	all[file.name] = docs
 }
 
+func (all imports) documents() iter.Seq[imported] {
+	return func(yield func(imported) bool) {
+		for _, docs := range all {
+			for _, doc := range docs {
+				if !yield(doc) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // importsFile can be large. So each scope's imports are packed, and it is read only for an import.
 type importsFile = home.File[map[authority.ScopeID][]byte]
 
 func (s *Service) loadImports(scope authority.ScopeID) (*importsFile, imports, error) {
-	all := imports{}
 	file, err := home.Load[map[authority.ScopeID][]byte](s.Home, "imported.json")
-	if err == nil && file.Get()[scope] != nil {
-		err = gob.NewDecoder(bytes.NewReader(file.Get()[scope])).Decode(&all)
+	if err != nil {
+		return nil, nil, err
 	}
+	all, err := unpackImports(file.Get()[scope])
 	return file, all, err
+}
+
+func unpackImports(packed []byte) (imports, error) {
+	all := imports{}
+	if packed == nil {
+		return all, nil
+	}
+	err := gob.NewDecoder(bytes.NewReader(packed)).Decode(&all)
+	return all, err
+}
+
+// contentsOutside returns the contents that were imported into all scopes but one.
+func contentsOutside(file *importsFile, scope authority.ScopeID) (map[fingerprint]bool, error) {
+	contents := map[fingerprint]bool{}
+	for other, packed := range file.Get() {
+		if other == scope {
+			continue
+		}
+		all, err := unpackImports(packed)
+		if err != nil {
+			return nil, err
+		}
+		for doc := range all.documents() {
+			for _, content := range doc.Contents {
+				contents[content] = true
+			}
+		}
+	}
+	return contents, nil
 }
 
 func (s *Service) rememberImport(scope authority.ScopeID, files []importedFile) error {

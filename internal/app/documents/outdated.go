@@ -3,10 +3,12 @@ package documents
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"harborline/internal/app/note"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -14,10 +16,12 @@ import (
 
 // Repeating an import must not undo what has happened to its documents. A file is left out if:
 //
-//  1. It would replace a text, and this device last imported these very bytes there.
-//  2. It would replace a text that another device has changed, and equals a version from before that or is dated before it.
+//  1. It would replace a text, and this device last imported these very bytes into that document, or anywhere else if the document was moved here.
+//  2. It would replace a text that someone else has changed or that was moved here, and equals a version from before that or is dated before it.
 //  3. It equals a version of a document that has left its name, unless the name is free, and that was all this device's work and before the file's date.
-//  4. This device imported it, and that version may have been erased. If the whole document was, the name is enough.
+//  4. This device imported it under any name, and that version may have been erased. If the whole document was, the name is enough.
+//  5. This device has never imported a file of that name, and a document that has or had the name has lost a version to an erasure.
+//  6. It has the size and the date of a file whose document has been erased.
 const (
 	replacesLater = "its document has been changed since. To replace that text, put this file by itself"
 	revivesGone   = "its document has since been deleted, moved or renamed. To add it again, put this file by itself"
@@ -39,6 +43,49 @@ type importJudge struct {
 	earlier imports
 	// erased has the documents that have been erased, wholly or in part.
 	erased map[item.ResourceID]bool
+	// erasedContents are the contents that were imported into those, and erasedFiles is what their erasers have noted.
+	erasedContents map[fingerprint]bool
+	erasedFiles    map[note.FileStamp]bool
+	// latest has the last content that was imported into a document under each of its names.
+	latest map[importedContent]bool
+	// elsewhere returns the contents that were imported into other scopes.
+	elsewhere func() (map[fingerprint]bool, error)
+}
+
+type importedContent struct {
+	resource item.ResourceID
+	content  fingerprint
+}
+
+func (s *Service) newImportJudge(in vault.Scope) (importJudge, error) {
+	file, earlier, err := s.loadImports(in.ID)
+	j := importJudge{
+		Service: s, in: in, earlier: earlier, erased: s.Node.Eraser.ErasedIn(in.Space, in.ID),
+		erasedContents: map[fingerprint]bool{}, latest: map[importedContent]bool{},
+		elsewhere: sync.OnceValues(func() (map[fingerprint]bool, error) { return contentsOutside(file, in.ID) }),
+	}
+	for doc := range earlier.documents() {
+		for nth, content := range doc.Contents {
+			if j.erased[doc.Resource] {
+				j.erasedContents[content] = true
+			} else if nth == 0 {
+				j.latest[importedContent{doc.Resource, content}] = true
+			}
+		}
+	}
+	if err == nil && len(j.erased) > 0 {
+		j.erasedFiles, err = note.ErasedStamps(s.Vault, in)
+	}
+	return j, err
+}
+
+// mayBeErased is rules 4 to 6. Namesakes are the documents that have or had the file's name.
+func (j importJudge) mayBeErased(file candidate, listed bool, namesakes []item.ResourceID) bool {
+	noted := j.earlier[nameprint(file.path)]
+	return file.size > 0 && j.erasedContents[fingerprint(file.hash)] ||
+		!listed && slices.ContainsFunc(noted, func(doc imported) bool { return j.Node.Eraser.WasErased(j.in.Space, j.in.ID, doc.Resource) }) ||
+		len(noted) == 0 && slices.ContainsFunc(namesakes, func(resource item.ResourceID) bool { return j.erased[resource] }) ||
+		j.erasedFiles[note.StampOf(file.size, file.dated)]
 }
 
 // whyLeftOut returns the reason to leave a file out, or "". It would be a version of over, or with zero a new document.
@@ -50,13 +97,13 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 		}
 	}
 	former := j.Vault.Namesakes(j.in, file.path)
+	if j.mayBeErased(file, listed, former) {
+		return revivesErased, nil
+	} else if j.latest[importedContent{over, fingerprint(file.hash)}] {
+		return replacesLater, nil
+	}
 	for _, doc := range j.earlier[nameprint(file.path)] {
-		switch nth := slices.Index(doc.Contents, fingerprint(file.hash)); {
-		case nth >= 0 && j.erased[doc.Resource], !listed && j.Node.Eraser.WasErased(j.in.Space, j.in.ID, doc.Resource):
-			return revivesErased, nil
-		case nth == 0 && doc.Resource == over:
-			return replacesLater, nil
-		case !slices.Contains(former, doc.Resource):
+		if !slices.Contains(former, doc.Resource) {
 			former = append(former, doc.Resource)
 		}
 	}
@@ -73,8 +120,20 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 	log, err := j.Vault.Log(j.in, over)
 	if i := j.lastChangeElsewhere(file, over, log); i >= 0 && (!file.dated.IsZero() && file.dated.Before(log[i].Written) || j.isAmong(file, over, log[:i])) {
 		return replacesLater, nil
+	} else if err != nil || !j.beganElsewhere(file, over, log) {
+		return "", err
+	}
+	contents, err := j.elsewhere()
+	if contents[fingerprint(file.hash)] {
+		return replacesLater, nil
 	}
 	return "", err
+}
+
+// beganElsewhere reports whether a document was moved here, and has had no import from this device since.
+func (j importJudge) beganElsewhere(file candidate, resource item.ResourceID, log []vault.Revision) bool {
+	return slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Action == document.MovedHere }) &&
+		!slices.ContainsFunc(j.earlier[nameprint(file.path)], func(doc imported) bool { return doc.Resource == resource })
 }
 
 // bringsBack is rule 3.
@@ -95,10 +154,11 @@ func (j importJudge) bringsBack(file candidate, resource item.ResourceID, nameTa
 }
 
 // lastChangeElsewhere finds the last version by another device that did more than rename, or that first gave the document a file's name. With none it returns -1.
+// A guest's edit is signed by the device that passed it on, and a moved text by its mover, so those count whoever signed them.
 func (j importJudge) lastChangeElsewhere(file candidate, resource item.ResourceID, log []vault.Revision) int {
 	named := slices.IndexFunc(log, func(r vault.Revision) bool { return r.Path == file.path && !r.SetAside })
 	for i, r := range slices.Backward(log) {
-		if r.Author != j.Device.ID() && !r.SetAside && (i == named || !j.onlyRenames(resource, r)) {
+		if (r.Author != j.Device.ID() || r.Action == document.Mirrored || r.Action == document.MovedHere) && !r.SetAside && (i == named || !j.onlyRenames(resource, r)) {
 			return i
 		}
 	}

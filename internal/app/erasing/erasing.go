@@ -221,6 +221,7 @@ func (j *job) destroy(at locate.Document) error {
 	} else if err := j.eraseMargin(at); err != nil {
 		return err
 	}
+	j.Life.LogFailure("noting an erased document's files", j.noteFiles(at)) // That must not hold up an erasure.
 	erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
 	return j.note(at.Scope, erasures, err)
 }

@@ -98,7 +98,7 @@ func (f *folder) othersChanged(back reversal, now item.ID) bool {
 // A step that the history no longer has may have been anything.
 func (f *folder) othersSince(back reversal, now item.ID, counts func(version, parent item.ID) bool) (found bool) {
 	ancestry.Of(&f.node().Reader, f.scope.Space, back.Resource).Walk([]item.ID{now}, []item.ID{back.Version}, func(r replicate.Revision) ancestry.Next {
-		if found = r.AfterGap || r.Author != f.device() && slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return counts(r.ID, parent) }); found {
+		if found = r.AfterGap || !f.wrote(back.Resource, r) && slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return counts(r.ID, parent) }); found {
 			return ancestry.Stop
 		}
 		return ancestry.Follow
@@ -106,12 +106,21 @@ func (f *folder) othersSince(back reversal, now item.ID, counts func(version, pa
 	return found
 }
 
+// wrote reports whether a version is known to be this device's own work, and not a guest's edit that it passed on.
+func (f *folder) wrote(resource item.ResourceID, r replicate.Revision) bool {
+	if r.Author != f.device() {
+		return false
+	}
+	entry, err := f.vault().Stat(f.scope, resource, r.ID)
+	return err == nil && entry.Action != document.Mirrored
+}
+
 // findTakenAway returns the version that had a new file's name and bytes, if another device has since deleted its document,
 // or renamed and changed it. There is none if the folder still has those bytes, as it has a template's.
 func (f *folder) findTakenAway(u *upload) *reversal {
 	for _, doc := range f.index.whoHad(u.sum, f.scope) {
 		now, err := f.vault().Stat(f.scope, doc.Resource, item.ID{})
-		if err != nil || now.Author == f.device() || now.Action == document.MovedAway {
+		if err != nil || now.Author == f.device() && now.Action != document.Mirrored || now.Action == document.MovedAway {
 			continue
 		}
 		log, _ := f.vault().Log(f.scope, doc.Resource) // what cannot be read was not this file

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -22,7 +23,7 @@ import (
 //     so it is if any document has moved away, since the file may have been renamed meanwhile.
 //
 // A directory that this device has not synced with the scope may be a copy of one that was, if it has any name that the scope
-// has had. Its strays are held and never removed. With no such name they are all new.
+// has had. Its strays are held and never removed. With no such name they are all new, but for one with the size and date of an erased file.
 
 // gap is a loss of track, until all its strays have been looked at.
 type gap struct {
@@ -50,6 +51,8 @@ type past struct {
 	// paths has the documents that have ever had each path.
 	paths  map[key][]item.ResourceID
 	erased bool
+	// erasedFiles is what the erasers have noted. It is nil if that cannot be read.
+	erasedFiles map[note.FileStamp]bool
 	// moved is set if some document has moved away, or has ended in a way that this device may not read.
 	moved bool
 	// shared is set if some stray has one of the paths.
@@ -95,6 +98,11 @@ func (f *folder) loadPast() {
 		moved[i] = err != nil && len(docs[i].Heads) > 0 || now.Action == document.MovedAway
 	})
 	f.past = &past{paths: map[key][]item.ResourceID{}, erased: len(f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)) > 0, moved: slices.Contains(moved, true)}
+	if f.past.erased {
+		if stamps, err := note.ErasedStamps(f.vault(), f.scope); err == nil {
+			f.past.erasedFiles = stamps
+		}
+	}
 	for i, doc := range docs {
 		for k := range paths[i] {
 			f.past.paths[k] = append(f.past.paths[k], doc.Resource)
@@ -116,6 +124,9 @@ func (f *folder) judgeStrays(batch []*upload) {
 	await.Range(len(batch), workers, func(i int) {
 		u := batch[i]
 		if f.Gap.Foreign && !f.past.shared && !f.Gap.Barred {
+			if f.past.erased && (f.past.erasedFiles == nil || f.past.erasedFiles[note.StampOf(u.stamp.Size, time.Unix(0, u.stamp.Modified))]) {
+				u.err = errMayBeErased
+			}
 			return
 		}
 		for _, resource := range f.past.paths[u.key] {

@@ -2,13 +2,16 @@ package folder_test
 
 import (
 	"maps"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/tools/testnet"
 )
 
 func TestAFolderThatHasLostTrackBringsNothingBack(t *testing.T) {
@@ -119,4 +122,17 @@ func TestAFolderWithAFailedFileIsNotInSync(t *testing.T) {
 	bob.awaitState(client.FolderIncomplete)
 	bob.onIO(nil)
 	settle(files{"a": "1", "b": "2"}, ann, bob)
+}
+
+func TestAnImportedDirectoryThatBecomesAFolderBringsNothingErasedBack(t *testing.T) {
+	const tip = "Robin told us."
+	n, ctx := newNewsroom(t), t.Context()
+	bob := n.member("Bob", client.Write, false)
+	bob.save(files{"tip": tip, "new": "Never sent."})
+	must(bob.Import(ctx, "news", func(yield func(client.File, error) bool) {
+		yield(client.File{Path: "tip", Time: must(os.Stat(bob.path("tip"))).ModTime(), Size: int64(len(tip)), Content: strings.NewReader(tip)}, nil)
+	}, client.WriteOptions{}))
+	must(bob.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("news:tip")}))
+	bob.add("news").awaitProblem(client.ProblemHeld, "tip")
+	n.ann.awaitFiles(files{"new": "Never sent."})
 }

@@ -8,6 +8,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/tools/testnet"
 )
 
 func TestASearchAndReplaceOverAFolderIsNoBackup(t *testing.T) {
@@ -93,6 +94,22 @@ func TestAFileThatBringsBackWhatAColleagueTookOutIsHeld(t *testing.T) {
 			settle(files{"story": then(ann)}, ann, bob)
 		})
 	}
+}
+
+func TestAFileThatBringsBackWhatAGuestTookOutIsHeld(t *testing.T) {
+	const named, redacted = "Robin told us.", "A clerk told us."
+	n, ctx := newNewsroom(t), t.Context()
+	ann, gil := n.ann, testnet.Device(t, "Gil", n.host)
+	ann.save(files{"story": named})
+	ann.AwaitText("news:story", named)
+	shared := must(ann.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc("news:story"), Who: gil.Self.Card, Level: client.Write}))
+	must(gil.Join(ctx, shared.Link))
+	gil.AwaitText(shared.Group+":story", named)
+	gil.Write(shared.Group+":story", redacted, client.Saved)
+	settle(files{"story": redacted}, ann)
+	ann.save(files{"story": named})
+	ann.awaitProblem(client.ProblemHeld, "story")
+	ann.AwaitText("news:story", redacted)
 }
 
 func TestTakingBackYourOwnEditsAndADeletionAtOnceIsNoBackup(t *testing.T) {
