@@ -292,6 +292,15 @@ func (g *Graph) EverOwned(id identity.PersonID) bool {
 	return g.people[id] != nil && len(g.people[id].seats) > 0
 }
 
+// OwnedWith reports whether a person is an owner, or was one until successions that had all seen a record.
+func (g *Graph) OwnedWith(id identity.PersonID, record RecordID) bool {
+	unaware := func(c *cut) bool { return !g.Covers([]RecordID{c.record.id}, record) }
+	return slices.Contains(g.owners, id) || g.people[id] != nil && slices.ContainsFunc(g.people[id].seats, func(s *seat) bool {
+		ends := slices.Collect(s.cuts)
+		return len(ends) > 0 && !slices.ContainsFunc(ends, unaware) && !slices.ContainsFunc(s.enders, func(t *term) bool { return !t.lineage.has(s.term.index) })
+	})
+}
+
 // OwnerAt reports whether a peer that held exactly the past of heads would have found a device to be an owner's.
 func (g *Graph) OwnerAt(id identity.DeviceID, heads []RecordID) bool {
 	past, held := g.viewOf(heads)

@@ -29,9 +29,10 @@ func (ps *pendingRecords) overridesOf(ids []authority.RecordID) []protocol.Overr
 }
 
 // takeOverride keeps an override, since it stands in for votes and is passed on like them.
+// A former owner's counts for a change that their successors took over.
 func (ps *pendingRecords) takeOverride(o protocol.Override) {
 	s := ps.space
-	if !s.graph.Has(o.Record) || !slices.Contains(s.graph.Owners(), o.Owner) ||
+	if !s.graph.Has(o.Record) || !s.graph.OwnedWith(o.Owner, o.Record) ||
 		!identity.Verify(identity.DeviceID(o.Owner), overrideDomain, o.Record[:], o.Signature) {
 		return
 	}

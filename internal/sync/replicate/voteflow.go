@@ -67,7 +67,7 @@ func (f *voteFlow) collect() {
 	if c.membership != authority.Member || !c.records.allSent() {
 		return
 	}
-	if c.host && !s.host {
+	if !s.host && (c.host || len(s.graph.Hosts()) == 0 && s.graph.IsOwner(c.link.peer)) {
 		f.bring()
 	}
 	if f.wanted {
@@ -75,14 +75,18 @@ func (f *voteFlow) collect() {
 	}
 }
 
-// bring gives a host, unasked, this device's own vote and those that it carries.
+// bring gives a host, unasked, this device's own vote and those that it carries. While there is no host,
+// the former hosts' go to the owners' devices, one of which will appoint the next.
 func (f *voteFlow) bring() {
-	s := f.channel.space
+	s, toHost := f.channel.space, f.channel.host
 	var list []*votes.Vote
 	for _, voter := range s.voting.book.Voters() {
 		v := s.voting.book.Latest(voter)
-		former := s.voting.carriesFormer && slices.Contains(s.graph.FormerHosts(), voter)
-		if v.Serial > f.has[voter] && (voter == s.n.self || former || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
+		if v.Serial <= f.has[voter] {
+			continue
+		}
+		former := (s.voting.carriesFormer || s.voting.wasLeftWithoutHosts()) && slices.Contains(s.graph.FormerHosts(), voter)
+		if former || toHost && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
 			put(&f.has, voter, v.Serial)
 			list = append(list, v)
 		}

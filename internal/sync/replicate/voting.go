@@ -109,6 +109,12 @@ func (vo *voting) awaitsLastVoteOf(c *channel) bool {
 		slices.ContainsFunc(c.records.removal, func(id authority.RecordID) bool { return v == nil || !v.Covers(vo.space.graph, id) })
 }
 
+// wasLeftWithoutHosts reports whether the space has ever lost all its hosts, so that only devices could pass their votes on.
+func (vo *voting) wasLeftWithoutHosts() bool {
+	terms := vo.past.terms
+	return len(terms) > 0 && (len(vo.past.hosts) == 0 || slices.ContainsFunc(terms[1:], func(t votes.Term) bool { return len(t.Hosts) == 0 }))
+}
+
 // recheck follows a change that may call for a new vote.
 func (vo *voting) recheck() {
 	vo.due = true
@@ -267,6 +273,20 @@ func (vo *voting) knownToBeOut(p *pending) []identity.DeviceID {
 		return nil
 	}
 	return change.Removed
+}
+
+// resignedAcross returns the changing voters on a record that resigned without having seen it, and so are never asked about it.
+// A resignation has all that its host had confirmed, if that has voted for it with a disk that has forgotten nothing, and whoever
+// hears from the host afterwards needs a majority without it too. So the record needs only a majority of the others.
+func (vo *voting) resignedAcross(id authority.RecordID, voters freshness.Voters) []identity.DeviceID {
+	g := vo.space.graph
+	return slices.DeleteFunc(slices.Clone(voters.Changing), func(host identity.DeviceID) bool {
+		removal := g.Removal(host)
+		unresigned := func(cut authority.RecordID) bool {
+			return g.Record(cut).Signer() != host || g.Record(cut).ByHosts() || !slices.Contains(vo.book.Supporters(g, cut), host)
+		}
+		return len(removal) == 0 || g.Covers(removal, id) || slices.ContainsFunc(removal, unresigned) || vo.book.Latest(host).Among == votes.UnknownHosts
+	})
 }
 
 // lacksVotes reports whether this node waits for something that only votes can settle.
