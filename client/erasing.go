@@ -45,6 +45,8 @@ type (
 	Erasure = schema.Erasure
 	// ListedErasure is [schema.ListedErasure].
 	ListedErasure = schema.ListedErasure
+	// UndeletedGroup is [schema.UndeletedGroup].
+	UndeletedGroup = schema.UndeletedGroup
 )
 
 // EventErased is [schema.EventErased].

@@ -78,3 +78,9 @@ type Retention struct {
 	// Days is zero if it is kept for good.
 	Days int `json:"days"`
 }
+
+// UndeletedGroup is a group that was made apart from the deletion of what it is in. An owner can delete it by its ID.
+type UndeletedGroup struct {
+	Scope string `json:"scope"`
+	Path  string `json:"path"`
+}

@@ -80,6 +80,8 @@ type SpaceStatus struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// Unerased names the documents, as SCOPE:PATH, that still have a text which was erased where they were moved from or to.
 	Unerased []string `json:"unerased,omitempty"`
+	// Undeleted are the groups that still have documents, since the deletion of the space or of a group above them did not know of them.
+	Undeleted []UndeletedGroup `json:"undeleted,omitempty"`
 	// Problems are conditions that need a person's attention, in words.
 	Problems []string `json:"problems,omitempty"`
 }

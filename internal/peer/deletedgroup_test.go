@@ -50,3 +50,34 @@ func TestAGrantThatCrossedItsGroupsDeletionIsEnded(t *testing.T) {
 	d.ana.Start().AwaitText(style+":guide", "after")
 	awaitAnswer(t, d.ana, d.ben.Self.Person, style, false)
 }
+
+func TestAGroupThatCrossedADeletionAboveItIsNamedUntilItIsDeleted(t *testing.T) {
+	for _, deleted := range []string{"news", "news/desk"} {
+		t.Run(deleted, func(t *testing.T) {
+			c, ctx := newColleagues(t), t.Context()
+			c.withGroups("desk")
+			must(c.ana.Grant(ctx, client.GrantRequest{Who: c.ben.Self.Card, Scope: "news", Level: client.Admin}))(t)
+			c.ana.Write("news/desk:later.md", "It follows the grant.", client.Saved)
+			c.ben.AwaitText("news/desk:later.md", "It follows the grant.")
+			var probe string
+			c.apart(func() { must(c.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: deleted, Waiting: patiently}))(t) }, func() {
+				probe = must(c.ben.CreateGroup(ctx, "news/desk/probe"))(t).Scope
+				c.ben.Write(probe+":tip.md", "Ines knows.", client.Local)
+			})
+			awaitNamed := func(want ...string) {
+				c.ana.AwaitStatus("to name the groups that stay", func(s client.Status) bool {
+					var got []string
+					for _, space := range s.Spaces {
+						for _, group := range space.Undeleted {
+							got = append(got, group.Scope)
+						}
+					}
+					return slices.Equal(got, want)
+				})
+			}
+			awaitNamed(probe)
+			must(c.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: probe, Waiting: patiently}))(t)
+			awaitNamed()
+		})
+	}
+}

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"strings"
@@ -10,7 +11,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/moves"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
 	"harborline/internal/peer"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -301,6 +305,57 @@ func TestTheNextStartFinishesAMoveThatWasOnlyPlannedAndCopied(t *testing.T) {
 	c.ana.Start()
 	c.awaitPaths(c.ben, "news", "story.md")
 	c.awaitPaths(c.ana, "archive", "one.md", "welcome")
+}
+
+func TestTheNextStartFinishesAMoveWhoseCopyWasRenamed(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("old")
+	documents, old, story := c.ana.Running.Documents, must(c.ana.Running.Names.Scope("news/old"))(t), located(t, c.ana, "news:story.md")
+	must(documents.Moves().Announce(ctx, moves.Plan{From: story.Doc(), To: old, Path: "story.md"}))(t)
+	if _, _, err := documents.Vault.Copy(ctx, story.Scope, story.Resource, old, "story.md"); err != nil {
+		t.Fatal(err)
+	}
+	c.ben.AwaitText("news/old:story.md", draft)
+	must(c.ben.Move(ctx, testnet.Doc("news/old:story.md"), testnet.Doc("news/old:final.md"), confirmedAndSaved))(t)
+	c.ana.AwaitText("news/old:final.md", draft)
+	c.ana.Stop()
+	c.ana.Start()
+	c.awaitPaths(c.ben, "news")
+	c.ben.AwaitText("news/old:final.md", draft)
+}
+
+func TestTheNextStartFinishesAMoveWhoseCopyIsPublicOrCleaned(t *testing.T) {
+	const cleaned = "What cleaning left.\n"
+	for name, move := range map[string]struct {
+		to, planned, written string
+	}{
+		"public":             {"news/@public", "", draft},
+		"public and cleaned": {"news/@public", cleaned, cleaned},
+		"cleaned":            {"news/old", cleaned, cleaned},
+		"another text":       {"news/@public", cleaned, "Not the copy.\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newColleagues(t), t.Context()
+			c.withGroups("old")
+			documents, to, story := c.ana.Running.Documents, must(c.ana.Running.Names.Scope(move.to))(t), located(t, c.ana, "news:story.md")
+			plan := moves.Plan{From: story.Doc(), To: to, Path: "story.md", Seen: must(item.ParseID(c.story.Version))(t)}
+			if move.planned != "" {
+				plan.Cleaned = sha256.Sum256([]byte(move.planned))
+			}
+			must(documents.Moves().Announce(ctx, plan))(t)
+			copied := vault.Write{Path: "story.md", New: true, Action: document.MovedHere, Origin: story.Resource}
+			must(documents.Vault.Put(ctx, to, copied, strings.NewReader(move.written)))(t)
+			c.ana.Write("news:later.md", "It follows the copy.", client.Saved)
+			c.ana.Stop()
+			c.ana.Start()
+			until(t, "the plan to be dealt with", func() bool { return !c.ana.Running.Documents.Moving.AnyLeaving(story.Scope) })
+			if name == "another text" {
+				c.awaitPaths(c.ana, "news", "later.md", "story.md")
+			} else {
+				c.awaitPaths(c.ben, "news", "later.md")
+			}
+		})
+	}
 }
 
 func TestErasingNamesACopyThatWasEditedSince(t *testing.T) {

@@ -1,8 +1,10 @@
 package documents
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"io"
 
 	"harborline/internal/app/locate"
@@ -148,7 +150,18 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	done, err := s.Moves().Announce(ctx, moves.Plan{From: at.Doc(), To: to, Path: path})
+	plan := moves.Plan{From: at.Doc(), To: to, Path: path}
+	if passed.Cleaned || to == publication.ScopeOf(to.Space) {
+		plan.Seen = version
+	}
+	if passed.Cleaned { // It is in memory already.
+		cleaned, err := io.ReadAll(passed.Content)
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		plan.Cleaned, passed.Content = sha256.Sum256(cleaned), bytes.NewReader(cleaned)
+	}
+	done, err := s.Moves().Announce(ctx, plan)
 	defer done()
 	if err != nil {
 		return vault.Entry{}, err

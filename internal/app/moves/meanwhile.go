@@ -57,29 +57,44 @@ func (s Service) EndOnto(ctx context.Context, original item.ResourceID, versions
 // Abandoned returns the copy that this device made of a document at a path, if a crash came before the move was stored.
 // Either may have been edited since, so it looks for the version that the copy began as.
 func (s Service) Abandoned(ctx context.Context, from vault.Doc, to vault.Scope, path string) (m Move, copied vault.Entry, found bool) {
-	v := s.Settler.Vault
-	there, err := v.Lookup(to, path)
-	history := s.Settler.Node.Reader.History(to.Space, there.Resource)
-	if err != nil || to == from.Scope || len(history) == 0 || history[0].Author != s.Settler.Device || len(s.Into(there.Resource)) > 0 {
+	there, err := s.Settler.Vault.Lookup(to, path)
+	if err != nil || to == from.Scope {
 		return m, copied, false
+	} else if copied, found = s.begunHere(there); found {
+		m, found = s.moveThatMade(ctx, from, copied, there.Version)
 	}
-	copied, err = v.Stat(to, there.Resource, history[0].ID)
-	original, errOriginal := v.Stat(from.Scope, from.Resource, item.ID{})
-	if err != nil || errOriginal != nil || copied.Action != document.MovedHere || original.Deleted {
-		return m, copied, false
+	return m, copied, found
+}
+
+// begunHere returns the first version of a document, if this device wrote it and no open move accounts for it.
+func (s Service) begunHere(doc vault.Entry) (first vault.Entry, _ bool) {
+	history := s.Settler.Node.Reader.History(doc.Scope.Space, doc.Resource)
+	if len(history) == 0 || history[0].Author != s.Settler.Device || len(s.Into(doc.Resource)) > 0 {
+		return first, false
+	}
+	first, err := s.Settler.Vault.Stat(doc.Scope, doc.Resource, history[0].ID)
+	return first, err == nil
+}
+
+// moveThatMade returns the move of a document that a first version is the exact copy of. current is the copy's latest version.
+func (s Service) moveThatMade(ctx context.Context, from vault.Doc, copied vault.Entry, current item.ID) (Move, bool) {
+	v := s.Settler.Vault
+	original, err := v.Stat(from.Scope, from.Resource, item.ID{})
+	if err != nil || copied.Action != document.MovedHere || original.Deleted {
+		return Move{}, false
 	}
 	// Two documents can begin alike. A copy that names no origin counts only while neither has changed.
 	origin, err := v.Origin(copied)
-	unchanged := there.Version == copied.Version && original.Time.Equal(copied.Time)
+	unchanged := current == copied.Version && original.Time.Equal(copied.Time)
 	if err != nil || origin != from.Resource && (origin != item.ResourceID{} || !unchanged || !s.Settler.SameBytes(ctx, original, copied)) {
-		return m, copied, false
+		return Move{}, false
 	}
 	for _, r := range slices.Backward(s.Settler.Node.Reader.History(from.Scope.Space, from.Resource)) {
 		if source, err := v.Stat(from.Scope, from.Resource, r.ID); err == nil && !r.SetAside && source.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, source, copied) {
-			return Move{From: from, Seen: []item.ID{r.ID}, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version}, copied, true
+			return Move{From: from, Seen: []item.ID{r.ID}, To: vault.Doc{Scope: copied.Scope, Resource: copied.Resource}, Copy: copied.Version}, true
 		}
 	}
-	return m, copied, false
+	return Move{}, false
 }
 
 // Vacate gives an original another name if it has a path, so that a write there begins a new document.

@@ -167,6 +167,10 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if n := len(out.Unerased); n > 0 {
 		problem("%d documents still have a text that was erased where they were moved from or to; see `harborline erasures %.12s`", n, space)
 	}
+	out.Undeleted = leftovers.Finder{Catalog: r.Catalog}.Groups(space)
+	if n := len(out.Undeleted); n > 0 {
+		problem("%d groups still have documents, though what they are in was deleted; see `harborline erasures %.12s`", n, space)
+	}
 	if status.Problem != nil {
 		problem("%v", status.Problem)
 	}

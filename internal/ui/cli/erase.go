@@ -148,7 +148,7 @@ func (x erasuresCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	unerased, err := unerasedIn(ctx, c, x.Space)
+	space, err := statusOfSpace(ctx, c, x.Space)
 	if err != nil {
 		return err
 	}
@@ -156,24 +156,27 @@ func (x erasuresCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		table(e, erasures, "You have erased nothing there.", func(x client.ListedErasure) []string {
 			return []string{short(x.ID), x.ScopePath, describeErasure(x.Erasure, "carried it out")}
 		})
-		for _, doc := range unerased {
+		for _, doc := range space.Unerased {
 			e.say("%q still has a text that was erased where it was moved from or to. `harborline erase` destroys it here too.", doc)
+		}
+		for _, group := range space.Undeleted {
+			e.say("Not erased: the group %q, of which the deletion did not know. `harborline group delete %s` destroys it too.", group.Path, group.Scope)
 		}
 	})
 }
 
-func unerasedIn(ctx context.Context, c *client.Client, name string) ([]string, error) {
+func statusOfSpace(ctx context.Context, c *client.Client, name string) (client.SpaceStatus, error) {
 	scope, err := c.Resolve(ctx, name)
 	if err != nil {
-		return nil, err
+		return client.SpaceStatus{}, err
 	}
 	status, err := c.Status(ctx)
 	for _, space := range status.Spaces {
 		if space.Space == scope.Space {
-			return space.Unerased, nil
+			return space, nil
 		}
 	}
-	return nil, err
+	return client.SpaceStatus{}, err
 }
 
 type keepCmd struct {
