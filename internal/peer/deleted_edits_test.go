@@ -34,6 +34,7 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 		"replaced":                {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
 		"in the edited sentence":  {first: named, deleted: cut, edit: reworded, want: cut + "\nFour.\n", copied: true},
 		"replaced, with newcomer": {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: true},
+		"before a short sentence": {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: true},
 		"gone from the edit too":  {first: "Robin", deleted: "Somebody", edit: "Nobody", want: "Nobody"},
 		"no text":                 {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: gone, copied: true},
 	} {

@@ -6,6 +6,7 @@
   In a join the edit won every clash, and with a newcomer a deleted text that had any new word was left out whole. A deleted text that did not open was taken for none.
 - **Fix.** The background watcher joins them, and a write leaves such a deletion concurrent. Where taken-out words may be left, the deleted text wins and the edit becomes a conflict copy (`settle/deleted.go`).
   With a newcomer, the sentences that changed before the deletion are dropped whole, since either wording may be the one with the name. What is no text stays deleted, and the edit is a copy.
+- **The same kind.** Another model tester showed a clash across a one-word sentence, which was dropped with no copy. Its partial merge also doubled that sentence, since one side's text had run it into the sentence before (`merge/blend.go`, `TestASentenceThatRunsIntoAnotherIsNotDoubledBesideAClash`).
 - **Not chosen.** Dropping only the replaced words leaves sentences that nobody wrote. Dropping the sentence with no copy changes a story in silence.
 - **Tests.** `TestAnEditThatCrossesADeletionBringsNoNameBack`, `TestConcurrentWorkIsAllKept`, `TestUntouchedKeepsOnlyWholeSentencesOfBothTexts`.
 - **Cost.** More conflict copies, and such a copy has the name, as in any conflict with a redaction. The edit is current for a second or more before the join.

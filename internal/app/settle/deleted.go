@@ -19,7 +19,7 @@ import (
 
 // An edit that crosses a deletion brings the document back, but not what was taken out of it before the deletion:
 //
-//  1. The deleted text is merged in. If a reader has come since, that is only if it adds no words.
+//  1. The deleted text is merged in, if all of it merges. If a reader has come since, it must also add no words.
 //  2. If the result may still have words that were taken out, the deleted text wins, and the edits become conflict copies.
 //     If a reader has come since, it wins without the sentences that it added or reworded.
 //  3. If there is no such text to be had, as with a photo, the document stays deleted, and the edits become conflict copies.
@@ -99,7 +99,7 @@ func (j *joiner) mergeDeleted(joined, base, deleted *draft, hidden bool) (clean 
 		}
 	}
 	if !hidden {
-		if clean, err = j.takeContent(joined, base, deleted, true); clean || err != nil {
+		if clean, err = j.takeContent(joined, base, deleted, false); clean || err != nil {
 			return clean, err
 		}
 	}

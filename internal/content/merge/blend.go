@@ -139,13 +139,15 @@ func (b *blend) clashes(id int) bool {
 	return theirs != nil && b.changed(b.theirs, id) && b.absorbs(theirs)
 }
 
-// absorbs reports whether their rewording has taken in words that we dropped, from a sentence next to it that they no longer have.
+// absorbs reports whether their rewording has taken in words from a sentence next to it that they no longer have:
+// words that we dropped, or any if that sentence stays in a wording of ours.
 func (b *blend) absorbs(s *sentence) bool {
 	own := distinctWords(b.base.list[s.id].text)
 	return slices.ContainsFunc([]int{s.id - 1, s.id + 1}, func(id int) bool {
 		other := b.base.find(id)
+		stays := other != nil && b.ours.find(id) != nil && b.changed(b.ours, id)
 		return other != nil && b.theirs.find(id) == nil && slices.ContainsFunc(distinctWords(s.text), func(word string) bool {
-			return b.dropped[word] && !slices.Contains(own, word) && slices.Contains(distinctWords(other.text), word)
+			return (stays || b.dropped[word]) && !slices.Contains(own, word) && slices.Contains(distinctWords(other.text), word)
 		})
 	})
 }

@@ -305,3 +305,12 @@ func TestUntouchedKeepsOnlyWholeSentencesOfBothTexts(t *testing.T) {
 		}
 	}
 }
+
+func TestASentenceThatRunsIntoAnotherIsNotDoubledBesideAClash(t *testing.T) {
+	base, added, cut := "One. The source is Zorbek. Two.\n", "One. The source is Zorbek. Two. Guest.\n", "One. Two.\n"
+	for _, sides := range [][2]string{{added, cut}, {cut, added}} {
+		if got := string(Favouring("a.md", []byte(base), []byte(sides[0]), []byte(sides[1]))); strings.Count(got, "Two.") != 1 {
+			t.Errorf("favouring %q gives %q", sides[0], got)
+		}
+	}
+}
