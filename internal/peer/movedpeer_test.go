@@ -59,3 +59,24 @@ func TestAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace(t *testing.T) {
 		return len(must(old[0].Blobs(ctx))(t)) == 0 && !must(old[0].Status(ctx))(t).Spaces[0].Needed
 	})
 }
+
+func TestARemovedDeviceFindsANamedHostThatItDealsWithAnyway(t *testing.T) {
+	t.Parallel()
+	ctx, hosts := t.Context(), eagerCommunity(t, 2, time.Hour) // Both are his home peers.
+	ana, ben := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Ben", hosts...)
+	space := newSpace(t, ana, "desk", hosts[0])
+	must(ana.Grant(ctx, client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Read}))(t)
+	must(ben.Join(ctx, space.Link))(t)
+	ana.Write("desk:a", "text", client.Replicated)
+	ben.AwaitText("desk:a", "text")
+	ben.Stop()
+	patient := client.Waiting{Timeout: client.Duration(testnet.Patience)}
+	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk", Waiting: patient}))(t)
+	must(ana.AddHost(ctx, "desk", hosts[1].Self.Card))(t)
+	hosts[1].AwaitStatus("to catch up", func(s client.Status) bool { return len(s.Spaces) == 1 && s.Spaces[0].State == client.InSync })
+	must(ana.RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: hosts[0].Self.Card, Waiting: patient}))(t)
+	hosts[0].Stop()
+	ana.Stop()
+	ben.Start()
+	until(t, "his copy to be erased", func() bool { return len(must(ben.Blobs(ctx))(t)) == 0 })
+}

@@ -44,11 +44,19 @@ To close it, a wiped host would have to stay out of every majority until most ot
 A host that was down while an owner replaced the others by hand had nobody to call, since a space without a policy was not sought. One that is still needed now asks ever more of the directory. Its address is public anyway.
 The test is `TestAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace`.
 
+## Nor did a removed device
+
+It asked nobody either. It now asks its home peers and the hosts of its spaces, which see its address anyway. That covers a network of up to three community peers, and a move to a host that the person already uses.
+The test is `TestARemovedDeviceFindsANamedHostThatItDealsWithAnyway`.
+
 ## Still open
 
 | Case | Why | Script |
 |---|---|---|
-| The hosts were named by hand, and all that a removed device knew have gone | It has nobody to call, and asking every community peer would show them all its address | e2e/known/removed_device_outlives_named_hosts.py |
+| The hosts were named by hand, all that a removed device knew have gone, and it deals with none of the new ones | Asking every community peer would show them all the staff's addresses at each outage, which is what naming hosts avoids | e2e/known/removed_device_outlives_named_hosts.py |
 | The earlier hosts were dismissed before they could vote on a successor, as in 27 of those seeds | It sees an owner's appointment with too few votes, which is what a thief's looks like | e2e/known/dismissed_host_stays_needed.py. `playMove` keeps its override, and adds such a host again |
 
-Neither is shown to be impossible. A notice could name the new hosts to removed people. A lineage could carry the dismissals with their votes, so that fewer are needed. Both tell a removed person more, and neither was tried.
+Neither is shown to be impossible. Two fixes were worked through, and not built.
+
+- A notice could name the new hosts to removed people. The owner cannot tell who has erased their copy, so everyone who was ever removed would hear of each move. It would also expire with the mailbox.
+- A lineage could carry the dismissals with their votes, so that fewer are needed. In the script no host is left between the dismissals and the appointments, so the owner's signature alone would count. A former host cannot know that the signing device has been retired, and would give up what may be a last copy to a thief's host.

@@ -164,11 +164,14 @@ func (f *Finder) likelyHosts(space authority.SpaceID, link links.Link, rounds in
 	var (
 		owners []identity.PersonID
 		policy authority.Policy
+		hosted bool
 	)
 	directory, width := f.Mesh.Directory(), peersAsked
-	switch held := f.Node.Graph(space, func(g *authority.Graph) { owners, policy = g.Owners(), g.Policy() }) == nil; {
+	switch held := f.Node.Graph(space, func(g *authority.Graph) { owners, policy, hosted = g.Owners(), g.Policy(), len(g.Hosts()) > 0 }) == nil; {
 	case held && !policy.InForce() && f.Node.Cuts.Needed(space): // Hosts that were named by hand may be anywhere, and a host's own address is no secret.
 		width <<= min(rounds, mostWidenings)
+	case held && !policy.InForce() && hosted:
+		return f.familiar(directory)
 	case held && !policy.InForce(), !held && len(link.Hosts) == 0:
 		return nil
 	case !held:
@@ -176,6 +179,20 @@ func (f *Finder) likelyHosts(space authority.SpaceID, link links.Link, rounds in
 	}
 	ranked := repair.Ranking(directory, space, owners, policy)
 	return ranked[:min(len(ranked), width)]
+}
+
+// familiar returns the peers that this identity deals with anyway: its home peers, and the hosts of its spaces.
+// Whoever names hosts by hand may not want any other to see their staff's addresses.
+func (f *Finder) familiar(directory []mesh.Entry) []mesh.Entry {
+	keys := f.Mesh.Homes(f.Device.Person())
+	for _, space := range f.Node.Spaces() {
+		_ = f.Node.Graph(space, func(g *authority.Graph) { // One that has yet to come has no hosts to add.
+			if g.Membership(f.Device.ID()) == authority.Member {
+				keys = append(keys, g.Hosts()...)
+			}
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(directory), func(e mesh.Entry) bool { return !slices.Contains(keys, e.Key) })
 }
 
 func likelyOwner(link links.Link, self identity.PersonID) identity.PersonID {
