@@ -17,3 +17,5 @@ So is a listed word of three letters ("man."), and a long one with no usual endi
 
 **What is left.** "Smith told the invest. Editor Lund left" has the same shape as "Smith wanted to invest. Editor Lund left". One must conflict and the other must merge, and only their meaning says which, so no rule keeps both promises.
 The rule that needs no guess, to doubt every full stop inside a paragraph, was tried. "The port was sold. Workers struck." then no longer merged. Worse, in the editor a clash took in its whole paragraph, so a sentence that the other side had cut there came back (`TestAMergeOfProseKeepsWhatEachSideDid`, seed 4).
+Doubting only a listed word after an article was tried too. "the invest. Editor" then conflicted, but so did "It hit the dock. Police came", which must merge, and "the chief invest. Editor" still mixed.
+Each needless conflict has a price beyond the copy: the later save keeps the name, so a cut that would have merged may be left in the copy alone.
