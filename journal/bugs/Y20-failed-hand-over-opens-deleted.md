@@ -6,3 +6,4 @@
 - **Fix.** A device opens bequests only while its person is an owner. The bequest stays, so this stops no changed program.
 - **Test.** `TestALeavingOwnerGivesHerSuccessorsRecoveryKeyEverything`.
 - **Cost.** None.
+- **Left.** `TestKnownIssueTheKeysOfAFailedHandOverCanBeOpened`. Sending the bequest after the change would lose the keys for good if the leaving owner's device stopped in between.

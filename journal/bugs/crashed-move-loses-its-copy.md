@@ -1,0 +1,9 @@
+# The next start did not find the copy of a move that was public, cleaned or renamed
+
+- **Found by** a model tester for a renamed copy, and a model that read the code for the rest.
+- **How it showed.** After a kill between the copy and the storing of its move, the document stayed in both places.
+- **Cause.** The copy was looked for at its planned path, and known by having the original's time and bytes. A public version has no origin, and a cleaned one has other bytes.
+- **Fix.** It is looked for by the path that it began with. The plan of a public or cleaned copy names the version that is copied, and has the SHA-256 of the cleaned bytes.
+- **Tests.** `TestTheNextStartFinishesAMoveWhoseCopyWasRenamed` and `TestTheNextStartFinishesAMoveWhoseCopyIsPublicOrCleaned`.
+- **Cost.** A folder's move writes to the disk once more for each such file.
+- **Left.** A move to or from a source's space has no plan, since that would tie the reporter's two identities on her disk.
