@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harborline/internal/authority"
 )
 
 // removeInTheRoom removes Ada while the hosts are out of reach, and returns when Ben has heard of it.
@@ -90,5 +92,25 @@ func TestATornWriteOfACutKeepsALeaversWorkInView(t *testing.T) {
 	}
 	if !sawCut {
 		t.Error("the cut never reached his disk")
+	}
+}
+
+func TestACutThatComesWhileTheDiskIsFullKeepsALeaversWorkInView(t *testing.T) {
+	w, n := newBureau(t, 3)
+	story := n.save(n.ada, n.root, "story")
+	w.run(time.Minute)
+	w.net.split(n.owner, n.ada, n.ben)
+	w.run(30 * time.Second)
+	n.ben.node.Commit()
+	n.ben.disk.SetCapacity(n.ben.disk.Used())
+	n.ben.filled = true
+	n.write(n.owner, n.root, "other")
+	w.must(n.grant(n.owner, n.cam, n.root, authority.Admin))
+	w.run(30 * time.Second)
+	n.removeInTheRoom()
+	n.ben.disk.SetCapacity(-1)
+	w.run(30 * time.Second)
+	if n.ben.restartWithAll(); n.ben.graphs[n.id].Len() != n.owner.graphs[n.id].Len() || !story.currentOn(n.ben) {
+		t.Errorf("he has lost the cut, or her work has gone from his view")
 	}
 }

@@ -17,5 +17,6 @@ The fix was undone once, when seeds 157 and 2138 failed with it. Both showed old
 **Cost.** A small entry in a device's store for each signer and scope that a cut touches, and one more for the scope. No fsync.
 
 The first mark used to follow the cut in the store, so a torn write could leave the cut without it. It now goes ahead of the cut (`TestATornWriteOfACutKeepsALeaversWorkInView`).
+On a full disk it waits with the cut (`TestACutThatComesWhileTheDiskIsFullKeepsALeaversWorkInView`).
 
-**What is left.** A cut that came while the store could not write, or before the upgrade, has no mark. A restart then leaves the work set aside on that device until it meets a host.
+**What is left.** A cut from before the upgrade has no mark. If the device had not caught up with a host since, the upgrade leaves the work set aside on that device until it meets a host.

@@ -29,10 +29,8 @@ func (sc *scope) keepView(retired []*signer) {
 	s := sc.s
 	for _, sg := range retired {
 		key := appendSignerKey(nil, sg.device, sg.grants)
-		// Without the mark, a restart only sets their work aside for a while.
-		if ref, err := s.n.disk.append(append(flat.AppendKey(meta(tagViewKept, s.id, 32+len(key)), sc.id), key...)); err == nil {
-			s.recounts.kept.note(sc.id, key, ref)
-		}
+		s.n.disk.storeMark(append(flat.AppendKey(meta(tagViewKept, s.id, 32+len(key)), sc.id), key...)) // While it waits for room, no item is stored.
+		s.recounts.kept.note(sc.id, key, s.n.disk.last)
 	}
 }
 
