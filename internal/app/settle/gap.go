@@ -50,11 +50,13 @@ func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 	return len(removers) > 0, byB && !byA
 }
 
-// standIn returns a base by which one side gives nothing but its name, or nil. That is for a side
-// which has only renamed an erased version, unseen by the eraser: its content is all the erased text.
+// standIn returns a base by which one side gives nothing but its name, or nil. That is for a side which has only renamed
+// an erased version, so that its content is all the erased text. Either the eraser had not seen it, or that version is the true base.
 func (j *joiner) standIn(a, b []item.ID) *draft {
 	for _, sides := range [][2][]item.ID{{a, b}, {b, a}} {
-		if !j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, j.branch(sides[0], sides[1]).afterGaps...) {
+		eraser, gaps := &j.Node.Eraser, j.branch(sides[0], sides[1]).afterGaps
+		if len(gaps) == 0 || !eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, gaps...) &&
+			!eraser.ForksAtGhost(j.scope.Space, j.scope.ID, j.resource, gaps, j.branch(sides[1], sides[0]).afterGaps) {
 			continue
 		} else if _, only := j.renames(sides[0], sides[1]); !only {
 			continue

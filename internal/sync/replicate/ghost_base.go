@@ -19,18 +19,9 @@ func (er *Eraser) SharedGhost(space authority.SpaceID, scope authority.ScopeID, 
 		return nil
 	}
 	d := sc.s.documents[resource]
-	passed := func(versions []item.ID) map[item.ID]uint32 {
-		var parents []item.ID
-		for _, id := range versions {
-			if e := d.find(id); e != nil {
-				parents = append(parents, d.parentsOf(e)...)
-			}
-		}
-		_, steps, _ := d.lineage(parents)
-		return steps
-	}
-	ofB := passed(b)
-	for id := range passed(a) {
+	_, ofA, _ := d.lineage(d.parentsOfAll(a))
+	_, ofB, _ := d.lineage(d.parentsOfAll(b))
+	for id := range ofA {
 		if _, both := ofB[id]; both && d.isGhost(id) {
 			for _, o := range d.ghost(id).by {
 				put(&removers, o.entry.signer.device, true)
@@ -38,6 +29,33 @@ func (er *Eraser) SharedGhost(space authority.SpaceID, scope authority.ScopeID, 
 		}
 	}
 	return removers
+}
+
+// ForksAtGhost reports whether the versions in a were made directly from erased or thinned ones that b was made from too.
+func (er *Eraser) ForksAtGhost(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, a, b []item.ID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil || sc.s.documents[resource] == nil {
+		return false
+	}
+	d := sc.s.documents[resource]
+	parents := d.parentsOfAll(a)
+	_, ofB, _ := d.lineage(d.parentsOfAll(b))
+	return len(parents) > 0 && !slices.ContainsFunc(parents, func(id item.ID) bool {
+		_, shared := ofB[id]
+		return !shared || !d.isGhost(id)
+	})
+}
+
+func (d *document) parentsOfAll(versions []item.ID) (parents []item.ID) {
+	for _, id := range versions {
+		if e := d.find(id); e != nil {
+			parents = append(parents, d.parentsOf(e)...)
+		}
+	}
+	return parents
 }
 
 // Unspared reports whether one of some versions builds on an erased one, and no eraser of that had seen it.
