@@ -1,0 +1,14 @@
+# A rename that the eraser had seen became a conflict copy of the erased text
+
+**Found by** a model tester of the upgrade.
+
+**How it showed.** Under 0.4.0 a writer renamed a story offline, and the rename lay hidden behind a colleague's redaction. She erased the old version. At the first start after the upgrade the rename became a conflict copy with the name, which a newcomer without history could read.
+With an edit in place of the rename the same happened with no upgrade, at the next restart.
+
+**Cause.** A rename stood in for its erased parent only if the eraser had not seen it. And an erasure did not make the background work look at the document again.
+
+**Fix.** A rename also stands in if the other side was made from that very parent, since it then has exactly the base's text. An erasure has the document looked at.
+
+**Left.** An edit of the erased version still has the erased words, and nothing can tell them from its own. It is a saved write, so it is kept, as a conflict copy that now appears within seconds of the erasure.
+
+**Test.** `TestARenameThatTheEraserHadSeenLeavesNoCopyOfTheirErasedBase` and `TestAnEditWhoseBaseIsErasedIsListedWithNoRestart`, each seen to fail before. The tester's script passes for a rename.
