@@ -93,6 +93,7 @@ func pair(t *testing.T, start files) (n *newsroom, ann, bob *desk) {
 	n = newNewsroom(t)
 	bob = n.writer("Bob")
 	n.ann.save(start)
+	bob.awaitEach(start)
 	settle(start, n.ann, bob)
 	return n, n.ann, bob
 }
@@ -206,6 +207,24 @@ func (d *desk) awaitFile(name, want string) {
 		}
 		return nil
 	})
+}
+
+// awaitEach waits for files. Its patience is for each gain, since they come in no order, and hundreds take a slow machine long.
+func (d *desk) awaitEach(want files) {
+	d.t.Helper()
+	for missing := maps.Clone(want); len(missing) > 0; {
+		before := len(missing)
+		testnet.Eventually(d.t, "another file", func() error {
+			maps.DeleteFunc(missing, func(name, text string) bool {
+				got, err := os.ReadFile(d.path(name))
+				return err == nil && string(got) == text
+			})
+			if len(missing) == before {
+				return fmt.Errorf("%d are missing: %+v", before, d.status())
+			}
+			return nil
+		})
+	}
 }
 
 // awaitFileCount waits for n files to be in sync. Its patience is for each gain, since thousands take a slow machine long.

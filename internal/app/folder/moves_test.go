@@ -10,7 +10,6 @@ import (
 
 	"harborline/client"
 	"harborline/tools/slow"
-	"harborline/tools/testnet"
 )
 
 func form(who string) string { return "Interview with " + who + "\n\nConsent:\n\nNotes:\n" }
@@ -26,24 +25,6 @@ func (d *desk) replace(name, text string) {
 	d.rename(name+".tmp", name)
 }
 
-// awaitEach waits for files. Its patience is for each gain, since they come in no order, and hundreds take a slow machine long.
-func (d *desk) awaitEach(want files) {
-	d.t.Helper()
-	for missing := maps.Clone(want); len(missing) > 0; {
-		before := len(missing)
-		testnet.Eventually(d.t, "another file", func() error {
-			maps.DeleteFunc(missing, func(name, text string) bool {
-				got, err := os.ReadFile(d.path(name))
-				return err == nil && string(got) == text
-			})
-			if len(missing) == before {
-				return fmt.Errorf("%d are missing: %+v", before, d.status())
-			}
-			return nil
-		})
-	}
-}
-
 // Bob notes the consent of Ida, in 1.md, while Ann rearranges the files.
 func TestAFileThatIsMovedIntoADirectoryWhileThatIsListedKeepsItsDocument(t *testing.T) {
 	slow.Test(t)
@@ -54,10 +35,7 @@ func TestAFileThatIsMovedIntoADirectoryWhileThatIsListedKeepsItsDocument(t *test
 		before[fmt.Sprintf("old/%d/stays", i)], before["moves"+text] = "", text
 		after[fmt.Sprintf("new/%d/stays", i)], after[fmt.Sprintf("new/%d/moved", i)] = "", text
 	}
-	_, ann, bob := pair(t, files{})
-	ann.save(before)
-	bob.awaitEach(before)
-	settle(before, ann, bob)
+	_, ann, bob := pair(t, before)
 	var documents []string
 	for i := range moved {
 		documents = append(documents, ann.stat(fmt.Sprint("moves", i)).Resource)
