@@ -9,10 +9,11 @@
 **Fix.** A host stores a signed milestone at each start and every ten minutes, and gives it to its fellow hosts once it is durable. Each keeps the latest, and shows it first on every connection, so before any lease is given or taken.
 A host that is shown one that it has forgotten stops, marks its store as restored and starts again. That is what the manual had the operator do, and it covers all the host's spaces.
 
-A milestone of another incarnation of the store counts if it is dated after this one's first, and not in the future. That covers a host that was wiped or restored after the snapshot.
+A milestone of another incarnation of the store counts if it is dated after this one's first, and before this start. That covers a host that was wiped or restored after the snapshot.
+At first any date up to the present counted. A model tester showed that a host and a running copy of its home then restarted each other some fifty times.
 The clock can only cause a needless catch-up there, or miss a rollback. The signature keeps a fellow host from stopping a peer at will.
 
-**Test.** `TestAHostThatWasRolledBackHearsOfItFromAFellowHost` and `TestAMilestoneFromALostDiskIsNotTakenForARollback`. The script with three hosts passed on the real program.
+**Test.** `TestAHostThatWasRolledBackHearsOfItFromAFellowHost`, `TestWhichMilestonesShowARollback` and `TestAMilestoneFromALostDiskIsNotTakenForARollback`. The script with three hosts passed on the real program.
 
 **Cost.** A new message, and two new kinds of entry in the store. A host keeps about 150 bytes for every ten minutes in which it has a fellow host, and each of those rewrites one such entry as often.
 

@@ -34,15 +34,18 @@ type milestones struct {
 type ownMilestones struct {
 	disk  uint64
 	times []int64
+	// started is when this process did.
+	started int64
 }
 
 // forgot reports whether a true milestone of this host's shows that its disk has been rolled back. One from another
-// disk does if that came after this one, and only the clock can say so. A wrong answer there only makes the host catch up.
-func (o ownMilestones) forgot(m *protocol.Milestone, now time.Time) bool {
+// disk does if it came between this disk's first and this start, and only the clock can say so. A wrong answer there only makes
+// the host catch up. A later one is from a copy that runs beside this peer, and the two would restart each other without end.
+func (o ownMilestones) forgot(m *protocol.Milestone) bool {
 	if m.Disk == o.disk {
 		return !slices.Contains(o.times, m.At)
 	}
-	return len(o.times) > 0 && o.times[0] < m.At && m.At <= now.UnixNano()
+	return len(o.times) > 0 && o.times[0] < m.At && m.At < o.started
 }
 
 // diskID changes when the store is lost or restored.
@@ -155,7 +158,7 @@ func (lm *linkMilestones) onMilestone(m *protocol.Milestone) error {
 	l := lm.link
 	n, ms := l.n, &l.n.milestones
 	switch had := ms.theirs[l.peer]; {
-	case m.Yours && ms.own.forgot(m, n.clock()):
+	case m.Yours && ms.own.forgot(m):
 		if !identity.Verify(n.self, milestoneDomain, m.Signed(), m.Signature) {
 			return errForgedMilestone
 		}

@@ -176,7 +176,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Reader.node, n.Latest.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n, n
 	n.watch.node, n.disk.node, n.archiver.node, n.fetches.node = n, n, n, n
-	n.milestones = milestones{node: n, own: ownMilestones{disk: n.diskID()}}
+	n.milestones = milestones{node: n, own: ownMilestones{disk: n.diskID(), started: n.now.UnixNano()}}
 	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
 	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}
 	if n.born = n.now; cfg.Slept != nil {
