@@ -2,6 +2,8 @@ package peer_test
 
 import (
 	"errors"
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -248,5 +250,30 @@ func TestRepeatingAnImportOverwritesNoDocumentThatHasTakenTheName(t *testing.T) 
 				t.Error("a later edit was left out")
 			}
 		})
+	}
+}
+
+// It counts the whole process's allocations, so it runs by itself.
+func TestAnImportOfManyVersionsReadsTheirHistoryOnce(t *testing.T) {
+	hosts := testnet.Community(t, 1)
+	p := testnet.Device(t, "Ana", hosts...)
+	newSpace(t, p, "news", hosts...)
+	allocationsFor := func(versions int) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		must(p.Import(t.Context(), "news", func(yield func(client.File, error) bool) {
+			for i := range versions {
+				if !yield(client.File{Path: fmt.Sprint(versions), Size: 4, Content: strings.NewReader(fmt.Sprintf("%04d", i))}, nil) {
+					return
+				}
+			}
+		}, client.WriteOptions{}))(t)
+		runtime.ReadMemStats(&after)
+		return (after.Mallocs - before.Mallocs) / uint64(versions)
+	}
+	if short, long := allocationsFor(50), allocationsFor(1000); long > 3*short {
+		t.Errorf("a version takes %d allocations in a short history, and %d in a long one", short, long)
+	} else {
+		t.Log(short, long)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/note"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
@@ -50,6 +51,8 @@ type importJudge struct {
 	latest map[importedContent]bool
 	// elsewhere returns the contents that were imported into other scopes.
 	elsewhere func() (map[fingerprint]bool, error)
+	// allOwn has, for a document, a version that was found to have only this device's work behind it.
+	allOwn *sync.Map
 }
 
 type importedContent struct {
@@ -61,7 +64,7 @@ func (s *Service) newImportJudge(in vault.Scope) (importJudge, error) {
 	file, earlier, err := s.loadImports(in.ID)
 	j := importJudge{
 		Service: s, in: in, earlier: earlier, erased: s.Node.Eraser.ErasedIn(in.Space, in.ID),
-		erasedContents: map[fingerprint]bool{}, latest: map[importedContent]bool{},
+		erasedContents: map[fingerprint]bool{}, latest: map[importedContent]bool{}, allOwn: new(sync.Map),
 		elsewhere: sync.OnceValues(func() (map[fingerprint]bool, error) { return contentsOutside(file, in.ID) }),
 	}
 	for doc := range earlier.documents() {
@@ -91,8 +94,10 @@ func (j importJudge) mayBeErased(file candidate, listed bool, namesakes []item.R
 // whyLeftOut returns the reason to leave a file out, or "". It would be a version of over, or with zero a new document.
 func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, error) {
 	listed := over != item.ResourceID{}
+	var now vault.Entry
 	if listed {
-		if now, err := j.Vault.Stat(j.in, over, item.ID{}); err != nil || now.Size == file.size && j.hashOf(over, now.Version) == file.hash {
+		var err error
+		if now, err = j.Vault.Stat(j.in, over, item.ID{}); err != nil || now.Size == file.size && j.hashOf(over, now.Version) == file.hash {
 			return "", err
 		}
 	}
@@ -114,10 +119,13 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 			return revivesGone, err
 		}
 	}
-	if !listed {
+	if !listed || j.followsOwnWork(now) {
 		return "", nil
 	}
 	log, err := j.Vault.Log(j.in, over)
+	if err == nil && !slices.ContainsFunc(log, func(r vault.Revision) bool { return j.isForeign(r.Author, r.Action) }) {
+		j.allOwn.Store(over, now.Version)
+	}
 	if i := j.lastChangeElsewhere(file, over, log); i >= 0 && (!file.dated.IsZero() && file.dated.Before(log[i].Written) || j.isAmong(file, over, log[:i])) {
 		return replacesLater, nil
 	} else if err != nil || !j.beganElsewhere(file, over, log) {
@@ -128,6 +136,18 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 		return replacesLater, nil
 	}
 	return "", err
+}
+
+// followsOwnWork reports whether a document has had only one version, of this device's, since all its history was found to be so.
+// Without it, an import of many versions of one document would read all of them for each.
+func (j importJudge) followsOwnWork(now vault.Entry) bool {
+	return len(now.Heads) == 1 && len(now.Parents) == 1 && !j.isForeign(now.Author, now.Action) && j.allOwn.CompareAndSwap(now.Resource, now.Parents[0], now.Version)
+}
+
+// isForeign reports whether a version may be someone else's work.
+// A guest's edit is signed by the device that passed it on, and a moved text by its mover, so those count whoever signed them.
+func (j importJudge) isForeign(author identity.DeviceID, action document.Action) bool {
+	return author != j.Device.ID() || action == document.Mirrored || action == document.MovedHere
 }
 
 // beganElsewhere reports whether a document was moved here, and has had no import from this device since.
@@ -154,11 +174,10 @@ func (j importJudge) bringsBack(file candidate, resource item.ResourceID, nameTa
 }
 
 // lastChangeElsewhere finds the last version by another device that did more than rename, or that first gave the document a file's name. With none it returns -1.
-// A guest's edit is signed by the device that passed it on, and a moved text by its mover, so those count whoever signed them.
 func (j importJudge) lastChangeElsewhere(file candidate, resource item.ResourceID, log []vault.Revision) int {
 	named := slices.IndexFunc(log, func(r vault.Revision) bool { return r.Path == file.path && !r.SetAside })
 	for i, r := range slices.Backward(log) {
-		if (r.Author != j.Device.ID() || r.Action == document.Mirrored || r.Action == document.MovedHere) && !r.SetAside && (i == named || !j.onlyRenames(resource, r)) {
+		if j.isForeign(r.Author, r.Action) && !r.SetAside && (i == named || !j.onlyRenames(resource, r)) {
 			return i
 		}
 	}
