@@ -40,6 +40,12 @@ func TestAnErasureLeavesNoConflictCopyOfWhatItCovers(t *testing.T) {
 		"a writer's, with no edit": func(t *testing.T, s sharedStory) {
 			must(s.reporter.Erase(t.Context(), eraseOf(storyDoc, "")))(t)
 		},
+		"a writer's, with a rename by the guest": func(t *testing.T, s sharedStory) {
+			s.editor.Stop()
+			must(s.gus.Move(t.Context(), testnet.Doc(s.copy), testnet.Doc(s.group+":port.md"), client.WriteOptions{}))(t)
+			must(s.reporter.Erase(t.Context(), eraseOf(storyDoc, "")))(t)
+			s.editor.Start()
+		},
 		"an admin's, with an edit that she had not seen": func(t *testing.T, s sharedStory) {
 			s.editor.Stop()
 			s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)

@@ -7,3 +7,4 @@
   Refusing the writer was the other option. He cannot see the copy, so he would have lost the right to erase any story that has a writing guest.
 - **Tests.** `TestAWritersErasureLeavesTheTeamAGuestsEditThatNoAdminHadTakenIn` and `TestAnErasureLeavesNoConflictCopyOfWhatItCovers`. The copy that stays has no test.
 - **Cost.** The conflict copy has whatever the guest's edit had of the erased text, and the writer is told so beforehand. The copy of a writing guest is erased only once an admin's device is in sync. The share still ends at once.
+- **The fix's own tester,** a model, found that a guest's mere rename was kept too, which brought the erased text back. A version that has only the bytes of one that the team had is no edit (`TestAnErasureLeavesNoConflictCopyOfWhatItCovers`).

@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/moves"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
 
@@ -78,6 +79,10 @@ func (r *round) keepUntaken(in vault.Scope) (kept bool, err error) {
 	for _, v := range r.theirs {
 		if settled[v.Version] || v.SetAside || v.Deleted || r.goesOn(v) {
 			continue
+		} else if repeats, err := r.repeatsSettled(v, settled); err != nil {
+			return false, err
+		} else if repeats {
+			continue
 		} else if level, _ := r.Catalog.LevelIn(in); level < authority.Write || in != r.team && r.settler().Widens(r.team, in) { // an unknown space gives no rights
 			return false, nil
 		} else if err := r.saveBeside(v, in); err != nil {
@@ -85,6 +90,21 @@ func (r *round) keepUntaken(in vault.Scope) (kept bool, err error) {
 		}
 	}
 	return true, nil
+}
+
+// repeatsSettled reports whether a version of the copy has only the bytes of one that the original had too, as after a rename.
+func (r *round) repeatsSettled(v vault.Revision, settled map[item.ID]bool) (bool, error) {
+	for _, old := range r.theirs {
+		if !settled[old.Version] || old.Size != v.Size || old.Deleted || old.Locked || v.Locked {
+			continue
+		}
+		a, errA := r.sum(r.group, r.copyID(), v.Version)
+		b, errB := r.sum(r.group, r.copyID(), old.Version)
+		if err := errors.Join(errA, errB); err != nil || a == b {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // saveBeside makes a conflict copy of a version, and waits until the loss of this device would not lose it.
