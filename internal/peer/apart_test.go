@@ -555,16 +555,3 @@ func TestARenameThatTheEraserHadSeenLeavesNoCopyOfTheirErasedBase(t *testing.T) 
 	c.cat.AwaitText("news:final.md", anasEdit)
 	c.awaitPaths(c.cat, "news", "final.md")
 }
-
-func TestAnEditWhoseBaseIsErasedIsListedWithNoRestart(t *testing.T) {
-	c := newColleagues(t)
-	var edit client.Written
-	c.apart(func() { c.ana.Write("news:story.md", anasEdit, client.Saved) }, func() { edit = c.ben.Write("news:story.md", bensEdit, client.Local) })
-	c.awaitVersion(c.ana, edit.Version)
-	time.Sleep(3 * time.Second) // Every device has looked at the two by then, and left them.
-	must(c.ana.Erase(t.Context(), eraseOf("news:story.md", c.story.Version)))(t)
-	until(t, "a conflict copy", func() bool {
-		listed, err := c.cat.List(t.Context(), "news", client.ListOptions{})
-		return err == nil && len(listed) == 2
-	})
-}

@@ -7,8 +7,10 @@ With an edit in place of the rename the same happened with no upgrade, at the ne
 
 **Cause.** A rename stood in for its erased parent only if the eraser had not seen it. And an erasure did not make the background work look at the document again.
 
-**Fix.** A rename also stands in if the other side was made from that very parent, since it then has exactly the base's text. An erasure has the document looked at.
+**Fix.** A rename also stands in if the other side was made from that very parent, since it then has exactly the base's text.
 
-**Left.** An edit of the erased version still has the erased words, and nothing can tell them from its own. It is a saved write, so it is kept, as a conflict copy that now appears within seconds of the erasure.
+**Left.** An edit of the erased version still has the erased words, and nothing can tell them from its own. It is a saved write, so it is kept, as a conflict copy, which appears only when the document next changes or a writer restarts.
 
-**Test.** `TestARenameThatTheEraserHadSeenLeavesNoCopyOfTheirErasedBase` and `TestAnEditWhoseBaseIsErasedIsListedWithNoRestart`, each seen to fail before. The tester's script passes for a rename.
+**Tried and undone.** Making that copy at once. A second tester erased each version that had the name, oldest first, as the manual says, and the copy from the first erasure outlasted both.
+
+**Test.** `TestARenameThatTheEraserHadSeenLeavesNoCopyOfTheirErasedBase`, seen to fail before. e2e/known/hidden_edit_surfaces_after_erasure.py shows what is left. The tester's script passes for a rename.

@@ -58,7 +58,7 @@ func (w *Watcher) Handle(e vault.Event) {
 	case e.Kind == vault.Compared && !w.searched[e.Scope]:
 		w.searched[e.Scope] = true
 	case e.Kind == vault.Contested:
-	case e.Kind != vault.Readable && e.Kind != vault.Changed && e.Kind != vault.Erased:
+	case e.Kind != vault.Readable && e.Kind != vault.Changed:
 		return
 	case len(w.waiting) >= maxWatched && w.waiting[about] == nil:
 		about.resource = item.ResourceID{}
