@@ -1,16 +1,17 @@
-# Two resignations that crossed a change of hosts kept it from being confirmed
+# Two resignations that cross a change of hosts keep it from being confirmed
 
-**Found by** the simulation, in the fault schedule "1210 with hosts that retire".
+**Open.** The README lists it, and `TestKnownIssueAChangeOfHostsStaysUnconfirmedIfMostHostsResignedAcrossIt` shows it.
 
-**How it showed.** A space had three hosts. While two were cut off, an owner appointed others and dismissed those two, who resigned without having heard of any of it. Minutes after the network healed, a dismissed host still had its copy, and the host that stayed called itself cut off.
+**Found by** the simulation, in the fault schedule "1210 with hosts that retire". That schedule has since changed.
 
-**Cause.** The first of those changes needed a vote from one of the two. A former member is told only of records in the past of its removal, and their removals were their own resignations, so neither was ever asked.
+**How it showed.** A space had three hosts. While two were cut off, a series of changes appointed and dismissed others, and the two resigned without having heard of any of it. Four minutes after the network healed, a dismissed host still had its copy. The host that stayed called itself cut off, and so did one device. A new write was replicated all the same.
 
-**Fix.** For a change of hosts that a resignation has not seen, the host that resigned is not waited for. The change still needs a majority of the other hosts.
+**Cause.** The first of those changes needs a vote from one of the two. A former member is told only of records in the past of its removal (`checks.mayName`), and their removals are their own resignations, so neither is ever asked. The host that stayed therefore confirms none of the later changes, and the dismissed host goes on waiting for its dismissal to be confirmed.
+`pastAsking` and `leftOnTheirWord` count a former host only if it has voted for the change, and `knownToBeOut` only on its own dismissal.
 
-It was feared that the two, being a majority, might have confirmed something else before they left. But a host signs its resignation with all that it holds, so whoever has the resignation has that too. Afterwards it answers only behind its records, so whoever counts its answer knows that it is leaving, and needs a majority without it.
-The first of these fails for a host that has lost its disk. So its signed vote for the resignation is needed, cast with a disk on which it had voted as a member.
+**Why it is open.** Counting a resignation as a vote is not known to be safe: the two were a majority, and may have confirmed another change before they left. A fix has to get their last votes, or tell them of the change.
 
-**Test.** `TestAChangeOfHostsIsConfirmedThoughMostHostsResignedAcrossIt`, and `TestOneResignationConfirmsNoChangeWithoutMostOfTheOthers` for the limit. Schedule 1210 passes with this fix alone, at the commit where it failed.
+**Tried and undone.** Not waiting for a host that had resigned without seeing the change, once it had voted for its resignation. That mended the schedule.
+But its tester, a model, had such a host lose its disk after that vote and come back on the other side of a partition. Both sides then had a majority, and a removal was called confirmed while the removed reader still got new documents. A change that waits is the lesser fault.
 
-**Limit.** If those hosts are wiped before they have voted, an owner has to add one again or use `host abandon`.
+**What mends it.** In that schedule all peers converged within a minute once the owner had added one of the two again.

@@ -307,7 +307,7 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
 	if !p.change.IsZero() {
-		return voters.Prevails(slices.Concat(kept, ps.space.voting.pastAsking(p.id), ps.space.voting.knownToBeOut(p), ps.leftOnTheirWord(p), ps.space.voting.resignedAcross(p.id, voters)))
+		return voters.Prevails(slices.Concat(kept, ps.space.voting.pastAsking(p.id), ps.space.voting.knownToBeOut(p), ps.leftOnTheirWord(p)))
 	}
 	return voters.Majority(kept)
 }

@@ -275,20 +275,6 @@ func (vo *voting) knownToBeOut(p *pending) []identity.DeviceID {
 	return change.Removed
 }
 
-// resignedAcross returns the changing voters on a record that resigned without having seen it, and so are never asked about it.
-// A resignation has all that its host had confirmed, if that has voted for it with a disk that has forgotten nothing, and whoever
-// hears from the host afterwards needs a majority without it too. So the record needs only a majority of the others.
-func (vo *voting) resignedAcross(id authority.RecordID, voters freshness.Voters) []identity.DeviceID {
-	g := vo.space.graph
-	return slices.DeleteFunc(slices.Clone(voters.Changing), func(host identity.DeviceID) bool {
-		removal := g.Removal(host)
-		unresigned := func(cut authority.RecordID) bool {
-			return g.Record(cut).Signer() != host || g.Record(cut).ByHosts() || !slices.Contains(vo.book.Supporters(g, cut), host)
-		}
-		return len(removal) == 0 || g.Covers(removal, id) || slices.ContainsFunc(removal, unresigned) || vo.book.Latest(host).Among == votes.UnknownHosts
-	})
-}
-
 // lacksVotes reports whether this node waits for something that only votes can settle.
 func (vo *voting) lacksVotes() bool {
 	s := vo.space
