@@ -29,8 +29,8 @@ func TestKnownIssueAChangeOfHostsStaysUnconfirmedIfMostHostsResignedAcrossIt(t *
 	w.run(30 * time.Second)
 	w.net.heal()
 	w.run(time.Minute)
-	if st, _ := m.next[0].node.SpaceStatus(m.id); st.Serving {
-		t.Error("the new host now serves, so ask for that here and take the known issue out of the README")
+	if st, _ := m.owner.node.SpaceStatus(m.id); len(st.Pending) == 0 {
+		t.Error("no change is pending now, so ask for that here and take the known issue out of the README")
 	}
 }
 
