@@ -86,7 +86,7 @@ func succession(g *authority.Graph, by *peer, owner *peer) ([]*authority.Record,
 func (s *space) relayedRetire(g *authority.Graph, p *peer) ([]*authority.Record, error) {
 	notice, err := s.owner.recovery.Retire(p.device.Chain())
 	s.w.must(err)
-	return one(authority.Draft{Kind: authority.KindRetire, Space: s.id, Seen: g.Heads(), Notice: &notice}.Sign(nil))
+	return one(authority.Draft{Kind: authority.KindRetire, Space: s.id, Seen: g.Heads(), Notice: &notice, Heritable: true}.Sign(nil))
 }
 
 // changedNothing requires that nothing which the rogue signed has an effect on a peer.
