@@ -19,24 +19,25 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 		cut      = "We were told today.\n\nTwo.\n\nThree.\n"
 		replaced = "We were told by a clerk today.\n\nTwo.\n\nThree.\n"
 		edited   = named + "\nFour.\n"
-		reworded = "We were told by Robin Example on Monday.\n\nTwo.\n\nThree.\n\nFour.\n"
-		gone     = ""
+		extended = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
+		redated  = "We were told by Robin Example on Monday.\n\nTwo.\n\nThree.\n"
 	)
 	for name, c := range map[string]struct {
 		first, deleted, edit string
 		newcomer             bool
 		// next is put on the edit as soon as that is there.
-		next, want string
-		copied     bool
+		next, want, copied string
 	}{
-		"cut":                     {first: named, deleted: cut, edit: edited, want: cut + "\nFour.\n"},
-		"cut, and put at once":    {first: named, deleted: cut, edit: edited, next: named + "\nFive.\n", want: cut + "\nFive.\n"},
-		"replaced":                {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
-		"in the edited sentence":  {first: named, deleted: cut, edit: reworded, want: cut + "\nFour.\n", copied: true},
-		"replaced, with newcomer": {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: true},
-		"before a short sentence": {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: true},
-		"gone from the edit too":  {first: "Robin", deleted: "Somebody", edit: "Nobody", want: "Nobody"},
-		"no text":                 {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: gone, copied: true},
+		"cut":                            {first: named, deleted: cut, edit: edited, want: cut + "\nFour.\n"},
+		"cut, and put at once":           {first: named, deleted: cut, edit: edited, next: named + "\nFive.\n", want: cut + "\nFive.\n"},
+		"replaced":                       {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
+		"in the edited sentence":         {first: named, deleted: cut, edit: extended, want: cut, copied: extended},
+		"cut by the edit":                {first: named, deleted: redated, edit: cut, want: cut, copied: redated},
+		"replaced, with newcomer":        {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: edited},
+		"cut by the edit, with newcomer": {first: named, deleted: redated, edit: cut, newcomer: true, want: cut},
+		"before a short sentence":        {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: "One. It was Robin. Two. More.\n"},
+		"corrected beside a clash":       {first: "Monday.\n\nGuilty.\n", deleted: "Tuesday.\n\nGuilty, or not.\n", edit: "Friday.\n\nGuilty.\n", want: "Friday.\n\nGuilty.\n", copied: "Tuesday.\n\nGuilty, or not.\n"},
+		"no text":                        {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: "\x00Robin!", copied: "\x00"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,16 +60,14 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 			}
 			hosts[0].Start()
 			until(t, "one head", func() bool { return len(ann.Running.Documents.Settler().Heads(at.Scope, at.Resource)) == 1 })
-			var got, want []string
+			var got []string
 			for _, doc := range must(ann.List(ctx, "paper", client.ListOptions{}))(t) {
 				text := must(ann.ReadAll(ctx, testnet.Doc("paper:"+doc.Path), ""))(t)
 				got = append(got, fmt.Sprintf("copy %v: %s", strings.Contains(doc.Path, "conflict"), text))
 			}
-			if c.want != gone {
-				want = append(want, "copy false: "+c.want)
-			}
-			if c.copied {
-				want = append(want, "copy true: "+c.edit)
+			want := []string{"copy false: " + c.want}
+			if c.copied != "" {
+				want = append(want, "copy true: "+c.copied)
 			}
 			if slices.Sort(got); !slices.Equal(got, want) {
 				t.Errorf("there are %q, want %q", got, want)

@@ -194,6 +194,23 @@ func TestAnImportAtADocumentsNewPlaceUndoesNothing(t *testing.T) {
 	}
 }
 
+func TestAnImportBringsBackNoOnlyVersionThatWasErased(t *testing.T) {
+	const named = "The source is Bob."
+	n, dated := newColleagues(t), time.Date(2020, 1, 1, 0, 0, 0, 123, time.UTC)
+	n.importNotes(t, named, dated)
+	n.ben.AwaitText("news:notes", named)
+	at := located(t, n.ben, "news:notes")
+	must(n.ana.Erase(t.Context(), eraseOf("news:notes", must(n.ana.Stat(t.Context(), testnet.Doc("news:notes")))(t).Version)))(t)
+	until(t, "the erasure and its note", func() bool {
+		docs := n.ben.Running.Documents
+		stamps, _ := note.ErasedStamps(docs.Vault, at.Scope)
+		return docs.Node.Eraser.ErasedIn(at.Scope.Space, at.Scope.ID)[at.Resource] && len(stamps) > 0
+	})
+	if importAs(t, n.ben, "news:notes", named, dated) {
+		t.Error("the erased text was taken")
+	}
+}
+
 func TestAnImportUndoesNoEditOfAGuest(t *testing.T) {
 	t.Parallel()
 	s := shareStory(t, client.Write)

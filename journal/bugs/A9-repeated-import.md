@@ -12,7 +12,7 @@
 - **More of the kind,** from model testers. The notes were by name and scope, so renaming or moving the folder hid them. A guest's edit is signed by the device that passes it on, and counted as that device's own, in synced folders too.
   A device with no note brought back what was erased, and so did `folder add` of an imported directory.
   Contents are now looked up under any name, and a guest's edit and a move count as someone else's change. With no note, a document that has lost a version to an erasure is not replaced.
-  Whoever erases a document notes a fingerprint of its files' sizes and dates in the scope (`note/erased.go`).
+  Whoever erases a document or a version notes a fingerprint of its files' sizes and dates in the scope (`note/erased.go`).
   The tests are `TestAnImportAtADocumentsNewPlaceUndoesNothing`, `TestAnImportUndoesNoEditOfAGuest`, `TestAnImportBringsNothingBackThatAColleagueImportedAndErased`,
   `TestAFileThatBringsBackWhatAGuestTookOutIsHeld` and `TestAnImportedDirectoryThatBecomesAFolderBringsNothingErasedBack`. It costs one small note for each erased file, and more files that have to be put by themselves.
 - **What is left.** A copy with other dates, on a device that never imported the file (`e2e/known/import_of_a_copy_revives_erased.py`). Only its name or its words could tell it,

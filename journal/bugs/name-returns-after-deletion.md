@@ -4,9 +4,12 @@
 - **How it showed.** Ann took a name out of a story and deleted the story. Bob's offline edit of another paragraph made it current again, with the name.
 - **Causes.** Only folders and editors joined an edit with a deletion. A plain write followed the deletion as if it held nothing, after which nobody could join the two.
   In a join the edit won every clash, and with a newcomer a deleted text that had any new word was left out whole. A deleted text that did not open was taken for none.
-- **Fix.** The background watcher joins them, and a write leaves such a deletion concurrent. Where taken-out words may be left, the deleted text wins and the edit becomes a conflict copy (`settle/deleted.go`).
-  With a newcomer, the sentences that changed before the deletion are dropped whole, since either wording may be the one with the name. What is no text stays deleted, and the edit is a copy.
+- **Fix.** The background watcher joins them, and a write leaves such a deletion concurrent. The texts merge whole, or both are kept. The deleted one is current only if the edit alone has words that the other took out (`settle/deleted.go`).
+  With a newcomer, the sentences that changed before the deletion are dropped whole, since either wording may be the one with the name.
 - **The same kind.** Another model tester showed a clash across a one-word sentence, which was dropped with no copy. Its partial merge also doubled that sentence, since one side's text had run it into the sentence before (`merge/blend.go`, `TestASentenceThatRunsIntoAnotherIsNotDoubledBesideAClash`).
+- **Regressions,** found by model testers. At first the deleted text won every clash, which undid a redaction in the edit. A clash with no cut word dropped the deleted text's corrections with no copy.
+  What was not text stayed deleted, so the upgrade deleted a live photo and withdrew its public copy. Each is now a case of the test.
+- **What is left.** If each side took out words that the other has, or the file is not text, or its base is gone, nothing tells which side has the name. The edit is then current. With a newcomer there is no copy either.
 - **Not chosen.** Dropping only the replaced words leaves sentences that nobody wrote. Dropping the sentence with no copy changes a story in silence.
 - **Tests.** `TestAnEditThatCrossesADeletionBringsNoNameBack`, `TestConcurrentWorkIsAllKept`, `TestUntouchedKeepsOnlyWholeSentencesOfBothTexts`.
 - **Cost.** More conflict copies, and such a copy has the name, as in any conflict with a redaction. The edit is current for a second or more before the join.

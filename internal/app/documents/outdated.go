@@ -22,7 +22,7 @@ import (
 //  3. It equals a version of a document that has left its name, unless the name is free, and that was all this device's work and before the file's date.
 //  4. This device imported it under any name, and that version may have been erased. If the whole document was, the name is enough.
 //  5. This device has never imported a file of that name, and a document that has or had the name has lost a version to an erasure.
-//  6. It has the size and the date of a file whose document has been erased.
+//  6. It has the size and the date of a file that has been erased.
 const (
 	replacesLater = "its document has been changed since. To replace that text, put this file by itself"
 	revivesGone   = "its document has since been deleted, moved or renamed. To add it again, put this file by itself"

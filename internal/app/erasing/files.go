@@ -6,10 +6,11 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/app/note"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/replicate"
 )
 
-// noteFiles tells the scope's readers which files a document was made of, so that no import brings it back.
-func (j *job) noteFiles(at locate.Document) error {
+// noteFiles tells the scope's readers which files some versions were made of, so that no import brings them back.
+func (j *job) noteFiles(at locate.Document, history []replicate.Revision) error {
 	topic := note.ErasedFiles{}.Topic()
 	notes, err := j.Vault.Notes(at.Scope, topic)
 	if err != nil {
@@ -19,7 +20,7 @@ func (j *job) noteFiles(at locate.Document) error {
 	if i := slices.IndexFunc(notes, func(n vault.Note) bool { return n.Author == j.Ledger.Device.ID() }); i >= 0 {
 		erased, _ = note.Unmarshal[note.ErasedFiles](notes[i].Value) // One that is malformed is replaced.
 	}
-	had, history := len(erased.Stamps), j.Node.Reader.History(at.Scope.Space, at.Resource)
+	had := len(erased.Stamps)
 	for _, r := range history[:min(len(history), maxFilesNoted)] {
 		file, err := j.Vault.Stat(at.Scope, at.Resource, r.ID)
 		if stamp := note.StampOf(file.Size, file.Time); err == nil && file.Size > 0 && !file.Time.Equal(file.Written) && !slices.Contains(erased.Stamps, stamp) {

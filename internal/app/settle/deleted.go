@@ -2,9 +2,9 @@ package settle
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"unicode"
 
 	"harborline/internal/app/ancestry"
@@ -17,12 +17,13 @@ import (
 	"harborline/internal/sync/replicate"
 )
 
-// An edit that crosses a deletion brings the document back, but not what was taken out of it before the deletion:
+// An edit that crosses a deletion brings the document back. If the text was changed before the deletion:
 //
-//  1. The deleted text is merged in, if all of it merges. If a reader has come since, it must also add no words.
-//  2. If the result may still have words that were taken out, the deleted text wins, and the edits become conflict copies.
-//     If a reader has come since, it wins without the sentences that it added or reworded.
-//  3. If there is no such text to be had, as with a photo, the document stays deleted, and the edits become conflict copies.
+//  1. The two are merged, if all of both merges.
+//  2. Otherwise both are kept whole. The edit is current and the deleted text a conflict copy,
+//     unless only the edit has words that the other took out. Then it is the other way round.
+//  3. A reader who has come since the deletion is shown no word that the deleted text added. If there are such, and the edit has words that it took out,
+//     the sentences that it changed are dropped if that merges, and the edit is a conflict copy. Otherwise the edit stays as it is.
 
 // unseenTexts returns the texts that a deletion ended, but for those that some edits build on. One that does not open here is an error.
 func (j *joiner) unseenTexts(deletion item.ID, edits []item.ID) (texts []*draft, failure error) {
@@ -57,7 +58,7 @@ func (j *joiner) missesDeletedText(heads []item.ID) bool {
 	})
 }
 
-// takeDeleted applies the rules to what some edits came to, and returns the losers among those.
+// takeDeleted applies the rules to what some edits came to, and returns what is to become a conflict copy.
 func (j *joiner) takeDeleted(joined *draft, edits []item.ID, deletions []*draft, depth int) (losers []*draft, _ error) {
 	for _, deletion := range deletions {
 		texts, err := j.unseenTexts(deletion.Version, edits)
@@ -69,67 +70,74 @@ func (j *joiner) takeDeleted(joined *draft, edits []item.ID, deletions []*draft,
 			if err != nil {
 				return nil, err
 			}
-			hidden := j.hasNewReaders(deletion.Version) && !j.onlyCuts(base, deleted)
-			if clean, err := j.mergeDeleted(joined, base, deleted, hidden); err != nil { // 1
-				return nil, err
-			} else if clean {
-				continue
+			take := j.takeOrKeepBoth
+			if j.hasNewReaders(deletion.Version) && !j.onlyCuts(base, deleted) {
+				take = j.takeCuts
 			}
-			if losers, err = j.distinct(edits, base); err != nil {
+			switch lost, err := take(joined, base, deleted); {
+			case err != nil:
 				return nil, err
-			}
-			if won, err := j.favourDeleted(joined, base, deleted, hidden); err != nil { // 2
-				return nil, err
-			} else if !won { // 3
-				path := joined.Path
-				*joined = *deletion
-				joined.Path = path
-				return losers, nil
+			case lost == deletedText:
+				losers = append(losers, deleted)
+			case lost == editedText:
+				outdated, err := j.distinct(edits, base)
+				if err != nil {
+					return nil, err
+				}
+				losers = append(losers, outdated...)
 			}
 		}
 	}
 	return losers, nil
 }
 
-// mergeDeleted is rule 1. It reports whether nothing comes back.
-func (j *joiner) mergeDeleted(joined, base, deleted *draft, hidden bool) (clean bool, err error) {
-	for _, other := range []*draft{joined, base} {
-		if same, err := j.same(other, deleted); same || err != nil {
-			return same, err
-		}
-	}
-	if !hidden {
-		if clean, err = j.takeContent(joined, base, deleted, false); clean || err != nil {
-			return clean, err
-		}
+// side says which text becomes a conflict copy.
+type side uint8
+
+const (
+	neither side = iota
+	deletedText
+	editedText
+)
+
+// takeOrKeepBoth is rules 1 and 2.
+func (j *joiner) takeOrKeepBoth(joined, base, deleted *draft) (side, error) {
+	if clean, err := j.takeContent(joined, base, deleted, false); clean || err != nil {
+		return neither, err
 	}
 	texts, err := j.mergeableTexts(base, deleted, joined)
 	if err != nil {
-		return false, unlessUnmergeable(err)
+		return deletedText, unlessUnmergeable(err)
+	} else if !j.keepsCutWords(texts[0], texts[1], texts[2]) || j.keepsCutWords(texts[0], texts[2], texts[1]) {
+		return deletedText, j.ctx.Err()
 	}
-	before, result := string(texts[0]), string(texts[2])
-	return !slices.ContainsFunc(confined.Diff(j.ctx, before, string(texts[1])), func(e merge.Edit) bool {
-		cut := strings.FieldsFunc(before[e.Start:e.End], func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
-		return slices.ContainsFunc(cut, func(word string) bool { return strings.Contains(result, word) })
-	}), j.ctx.Err()
+	joined.merged, joined.text, joined.Size = true, texts[1], deleted.Size
+	return editedText, j.ctx.Err()
 }
 
-// favourDeleted is rule 2. It reports whether that gives a text.
-func (j *joiner) favourDeleted(joined, base, deleted *draft, hidden bool) (bool, error) {
+// takeCuts is rule 3.
+func (j *joiner) takeCuts(joined, base, deleted *draft) (side, error) {
 	texts, err := j.mergeableTexts(base, deleted, joined)
 	if err != nil {
-		return false, unlessUnmergeable(err)
+		return neither, unlessUnmergeable(err)
+	} else if bytes.Equal(texts[1], texts[2]) || !j.keepsCutWords(texts[0], texts[1], texts[2]) {
+		return neither, j.ctx.Err()
 	}
-	winner := texts[1]
-	if hidden {
-		winner = confined.Untouched(j.ctx, joined.Path, texts[0], winner)
+	rest := confined.Untouched(j.ctx, joined.Path, texts[0], texts[1])
+	text, clean, err := confined.Files(j.ctx, joined.Path, texts[0], rest, texts[2], false)
+	if err != nil || !clean || len(bytes.TrimSpace(rest)) == 0 || bytes.Equal(text, texts[2]) {
+		return neither, cmp.Or(err, j.ctx.Err())
 	}
-	if len(bytes.TrimSpace(winner)) == 0 {
-		return false, j.ctx.Err()
-	}
-	text, _, err := confined.Files(j.ctx, joined.Path, texts[0], winner, texts[2], true)
 	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
-	return true, err
+	return editedText, nil
+}
+
+// keepsCutWords reports whether a text may have a word that cutter took out of base.
+func (j *joiner) keepsCutWords(base, cutter, text []byte) bool {
+	return slices.ContainsFunc(confined.Diff(j.ctx, string(base), string(cutter)), func(e merge.Edit) bool {
+		cut := bytes.FieldsFunc(base[e.Start:e.End], func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+		return slices.ContainsFunc(cut, func(word []byte) bool { return bytes.Contains(text, word) })
+	})
 }
 
 // mergeableTexts fails with errNotText unless all the drafts are text that can be merged.
