@@ -9,9 +9,10 @@
 **Fix.** A host stores a signed milestone at each start and every ten minutes, and gives it to its fellow hosts once it is durable. Each keeps the latest, and shows it first on every connection, so before any lease is given or taken.
 A host that is shown one that it has forgotten stops, marks its store as restored and starts again. That is what the manual had the operator do, and it covers all the host's spaces.
 
-A milestone of another incarnation of the store counts if it is dated after this one's first, and before this start. That covers a host that was wiped or restored after the snapshot.
+A milestone of another incarnation of the store counts if it is dated after the last one that is stored here, and before this start, unless this store has a vote that was cast with that incarnation. That covers a host that was wiped or restored after the snapshot.
 At first any date up to the present counted. A model tester showed that a host and a running copy of its home then restarted each other some fifty times.
-The clock can only cause a needless catch-up there, or miss a rollback. The signature keeps a fellow host from stopping a peer at will.
+Five fault schedules, such as 1266 and 2909, then had a wiped host with a slow clock take its old disk for a later one. The stored votes tell the two apart with no clock.
+Otherwise the clock can only cause a needless catch-up there, or miss a rollback. The signature keeps a fellow host from stopping a peer at will.
 
 **Test.** `TestAHostThatWasRolledBackHearsOfItFromAFellowHost`, `TestWhichMilestonesShowARollback` and `TestAMilestoneFromALostDiskIsNotTakenForARollback`. The script with three hosts passed on the real program.
 

@@ -11,6 +11,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
+	"harborline/internal/sync/votes"
 )
 
 const milestoneDomain = "milestone"
@@ -34,18 +35,20 @@ type milestones struct {
 type ownMilestones struct {
 	disk  uint64
 	times []int64
-	// started is when this process did.
-	started int64
+	// found is the last of them that this process found there, or zero, and started is when it started.
+	found, started int64
+	// earlier are the disks with which the host had cast the votes that this process found there.
+	earlier map[uint64]bool
 }
 
 // forgot reports whether a true milestone of this host's shows that its disk has been rolled back. One from another
-// disk does if it came between this disk's first and this start, and only the clock can say so. A wrong answer there only makes
-// the host catch up. A later one is from a copy that runs beside this peer, and the two would restart each other without end.
+// disk does if it came between the last one on this disk and this start. Unless this disk knows of that one, only the clock can say so,
+// and a false alarm only makes the host catch up. A later one is from a copy that runs beside this peer, and the two would restart each other without end.
 func (o ownMilestones) forgot(m *protocol.Milestone) bool {
 	if m.Disk == o.disk {
 		return !slices.Contains(o.times, m.At)
 	}
-	return len(o.times) > 0 && o.times[0] < m.At && m.At < o.started
+	return !o.earlier[m.Disk] && o.found != 0 && o.found < m.At && m.At < o.started
 }
 
 // diskID changes when the store is lost or restored.
@@ -64,7 +67,14 @@ func (ms *milestones) restore(tag metaTag, r *flat.Reader) {
 	case tag == tagTheirMilestone:
 		put(&ms.theirs, host, m)
 	case m.Disk == ms.own.disk:
-		ms.own.times = append(ms.own.times, m.At)
+		ms.own.times, ms.own.found = append(ms.own.times, m.At), m.At
+	}
+}
+
+// restoreVotes sees each space's stored votes at the start.
+func (ms *milestones) restoreVotes(book *votes.Book) {
+	for _, v := range book.After(votes.Mark{Voter: ms.node.self}) {
+		put(&ms.own.earlier, v.Disk, true)
 	}
 }
 

@@ -192,6 +192,7 @@ func Open(cfg Config) (*Node, error) {
 	defer n.unlock()
 	n.Budget.setLimit(cfg.Budget)
 	for _, s := range n.order {
+		n.milestones.restoreVotes(&s.voting.book)
 		s.fresh.Resume(n.now, s.witnessed)
 		s.standing.step()
 	}
