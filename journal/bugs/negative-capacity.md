@@ -4,9 +4,10 @@
 
 **How it showed.** A host never came to rest. Its next turn on the uplink was always in the past, and four links waited for theirs.
 
-**Cause.** An echo can raise its path's base above its own trip, when the path has yielded to a queue for long. Its bytes then seemed to have left 9 ms before they were written, and the gauge took that rate for the capacity.
+**Cause.** The host's clock went back 46 ms in the middle of a burst, since the simulation counts a new drift from the beginning of time. Some bytes then seemed to have left 9 ms before the burst began, and the gauge took that rate for the capacity.
+The program times its uplink by the monotonic clock, so no user is known to have met this.
 
-**Fix.** Bytes that seem to have left in no time prove nothing.
+**Fix.** Bytes that seem to have left in no time prove nothing. The simulation's step is left as it is, since removing it would change every schedule with long faults.
 
 **Test.** `TestBytesThatSeemToLeaveInNoTimeProveNoCapacity`, and that seed.
 

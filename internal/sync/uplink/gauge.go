@@ -64,7 +64,7 @@ func (g *gauge) doubtful(now time.Time) bool {
 func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
 	rate := float64(bytes) / (took + spareQueue).Seconds()
 	switch {
-	case took+spareQueue <= 0: // The path's base has just risen above the echo's trip, so this is no rate.
+	case took+spareQueue <= 0: // The clock has gone back, so this is no rate.
 	case !g.full:
 		if bytes >= firstWindow { // Fewer would say how little was offered.
 			g.estimate = max(g.estimate, rate)

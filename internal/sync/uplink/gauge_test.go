@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// An echo that raises its path's base can seem to have come before its burst began.
+// If the clock goes back, a write seems to have left before its burst began.
 func TestBytesThatSeemToLeaveInNoTimeProveNoCapacity(t *testing.T) {
 	const capacity = 1e6
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
