@@ -65,3 +65,37 @@ func TestARenewalOnAFullDiskChangesNothingOrSaysSo(t *testing.T) {
 		})
 	}
 }
+
+func TestARecoveryStillWaitsForASpaceThatHasHostsOrWasKeptOff(t *testing.T) {
+	t.Parallel()
+	for name, keptOff := range map[string]bool{"with hosts": false, "kept off": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, key, hosts := t.Context(), identity.NewRecovery(), testnet.Community(t, 2)
+			p := deviceOf(t, key, hosts)
+			if keptOff {
+				space := must(p.CreateSpace(ctx, client.SpaceRequest{Name: "solo", NoHosts: true}))(t).Space
+				p.Write("solo:note", "note", client.Local)
+				other := independentOf(t, p, key)
+				other.AwaitText("solo:note", "note")
+				other.Stop()
+				must(p.KeepOff(ctx, client.KeepOffRequest{Device: p.Self.Device, Space: space, Recovery: key.Secret(), Waiting: client.Waiting{NoWait: true}}))(t)
+				must(p.Running.Devices.ReplaceKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
+			} else {
+				newSpace(t, p, "paper", hosts[1])
+				p.Write("paper:note", "note", client.Saved)
+				hosts[1].Stop()
+			}
+			p.Stop()
+			p.Start()
+			var found client.Recovered
+			until(t, "the list", func() bool {
+				found, _ = p.Recover(ctx, client.RecoveryRequest{Recovery: key.Secret(), Timeout: client.Duration(8 * time.Second)})
+				return len(found.Spaces) == 1
+			})
+			if found.Spaces[0].Arrived {
+				t.Error("it has arrived, though nobody who has it is online")
+			}
+		})
+	}
+}

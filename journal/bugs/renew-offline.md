@@ -20,7 +20,7 @@
 
 **Fix.** A space without hosts that the device had before the request counts once nothing is being fetched. The command's own exception for it is gone.
 
-**Test.** `TestARecoveryDoesNotWaitForAHostlessSpaceThatIsHere`.
+**Test.** `TestARecoveryDoesNotWaitForAHostlessSpaceThatIsHere`, `TestARecoveryStillWaitsForASpaceThatHasHostsOrWasKeptOff`.
 
 ## A full disk stopped them halfway, with exit 1
 
