@@ -23,3 +23,4 @@ Now it must leave her no other device, by her card then and by the space's recor
 The test is `TestReadersTestifyToAPassedOnRetirementOnlyIfNoOtherDeviceCanHaveHadItConfirmed`.
 
 **Still open.** If she has another device that lacks the work, and retires the laptop before the space has come, the work goes to review. The retiring device cannot tell a desktop that has been off from one that had the retirement confirmed out of its reach.
+A thief's edit can [still count](thiefs-edit-before-a-retirement-is-passed-on.md) if she recovers on another device while the first is off.
