@@ -78,8 +78,12 @@ func TestARecoveryStillWaitsForASpaceThatHasHostsOrWasKeptOff(t *testing.T) {
 				p.Write("solo:note", "note", client.Local)
 				other := independentOf(t, p, key)
 				other.AwaitText("solo:note", "note")
+				req := client.KeepOffRequest{Device: p.Self.Device, Space: space, Recovery: key.Secret(), Waiting: client.Waiting{NoWait: true}}
+				until(t, "the note to be saved, so that the space can be kept off", func() bool {
+					_, err := p.KeepOff(ctx, req)
+					return err == nil
+				})
 				other.Stop()
-				must(p.KeepOff(ctx, client.KeepOffRequest{Device: p.Self.Device, Space: space, Recovery: key.Secret(), Waiting: client.Waiting{NoWait: true}}))(t)
 				must(p.Running.Devices.ReplaceKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
 			} else {
 				newSpace(t, p, "paper", hosts[1])
