@@ -46,7 +46,7 @@ The test is `TestAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace`.
 
 ## Nor did a removed device
 
-It asked nobody either. It now asks its home peers and the hosts of its spaces, which see its address anyway. That covers a network of up to three community peers, and a move to a host that the person already uses.
+It asked nobody either. It now asks its home peers and the hosts of its spaces, which it deals with anyway. A model tester showed that it may not have called each of its three home peers before, so up to two more peers see its address, a source's too. That covers a network of up to three community peers, and a move to a host that the person already uses.
 The test is `TestARemovedDeviceFindsANamedHostThatItDealsWithAnyway`.
 
 ## Still open

@@ -18,6 +18,7 @@ import (
 // Keeper tends, in the background, the shares of the scopes that this device administers. Where it may only write, it ends those whose documents have ended.
 type Keeper struct {
 	service *Service
+	slack   time.Duration
 	wake    await.Bell
 	sums    sums
 
@@ -25,13 +26,15 @@ type Keeper struct {
 	// watched has each share under its group, its original, and whatever that has become through moves.
 	watched map[item.ResourceID][]link
 	due     map[link]time.Time
+	// changed has the time at which each shared document, or copy, last got a version.
+	changed map[item.ResourceID]time.Time
 	// writes has the scopes in which this device is no admin, and so has no work that another could do first.
 	writes map[vault.Scope]bool
 }
 
-// NewKeeper returns a keeper. Pass it every event of the vault through Handle, and call Run.
-func NewKeeper(s *Service) *Keeper {
-	return &Keeper{service: s, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, writes: map[vault.Scope]bool{}}
+// NewKeeper returns a keeper. Pass it every event of the vault through Handle, and call Run. Slack lengthens the pause in typing that it waits for.
+func NewKeeper(s *Service, slack time.Duration) *Keeper {
+	return &Keeper{service: s, slack: slack, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, changed: map[item.ResourceID]time.Time{}, writes: map[vault.Scope]bool{}}
 }
 
 // Review looks for shares in a space whose records or notes have changed.
@@ -73,7 +76,21 @@ func (k *Keeper) Handle(e vault.Event) {
 	defer k.mu.Unlock()
 	for _, l := range slices.Concat(k.watched[e.Resource], k.watched[item.ResourceID(e.Scope.ID)]) {
 		k.schedule(l, 0)
+		if e.Kind == vault.Readable {
+			k.changed[e.Resource] = time.Now()
+		}
 	}
+}
+
+// justChanged reports whether one side of a share has got a version since the last pause. Here too, the share's maker goes first.
+func (k *Keeper) justChanged(l link, side item.ResourceID) bool {
+	pause := typingPause + k.slack
+	if k.service.Device.ID() != l.maker {
+		pause += giveWay
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Since(k.changed[side]) < pause
 }
 
 // schedule needs the lock. The share's maker goes first, and any other device only once all is quiet. That spares most duplicate work.
@@ -105,14 +122,14 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.watch(l, trail.Resources()...)
 			all := slices.DeleteFunc(slices.Clone(k.watched[l.Resource]), func(other link) bool { return other.original() != l.original() })
 			k.mu.Unlock()
-			err := k.service.tend(ctx, l, &k.sums, nil)
+			err := k.service.tend(ctx, l, &k.sums, nil, func(side item.ResourceID) bool { return k.justChanged(l, side) })
 			if err == nil {
 				err = k.service.tellOfOthers(l, all)
 			}
 			if err == nil || ctx.Err() != nil {
 				continue
 			}
-			if !errors.Is(err, errNotCurrent) && !errors.Is(err, vault.ErrNoKey) {
+			if !errors.Is(err, errNotCurrent) && !errors.Is(err, errTyping) && !errors.Is(err, vault.ErrNoKey) {
 				k.service.Life.LogFailure("tending a share", err)
 			}
 			k.mu.Lock()
@@ -141,14 +158,14 @@ var errNotCurrent = schema.Errorf(schema.CodeUnavailable, "this device is not up
 // Tend does now, for the shares of one document, what a [Keeper] would do soon. It erases what [Service.Twins] has named, too.
 func (s *Service) Tend(ctx context.Context, at locate.Document, named ...item.ID) (err error) {
 	for _, l := range s.linksOf(at) {
-		err = errors.Join(err, s.tend(ctx, l, new(sums), named))
+		err = errors.Join(err, s.tend(ctx, l, new(sums), named, nil))
 	}
 	return err
 }
 
 // tend ends a share whose document has been deleted, moved away or erased, and brings any other into step.
 // The copy is erased with the document, wherever that has been moved to since.
-func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID) error {
+func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID, justChanged func(item.ResourceID) bool) error {
 	if !s.mayTend(l.team) {
 		return s.endAsWriter(ctx, l)
 	}
@@ -174,7 +191,7 @@ func (s *Service) tend(ctx context.Context, l link, known *sums, named []item.ID
 		return errNotCurrent
 	}
 	r := s.newRound(ctx, l, known)
-	r.named = named
+	r.named, r.justChanged = named, justChanged
 	if err := r.run(item.ID{}); !errors.Is(err, vault.ErrNotFound) {
 		return err
 	}

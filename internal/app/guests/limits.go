@@ -7,6 +7,8 @@ const (
 	lookEvery = 100 * time.Millisecond
 	// giveWay is the least that a share must have been quiet before a device other than its maker tends it.
 	giveWay = 2 * time.Second
+	// typingPause is how long after a typed version has come its author counts as still typing.
+	typingPause = 3 * time.Second
 	// retryAfter is the wait after a failure, or while the device is not up to date.
 	retryAfter = time.Second
 	// historyWait bounds the wait for a document's history.

@@ -42,16 +42,15 @@ func (r *round) unsure() bool {
 	return r.withheld || slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Locked })
 }
 
-// eraseOrphans erases the versions of the copy whose twins are gone.
-func (r *round) eraseOrphans(settled map[item.ID]bool) error {
+// orphans returns the versions of the copy whose twins are gone.
+func (r *round) orphans(settled map[item.ID]bool) (orphans []item.ID, _ error) {
 	unsure := r.unsure()
-	var orphans []item.ID
 	for _, v := range r.theirs {
 		if !settled[v.Version] || v.Deleted || v.Locked || unsure && !slices.Contains(r.named, v.Version) {
 			continue
 		}
 		if _, found, err := r.twin(v, func(vault.Revision) bool { return true }); err != nil {
-			return err
+			return nil, err
 		} else if !found {
 			orphans = append(orphans, v.Version)
 		}
@@ -60,8 +59,13 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 		kept := r.keptBeside()
 		orphans = slices.DeleteFunc(orphans, func(version item.ID) bool { return kept[version] })
 	}
+	return orphans, nil
+}
+
+func (r *round) eraseOrphans(settled map[item.ID]bool) error {
+	orphans, err := r.orphans(settled)
 	if len(orphans) == 0 {
-		return nil
+		return err
 	}
 	// While the next text is held, the copy goes on as a deletion, or an older text would be current, or nothing would be left to follow.
 	heads := idsOf(r.heads())
@@ -70,7 +74,7 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 			return err
 		}
 	}
-	_, err := r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
+	_, err = r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
 	return err
 }
 

@@ -34,6 +34,8 @@ type round struct {
 	withheld bool
 	// named are versions of the copy whose twins this device has just erased.
 	named []item.ID
+	// justChanged reports whether a version of the original or the copy has just come. It is nil in a round that a user waits for.
+	justChanged func(item.ResourceID) bool
 }
 
 // sums remembers what versions hash to.
@@ -51,6 +53,11 @@ func (r *round) run(agreed item.ID) error {
 	settled, err := r.settled()
 	if err != nil {
 		return err
+	}
+	if waits, err := r.awaitsPause(settled); err != nil {
+		return err
+	} else if waits {
+		return errors.Join(errTyping, r.eraseConflictCopies())
 	}
 	if err := r.takeIn(settled); err != nil { // 1
 		return err
@@ -163,8 +170,12 @@ func (r *round) awaitCuts() error {
 	return r.loadOurs() // Another admin's device may have taken them in meanwhile.
 }
 
+func (r *round) hasUntaken(settled map[item.ID]bool) bool {
+	return slices.ContainsFunc(r.theirs, func(v vault.Revision) bool { return !settled[v.Version] && !v.SetAside })
+}
+
 func (r *round) takeIn(settled map[item.ID]bool) error {
-	if !slices.ContainsFunc(r.theirs, func(v vault.Revision) bool { return !settled[v.Version] && !v.SetAside }) {
+	if !r.hasUntaken(settled) {
 		return nil
 	} else if err := r.awaitCuts(); err != nil {
 		return err

@@ -36,7 +36,7 @@ func (s *Story) Settle(ctx context.Context) (*Story, error) {
 	}
 	in, resource := s.Current.Scope, s.Current.Resource
 	var err error
-	if slices.ContainsFunc(s.heads(), s.isBeingTyped) {
+	if slices.ContainsFunc(s.heads(), s.isBeingTyped) || s.crossesShare() {
 		// A conflict would clash with their next save, and that one with the next. It waits for a pause.
 		err = s.settler.Merge(ctx, in, resource)
 	} else {
@@ -53,6 +53,19 @@ func (s *Story) movedAway() bool { return s.Current.Action == document.MovedAway
 // isBeingTyped reports whether an editor on another device has just saved a head.
 func (s *Story) isBeingTyped(head *version) bool {
 	return s.open(head) == nil && head.record != nil && head.entry.Author != s.settler.Device && s.now.Sub(head.entry.Written) < typingPause
+}
+
+// crossesShare reports whether a head was passed on to or from a guest, and the heads are still changing.
+// The admin's device joins the two sides at a pause, with one conflict copy at most.
+func (s *Story) crossesShare() bool {
+	var passed, fresh bool
+	for _, head := range s.heads() {
+		if s.open(head) == nil {
+			passed = passed || head.entry.Action == document.Mirrored
+			fresh = fresh || s.age(head.entry.Written) < typingPause
+		}
+	}
+	return passed && fresh
 }
 
 // othersToSettle reports whether an editor on another device is typing on an origin that will give way. Only its

@@ -59,6 +59,7 @@ export class Sheet {
         EditorView.editable.of(writable),
         EditorState.readOnly.of(!writable),
         EditorState.changeFilter.of((tr) => writable || isBroughtIn(tr)), // not every command heeds readOnly
+        EditorState.transactionFilter.of(caretAfterTyping),
         EditorView.contentAttributes.of(() => ({ 'aria-label': 'Text', spellcheck: String(this.#spelling), autocapitalize: 'sentences', tabindex: '0' })),
         EditorView.clipboardInputFilter.of((pasted) => pasted.replaceAll('\0', '').toWellFormed()),
         EditorView.scrollMargins.of(() => ({ top: 64, bottom: 32 })), // clear of the toolbar, where it floats
@@ -164,6 +165,19 @@ export class Sheet {
     this.view.dispatch(spec);
     this.view.focus();
   }
+}
+
+/**
+ * Keeps the caret after what was typed at it. When an input method commits a word, Chromium sometimes
+ * leaves it at the start of the line, and the next words would go in backwards.
+ * @param {Transaction} tr
+ */
+function caretAfterTyping(tr) {
+  const was = tr.startState.selection.main;
+  if (!tr.isUserEvent('input.type') || tr.isUserEvent('input.type.compose') || !was.empty) return tr;
+  const [start, end] = [tr.changes.mapPos(was.head, -1), tr.changes.mapPos(was.head, 1)];
+  const onlyInserts = start === was.head && end > start && end - start === tr.newDoc.length - tr.startState.doc.length;
+  return onlyInserts && tr.newSelection.main.head <= start ? [tr, { selection: { anchor: end }, sequential: true }] : tr;
 }
 
 /**

@@ -1,0 +1,43 @@
+package guests
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// Only texts pass between a document and its copy, and no editing state. Sent to a side where someone is typing, each would
+// cross their next save, and each merge of those the next merge. So when both sides write, they are joined once, at a pause.
+
+var errTyping = errors.New("the share waits for a pause in the typing")
+
+// awaitsPause reports whether one side has something new for the other while someone is typing there.
+// The end of a share and an erasure wait for nobody.
+func (r *round) awaitsPause(settled map[item.ID]bool) (bool, error) {
+	if r.justChanged == nil || len(r.grantsOf(r.link)) == 0 {
+		return false, nil
+	}
+	heads := r.settler().Heads(r.team, r.Resource)
+	ours := slices.DeleteFunc(slices.Clone(r.ours), func(v vault.Revision) bool { return !slices.Contains(heads, v.Version) })
+	waits := r.hasUntaken(settled) && r.isBeingTyped(r.Resource, ours)
+	if !waits && r.isBeingTyped(r.copyID(), r.heads()) {
+		for _, head := range ours {
+			sent, err := r.wasInCopy(head)
+			if err != nil {
+				return false, err
+			}
+			waits = waits || !sent
+		}
+	}
+	if !waits {
+		return false, nil
+	}
+	orphans, err := r.orphans(settled)
+	return len(orphans) == 0, err
+}
+
+func (r *round) isBeingTyped(resource item.ResourceID, heads []vault.Revision) bool {
+	return r.justChanged(resource) && slices.ContainsFunc(heads, func(head vault.Revision) bool { return head.Typed })
+}

@@ -1,0 +1,127 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/tools/testnet"
+)
+
+// typeAtOnce has the guest type a text, a colleague another, and the guest a third. No stall of the test counts as a pause, so nothing crosses until the caller tends the share.
+func typeAtOnce(t *testing.T, first, colleagues, third string) sharedStory {
+	t.Helper()
+	s := shareStory(t, client.Write)
+	s.editor.Stop()
+	s.editor.Config.TypingSlack = time.Hour
+	s.editor.Start()
+	must(0, retype(t, s.gus, s.copy, first))(t)
+	s.reporter.AwaitText(storyDoc, first) // One who types alone is not held up.
+	must(0, retype(t, s.reporter, storyDoc, colleagues))(t)
+	s.editor.AwaitText(storyDoc, colleagues)
+	time.Sleep(time.Second) // Time for a keeper that does not wait to show it.
+	wantText(t, s.gus, s.copy, first)
+	must(0, retype(t, s.gus, s.copy, third))(t)
+	s.editor.AwaitText(s.copy, third)
+	time.Sleep(time.Second)
+	wantText(t, s.editor, storyDoc, colleagues)
+	return s
+}
+
+func wantText(t *testing.T, p *testnet.Peer, name, want string) {
+	t.Helper()
+	if got := string(must(p.ReadAll(t.Context(), testnet.Doc(name), ""))(t)); got != want {
+		t.Fatalf("%s reads %q, want %q", name, got, want)
+	}
+}
+
+// teamsTexts returns those of the story and of its conflict copies.
+func (s sharedStory) teamsTexts(t *testing.T) (texts []string) {
+	t.Helper()
+	for _, doc := range must(s.editor.List(t.Context(), "paper", client.ListOptions{}))(t) {
+		if strings.Contains(doc.Path, "story") {
+			texts = append(texts, string(must(s.editor.ReadAll(t.Context(), testnet.Doc("paper:"+doc.Path), ""))(t)))
+		}
+	}
+	slices.Sort(texts)
+	return texts
+}
+
+func TestAGuestAndAColleagueWhoTypeAtOnceAreJoinedAtAPause(t *testing.T) {
+	t.Parallel()
+	s := typeAtOnce(t, sharedText+"\nFo", "Zero.\n\n"+sharedText+"\nFo", sharedText+"\nFour.")
+	s.tend(t)
+	want := "Zero.\n\n" + sharedText + "\nFour."
+	s.gus.AwaitText(s.copy, want)
+	if got := s.teamsTexts(t); !slices.Equal(got, []string{want}) {
+		t.Errorf("the team has %q", got)
+	}
+}
+
+// This shows a known issue that the README lists. It is expected to find its fault, and fails once that is gone.
+func TestKnownIssueAGuestAndAColleagueWhoTypeInOneSentenceGetAConflictCopy(t *testing.T) {
+	t.Parallel()
+	his, hers := sharedText+"\nFour ships", sharedText+"\nFour boats"
+	s := typeAtOnce(t, sharedText+"\nFour", his, hers)
+	s.tend(t)
+	if got := s.teamsTexts(t); !slices.Equal(got, []string{hers, his}) {
+		t.Errorf("the team has %q; if the known issue is gone, ask for that here and delete its line in the README", got)
+	}
+}
+
+func TestAnErasureReachesAGuestWhoIsTyping(t *testing.T) {
+	t.Parallel()
+	s := typeAtOnce(t, "Two.\n\nThree.\n\nFo", "Zero.\n\nTwo.\n\nThree.\n\nFo", "Two.\n\nThree.\n\nFour!!!")
+	log := must(s.reporter.Log(t.Context(), testnet.Doc(storyDoc)))(t)
+	at := located(t, s.editor, storyDoc)
+	slip := log[slices.IndexFunc(log, func(v client.Version) bool { return v.Size == int64(len(sharedText)) })]
+	must(s.editor.Running.Guests.Vault.EraseVersions(t.Context(), at.Scope, at.Resource, []item.ID{must(item.ParseID(slip.Version))(t)}))(t)
+	until(t, "the guest to lose the erased version", func() bool {
+		now := must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t)
+		return !slices.ContainsFunc(now, func(v client.Version) bool { return v.Size == slip.Size })
+	})
+}
+
+func TestAConflictOnAGuestsDeviceTakesNoWordsFromTheTeam(t *testing.T) {
+	t.Parallel()
+	his, hers := "One.\n\nTwo ships.\n\nThree.\n", "One.\n\nTwo boats.\n\nThree.\n"
+	s := shareStory(t, client.Write)
+	shared := must(item.ParseID(must(s.gus.Stat(t.Context(), testnet.Doc(s.copy)))(t).Version))(t)
+	s.reporter.Write(storyDoc, his, client.Saved)
+	s.gus.AwaitText(s.copy, his)
+	s.editor.Stop()
+	at, v := located(t, s.gus, s.copy), s.gus.Running.Guests.Vault
+	passed := must(v.Stat(at.Scope, at.Resource, item.ID{}))(t)
+	edit := must(v.Put(t.Context(), at.Scope, vault.Write{Resource: at.Resource, Parents: []item.ID{shared}}, strings.NewReader(hers)))(t)
+	must(0, s.gus.Running.Documents.Settler().Join(t.Context(), at.Scope, at.Resource, []item.ID{passed.Version, edit.Version}))(t)
+	s.editor.Start()
+	until(t, "the team to have both wordings", func() bool { return slices.Equal(s.teamsTexts(t), []string{hers, his}) })
+}
+
+func TestAGuestsEditorMakesNoConflictOfWhatWasJustPassedOn(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	s.gus.Stop()
+	s.gus.Config.TypingSlack = time.Hour
+	s.gus.Start()
+	held := must(s.gus.Typed(t.Context(), client.TypedRequest{Doc: testnet.Doc(s.copy)}))(t)
+	s.reporter.Write(storyDoc, sharedText+"Ships", client.Saved)
+	s.gus.AwaitText(s.copy, sharedText+"Ships")
+	s.editor.Stop()
+	doc := client.Doc{Scope: s.group, Resource: held.Document.Resource}
+	saved := must(s.gus.SaveTyped(t.Context(), client.TypedSave{Doc: doc, Base: held.Base, Origin: held.Origin, Text: sharedText + "Boats", Update: []byte("Boats"), Whole: true, Since: time.Now()}))(t)
+	must(s.gus.Typed(t.Context(), client.TypedRequest{Doc: doc, Base: []string{saved.Version}, Origin: held.Origin}))(t)
+	at := located(t, s.gus, s.copy)
+	log := must(s.gus.Running.Guests.Vault.Log(at.Scope, at.Resource))(t)
+	typed := log[slices.IndexFunc(log, func(v vault.Revision) bool { return v.Typed })]
+	for _, v := range log { // After a pause, it is settled in the background.
+		if after := v.Written.Sub(typed.Written); v.Action == document.Conflicted && after < 3*time.Second {
+			t.Errorf("a conflict was made %v after her save", after)
+		}
+	}
+}
