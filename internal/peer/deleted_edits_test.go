@@ -24,7 +24,7 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 	)
 	for name, c := range map[string]struct {
 		first, deleted, edit string
-		newcomer             bool
+		newcomer, guest      bool
 		// next is put on the edit as soon as that is there.
 		next, want, copied string
 	}{
@@ -36,7 +36,9 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 		"replaced, with newcomer":        {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: edited},
 		"cut by the edit, with newcomer": {first: named, deleted: redated, edit: cut, newcomer: true, want: cut},
 		"before a short sentence":        {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: "One. It was Robin. Two. More.\n"},
-		"corrected beside a clash":       {first: "Monday.\n\nGuilty.\n", deleted: "Tuesday.\n\nGuilty, or not.\n", edit: "Friday.\n\nGuilty.\n", want: "Friday.\n\nGuilty.\n", copied: "Tuesday.\n\nGuilty, or not.\n"},
+		"corrected beside a clash":       {first: "Monday.\n\nGuilty.\n", deleted: "Tuesday.\n\nGuilty, or not.\n", edit: "Friday.\n\nGuilty.\n", want: "Friday.\n\nGuilty, or not.\n", copied: "Tuesday.\n\nGuilty, or not.\n"},
+		"cut beside a clash":             {first: "Robin said so.\n\nMonday.\n", deleted: "Someone said so.\n\nMonday noon.\n", edit: "Robin said so.\n\nFriday.\n", want: "Someone said so.\n\nFriday.\n", copied: "Someone said so.\n\nMonday noon.\n"},
+		"added, with a guest since":      {first: cut, deleted: named, edit: cut + "\nFour.\n", guest: true, want: cut + "\nFour.\n"},
 		"no text":                        {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: "\x00Robin!", copied: "\x00"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,11 +54,17 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 				ann.Share(testnet.Device(t, "cy", hosts...), "paper", client.Read)
 			}
 			v := ann.Running.Documents.Vault
+			if c.guest {
+				befriend(t, ann, testnet.Device(t, "gus", hosts...))
+			}
 			hosts[0].Stop() // Nothing is joined until it is back.
 			until(t, "Ann to be cut off", func() bool { return !ann.Running.Documents.Node.Freshness(at.Scope.Space, at.Scope.ID).State.Current() })
 			must(v.Put(ctx, at.Scope, vault.Write{Resource: at.Resource, Parents: []item.ID{first}}, strings.NewReader(c.edit)))(t)
 			if c.next != "" {
 				ann.Write(storyDoc, c.next, client.Local)
+			}
+			if c.guest {
+				must(ann.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Read}))(t)
 			}
 			hosts[0].Start()
 			until(t, "one head", func() bool { return len(ann.Running.Documents.Settler().Heads(at.Scope, at.Resource)) == 1 })

@@ -8,7 +8,8 @@
   With a newcomer, the sentences that changed before the deletion are dropped whole, since either wording may be the one with the name.
 - **The same kind.** Another model tester showed a clash across a one-word sentence, which was dropped with no copy. Its partial merge also doubled that sentence, since one side's text had run it into the sentence before (`merge/blend.go`, `TestASentenceThatRunsIntoAnotherIsNotDoubledBesideAClash`).
 - **Regressions,** found by model testers. At first the deleted text won every clash, which undid a redaction in the edit. A clash with no cut word dropped the deleted text's corrections with no copy.
-  What was not text stayed deleted, so the upgrade deleted a live photo and withdrew its public copy. Each is now a case of the test.
+  What was not text stayed deleted, so the upgrade deleted a live photo and withdrew its public copy. Then a clash in another paragraph undid a cut, so the changes that clash with nothing are taken beside the copy. And a guest did not count as a newcomer, so the upgrade sent one the deleted words.
+  Each is now a case of the test.
 - **What is left.** If each side took out words that the other has, or the file is not text, or its base is gone, nothing tells which side has the name. The edit is then current. With a newcomer there is no copy either.
 - **Not chosen.** Dropping only the replaced words leaves sentences that nobody wrote. Dropping the sentence with no copy changes a story in silence.
 - **Tests.** `TestAnEditThatCrossesADeletionBringsNoNameBack`, `TestConcurrentWorkIsAllKept`, `TestUntouchedKeepsOnlyWholeSentencesOfBothTexts`.

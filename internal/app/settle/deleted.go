@@ -8,7 +8,9 @@ import (
 	"unicode"
 
 	"harborline/internal/app/ancestry"
+	"harborline/internal/app/note"
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
@@ -20,8 +22,8 @@ import (
 // An edit that crosses a deletion brings the document back. If the text was changed before the deletion:
 //
 //  1. The two are merged, if all of both merges.
-//  2. Otherwise both are kept whole. The edit is current and the deleted text a conflict copy,
-//     unless only the edit has words that the other took out. Then it is the other way round.
+//  2. Otherwise the edit is current, with those of the other's changes that clash with nothing, and the deleted text is a conflict copy.
+//     But if only the edit has words that the other took out, the deleted text is current and the edit a conflict copy.
 //  3. A reader who has come since the deletion is shown no word that the deleted text added. If there are such, and the edit has words that it took out,
 //     the sentences that it changed are dropped if that merges, and the edit is a conflict copy. Otherwise the edit stays as it is.
 
@@ -109,7 +111,8 @@ func (j *joiner) takeOrKeepBoth(joined, base, deleted *draft) (side, error) {
 	if err != nil {
 		return deletedText, unlessUnmergeable(err)
 	} else if !j.keepsCutWords(texts[0], texts[1], texts[2]) || j.keepsCutWords(texts[0], texts[2], texts[1]) {
-		return deletedText, j.ctx.Err()
+		_, err := j.takeContent(joined, base, deleted, true)
+		return deletedText, cmp.Or(err, j.ctx.Err())
 	}
 	joined.merged, joined.text, joined.Size = true, texts[1], deleted.Size
 	return editedText, j.ctx.Err()
@@ -179,17 +182,33 @@ next:
 	return found, nil
 }
 
-// hasNewReaders reports whether a device reads the scope that did not when a version was written. In doubt one does.
+// hasNewReaders reports whether a device reads the scope, or a guest the document, that did not when a version was written. In doubt one does.
 func (j *joiner) hasNewReaders(version item.ID) bool {
 	has := true
-	if it, err := j.Node.Latest.Item(j.scope.Space, version); err == nil {
+	var shares []authority.RecordID
+	unread := j.Vault.WithEveryRead(func() { shares = j.shares() })
+	if it, err := j.Node.Latest.Item(j.scope.Space, version); err == nil && unread == nil {
 		_ = j.Node.Graph(j.scope.Space, func(g *authority.Graph) {
-			has = slices.ContainsFunc(g.Readers(j.scope.ID), func(reader identity.Chain) bool {
+			has = slices.ContainsFunc(shares, func(group authority.RecordID) bool { return !g.Covers(it.Heads, group) }) || slices.ContainsFunc(g.Readers(j.scope.ID), func(reader identity.Chain) bool {
 				return !g.HadLevel(reader.Device(), j.scope.ID, authority.Read, it.Heads)
 			})
 		})
 	}
 	return has
+}
+
+// shares returns the groups that any note says were made for a guest of the document.
+func (j *joiner) shares() (groups []authority.RecordID) {
+	for _, topic := range j.Vault.Topics(j.scope, note.ShareTopic) {
+		group, err := authority.ParseScopeID(topic[len(note.ShareTopic):])
+		notes, _ := j.Vault.Notes(j.scope, topic) // The caller hears of a failed read.
+		for _, n := range notes {
+			if terms := (note.Share{}); err == nil && codec.Unmarshal(n.Value, &terms) == nil && terms.Resource == j.resource {
+				groups = append(groups, authority.RecordID(group))
+			}
+		}
+	}
+	return groups
 }
 
 // onlyCuts reports whether a text has no words that its base lacks.
