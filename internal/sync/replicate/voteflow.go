@@ -22,6 +22,8 @@ type voteFlow struct {
 	wanted, owed bool
 	// has is the latest serial of each voter that the other end is known to have.
 	has map[identity.DeviceID]uint64
+	// brought are the voters of which this end, as a device, has sent the latest vote alone. The other end may lack earlier ones.
+	brought map[identity.DeviceID]bool
 	// explained is how many records were void when the other end was last sent the votes that show it.
 	explained int
 	// marked are the records that the other end has said are void.
@@ -88,6 +90,7 @@ func (f *voteFlow) bring() {
 		former := (s.voting.carriesFormer || s.voting.wasLeftWithoutHosts()) && slices.Contains(s.graph.FormerHosts(), voter)
 		if former || toHost && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
 			put(&f.has, voter, v.Serial)
+			put(&f.brought, voter, true)
 			list = append(list, v)
 		}
 	}
@@ -151,6 +154,10 @@ func (f *voteFlow) ask() {
 func (f *voteFlow) onWantVotes(m *protocol.WantVotes) {
 	f.wanted, f.owed = true, true
 	for _, mark := range m.After {
+		if f.brought[mark.Voter] && f.channel.host && f.channel.space.host { // Hosts owe each other every vote.
+			delete(f.brought, mark.Voter)
+			delete(f.has, mark.Voter)
+		}
 		if f.channel.space.graph.Membership(mark.Voter) != authority.Stranger { // Made-up voters would take memory without end.
 			put(&f.has, mark.Voter, max(f.has[mark.Voter], mark.Serial))
 		}
