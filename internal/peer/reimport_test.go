@@ -290,7 +290,5 @@ func TestAnImportOfManyVersionsReadsTheirHistoryOnce(t *testing.T) {
 	}
 	if short, long := allocationsFor(50), allocationsFor(1000); long > 3*short {
 		t.Errorf("a version takes %d allocations in a short history, and %d in a long one", short, long)
-	} else {
-		t.Log(short, long)
 	}
 }

@@ -6,8 +6,8 @@
 
 **Cause.** To undo no colleague's change, an import read a document's whole history for each file.
 
-**Fix.** Once an import has found a history to be all this device's work, it checks only the version that has been added since.
+**Fix.** Once an import has found a long history to be all this device's work, imports check only the version that has been added since.
 
 **Test.** `TestAnImportOfManyVersionsReadsTheirHistoryOnce`, seen to fail before.
 
-**Cost.** Each import still reads, once, the history of each document that it changes.
+**Cost.** The first import after a start, or after any other write, still reads the history of each document that it changes. So does every import into one that a colleague has worked on.

@@ -58,6 +58,8 @@ type Service struct {
 	Guests     *guests.Service
 
 	writing await.Locks[documentKey]
+	// allOwn has, for a document, a version behind which an import found only this device's work.
+	allOwn sync.Map
 	// remembering is held while an import is noted.
 	remembering sync.Mutex
 }

@@ -29,6 +29,9 @@ const (
 	revivesErased = "it may bring back what has been erased. To add it all the same, put this file by itself"
 )
 
+// longHistory is the length from which a history that is all this device's work is remembered as such.
+const longHistory = 16
+
 // candidate is a file of an import that has been read.
 type candidate struct {
 	path  string
@@ -51,8 +54,6 @@ type importJudge struct {
 	latest map[importedContent]bool
 	// elsewhere returns the contents that were imported into other scopes.
 	elsewhere func() (map[fingerprint]bool, error)
-	// allOwn has, for a document, a version that was found to have only this device's work behind it.
-	allOwn *sync.Map
 }
 
 type importedContent struct {
@@ -64,7 +65,7 @@ func (s *Service) newImportJudge(in vault.Scope) (importJudge, error) {
 	file, earlier, err := s.loadImports(in.ID)
 	j := importJudge{
 		Service: s, in: in, earlier: earlier, erased: s.Node.Eraser.ErasedIn(in.Space, in.ID),
-		erasedContents: map[fingerprint]bool{}, latest: map[importedContent]bool{}, allOwn: new(sync.Map),
+		erasedContents: map[fingerprint]bool{}, latest: map[importedContent]bool{},
 		elsewhere: sync.OnceValues(func() (map[fingerprint]bool, error) { return contentsOutside(file, in.ID) }),
 	}
 	for doc := range earlier.documents() {
@@ -123,7 +124,7 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 		return "", nil
 	}
 	log, err := j.Vault.Log(j.in, over)
-	if err == nil && !slices.ContainsFunc(log, func(r vault.Revision) bool { return j.isForeign(r.Author, r.Action) }) {
+	if len(log) >= longHistory && !slices.ContainsFunc(log, func(r vault.Revision) bool { return j.isForeign(r.Author, r.Action) }) {
 		j.allOwn.Store(over, now.Version)
 	}
 	if i := j.lastChangeElsewhere(file, over, log); i >= 0 && (!file.dated.IsZero() && file.dated.Before(log[i].Written) || j.isAmong(file, over, log[:i])) {
@@ -139,7 +140,7 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 }
 
 // followsOwnWork reports whether a document has had only one version, of this device's, since all its history was found to be so.
-// Without it, an import of many versions of one document would read all of them for each.
+// Without it, importing many versions of one document would read all of them for each.
 func (j importJudge) followsOwnWork(now vault.Entry) bool {
 	return len(now.Heads) == 1 && len(now.Parents) == 1 && !j.isForeign(now.Author, now.Action) && j.allOwn.CompareAndSwap(now.Resource, now.Parents[0], now.Version)
 }
