@@ -18,7 +18,7 @@ func typeAtOnce(t *testing.T, first, colleagues, third string) sharedStory {
 	t.Helper()
 	s := shareStory(t, client.Write)
 	s.editor.Stop()
-	s.editor.Config.TypingSlack = time.Hour
+	s.editor.Config.TypingSlack, s.editor.Config.GuestPauseSlack = time.Hour, time.Hour
 	s.editor.Start()
 	must(0, retype(t, s.gus, s.copy, first))(t)
 	s.reporter.AwaitText(storyDoc, first) // One who types alone is not held up.

@@ -93,11 +93,11 @@ type parts struct {
 }
 
 // newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.
-func newParts(typingSlack time.Duration) parts {
+func newParts(guestPauseSlack time.Duration) parts {
 	shares := new(guests.Service)
 	return parts{
 		Guests:      shares,
-		guestKeeper: guests.NewKeeper(shares, typingSlack),
+		guestKeeper: guests.NewKeeper(shares, guestPauseSlack),
 		originals:   trails.NewWatcher(),
 		pinned:      trails.NewWatcher(),
 		erased:      trails.NewWatcher(),

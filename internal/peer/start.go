@@ -40,7 +40,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	if config.interfaceIPs == nil {
 		config.interfaceIPs = interfaceIPs
 	}
-	p := &Peer{parts: newParts(config.TypingSlack), config: config, cover: config.cover, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
+	p := &Peer{parts: newParts(config.GuestPauseSlack), config: config, cover: config.cover, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	p.life, p.counters, p.upkeep = lifetime.Begin(ctx, p.log), metrics.New(), upkeep.NewQueue()
 	p.watchers = cmp.Or(p.everyday().watchers, new(events.Watchers))
 	p.Aliases, p.restart = &Aliases{everyday: p, wake: await.NewBell()}, await.NewBell()
