@@ -72,6 +72,12 @@ var examples = map[string]struct {
 	"a chart and an object": {
 		zipped("word/document.xml", "<d/>", "word/charts/chart1.xml", "<c><v>Oslo</v></c>", "word/embeddings/a.bin", "\xd0\xcf\x11\xe0"), Text{"Oslo a.bin", UnknownType, "a.bin"},
 	},
+	"a slide's master and layout": {
+		zipped("ppt/presentation.xml", "<d/>", "ppt/slides/slide1.xml", "<s><sp><nvSpPr><nvPr><ph/></nvPr></nvSpPr><p>Tides</p></sp></s>",
+			"ppt/slideMasters/slideMaster1.xml", "<m><sp><nvSpPr><nvPr><ph/></nvPr></nvSpPr><p>Click to edit</p></sp><sp><p>Confidential</p></sp></m>",
+			"ppt/slideLayouts/slideLayout1.xml", "<l><graphicFrame><tbl><p>Port board</p></tbl></graphicFrame><sp><nvSpPr><nvPr><ph/></nvPr></nvSpPr><p>Second level</p></sp></l>"),
+		Text{Words: "Tides Port board Confidential"},
+	},
 	"a web page": {"<!DOCTYPE html><script>hidden</script><p>Tide<br>t<i>able</i>s &amp; more", Text{Words: "Tide tables & more"}},
 	"mail":       {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Check this A note"}},
 	"a mailbox":  {posted + posted, Text{Words: strings.TrimSpace(strings.Repeat("Message-Id: <1@example.org> Subject: Tides Low ", 2))}},

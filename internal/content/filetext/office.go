@@ -25,6 +25,8 @@ var (
 	// embeddedPart matches the whole files that an office file may hold.
 	embeddedPart = regexp.MustCompile(`(?i)^((word|ppt|xl)/embeddings/.|word/afchunk|Object \d+$)`)
 	sheetPart    = regexp.MustCompile(`^xl/worksheets/[^/]+\.xml$`)
+	// backdropPart matches the masters and layouts that slides are drawn on.
+	backdropPart = regexp.MustCompile(`^ppt/slide(Master|Layout)s/[^/]+\.xml$`)
 	// marginCode matches what sets the place, font or colour in a sheet's header, or stands for a field.
 	marginCode = regexp.MustCompile(`&("[^"]*"|K[[:xdigit:]]{6}|\d+|[A-Z])`)
 	// groupedNumber matches a cell that is shown with its thousands set apart.
@@ -46,13 +48,38 @@ func (e *extraction) readOffice(archive *zip.Reader) error {
 		}
 	}
 	for _, part := range parts {
-		if embeddedPart.MatchString(part.Name) {
+		switch {
+		case embeddedPart.MatchString(part.Name):
 			e.zipped(path.Base(part.Name), part, (*extraction).read)
-		} else if sheetPart.MatchString(part.Name) {
+		case sheetPart.MatchString(part.Name):
 			e.zipped("", part, (*extraction).readMargins)
+		case backdropPart.MatchString(part.Name):
+			e.zipped("", part, (*extraction).readBackdrop)
 		}
 	}
 	return nil
+}
+
+// readBackdrop reads the shapes of a master or a layout, but for its placeholders, whose prompts no slide shows.
+func (e *extraction) readBackdrop(part []byte) error {
+	decoder := xml.NewDecoder(bytes.NewReader(part))
+	for {
+		from := decoder.InputOffset()
+		token, err := decoder.Token()
+		if start, ok := token.(xml.StartElement); ok && (start.Name.Local == "sp" || start.Name.Local == "tbl") {
+			var shape struct {
+				Placeholder *struct{} `xml:"nvSpPr>nvPr>ph"`
+			}
+			if err = decoder.DecodeElement(&shape, &start); err == nil && shape.Placeholder == nil {
+				err = e.readParagraphs(part[from:decoder.InputOffset()])
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // readMargins reads a sheet's headers and footers, which come after its cells.
