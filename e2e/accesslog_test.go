@@ -15,6 +15,9 @@ func TestALaterAdminSeesWhoHadAccessAndExportsIt(t *testing.T) {
 	hosts, people := network(t, 1, 3)
 	owner, freelancer, deputy := people[0], people[1], people[2]
 	began := time.Now().Truncate(time.Second)
+	// The log's sentences name people. A name that is not a contact's arrives some time after its bearer has joined.
+	owner.run("contact", "add", "freelancer", freelancer.Card)
+	owner.run("contact", "add", "deputy", deputy.Card)
 	owner.run("space", "create", "paper", "--host", hosts[0].Card)
 	owner.run("group", "create", "paper/probe")
 	first := owner.put("paper/probe:story.md", "first", client.Saved)
@@ -51,6 +54,7 @@ func TestALaterAdminSeesWhoHadAccessAndExportsIt(t *testing.T) {
 	if whole, err := owner.Client.AccessLog(t.Context(), "paper"); err != nil || len(whole) <= 2 || !reflect.DeepEqual(paged, whole) {
 		t.Errorf("the pages have %v, and the whole %v: %v", paged, whole, err)
 	}
+	deputy.reads("paper/probe:story.md", "second")
 	for _, at := range []time.Time{began.Add(-time.Hour), time.Now().Add(time.Hour)} {
 		if who := deputy.run("--json", "who", "paper/probe", "--on", at.Format(time.RFC3339)); strings.Contains(who, freelancer.Person) {
 			t.Errorf("at %v: %s", at, who)
