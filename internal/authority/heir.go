@@ -82,6 +82,34 @@ func (g *Graph) inheritedRoute(named []*grant, p *person, s *scope, want Level) 
 	return heirs(other)
 }
 
+// endersOfRoute returns the cuts that ended the right which a route gave p. Where cuts crossed, one may have left an heir that
+// another had not seen. The first took no right away, so those that ended its heir stand in its place.
+func (g *Graph) endersOfRoute(named []*grant, p *person, s *scope, want Level) (enders []*cut) {
+	killers := g.killersOfAll(named)
+	heirIn := func(past view) []*grant {
+		return routeAmong(p, s, want, map[*scope]bool{}, func(y *grant) bool { return g.liveInAll(y, []view{past}) && !g.endedBefore(y, named...) })
+	}
+	ends, heritable := g.firstKillers(named...)
+	if len(ends) < 2 || !heritable || !slices.ContainsFunc(ends, func(past view) bool { return heirIn(past) == nil }) {
+		return killers
+	}
+	for _, c := range killers {
+		if heir := heirIn(g.pastOf(c.at)); heir != nil && c.record.Heritable() {
+			enders = append(enders, g.killersOfAll(g.inheritedRoute(heir, p, s, want))...)
+		} else {
+			enders = append(enders, c)
+		}
+	}
+	return enders
+}
+
+func (g *Graph) killersOfAll(grants []*grant) (cuts []*cut) {
+	for _, x := range grants {
+		cuts = slices.AppendSeq(cuts, g.killers(x))
+	}
+	return cuts
+}
+
 // routeAmong returns some usable grants that give p a level on s, or nil.
 func routeAmong(p *person, s *scope, want Level, visited map[*scope]bool, usable func(*grant) bool) []*grant {
 	visited[s] = true

@@ -60,3 +60,31 @@ func TestAChangeOfOwnersLeavesAnHeirUnlessAnEarlierReleaseProposedIt(t *testing.
 		equal(t, "the approvals are refused for the other kind", errors.Is(err, ErrMalformed), true)
 	}
 }
+
+// Olga gives Walt new terms, and Ann, who has not heard of them, revokes his old grant too.
+func TestNewTermsThatCrossARemovalAreNotAmongTheCutsThatEndARight(t *testing.T) {
+	for _, released := range []bool{true, false} {
+		s := tell(t, `
+			owners olga ann
+			old: olga grant walt write /`)
+		s.enrol("ann")
+		old := s.list("old")
+		ending := func() []RecordID { return s.g.CutsEnding(dev("walt").ID(), s.scope("/"), old) }
+		removal := must(s.g.Revoke(dev("ann"), old[0], false))
+		heir := s.grantOnTerms("olga", "walt", Terms{Level: Admin})
+		terms := must(s.g.Revoke(dev("olga"), old[0], false))
+		want := []RecordID{removal.ID()}
+		if released {
+			terms = must(Draft{Kind: KindRevoke, Space: terms.Space(), Seen: terms.Seen(), DeviceRecord: terms.DeviceRecord(), Target: old[0]}.Sign(dev("olga")))
+			want = append(want, terms.ID())
+		}
+		s.add(terms)
+		end := must(s.g.Revoke(dev("olga"), heir, false))
+		s.add(removal)
+		sameIDs(t, "the cuts while the new grant lasts", ending(), want)
+		if s.add(end); !released {
+			want = append(want, end.ID())
+		}
+		sameIDs(t, "the cuts once it has ended too", ending(), want)
+	}
+}

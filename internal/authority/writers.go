@@ -16,13 +16,18 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 		return nil
 	}
 	var named []*grant
-	var cuts []*cut
 	seating := g.terms[0]
 	for _, id := range g.inherited(id, on, Write, grants) {
 		if x := lookup[grant](g, id); x != nil {
-			named, cuts = append(named, x), slices.AppendSeq(cuts, g.killers(x))
+			named = append(named, x)
 		} else if c := lookup[cut](g, id); c != nil && c.term != nil {
 			seating = c.term
+		}
+	}
+	cuts := g.killersOfAll(named)
+	for _, e := range g.enrolmentsOf(id) {
+		if g.suffices(named, e.person, s, want) {
+			cuts = g.endersOfRoute(named, e.person, s, want)
 		}
 	}
 	hadRight := len(named) == 1 && named[0].makesHost()
