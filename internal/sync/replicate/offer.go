@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,20 +40,21 @@ func (a *admission) consider(records []*authority.Record) error {
 			return err
 		}
 	}
-	o, g := a.offer, a.offer.graph
+	o := a.offer
 	for _, r := range records {
-		if !g.Has(r.ID()) {
+		if !o.graph.Has(r.ID()) {
 			o.bytes, n.offered = o.bytes+len(r.Bytes()), n.offered+len(r.Bytes())
 		}
 	}
 	if err := c.link.shedOffers(); err != nil {
 		return err
 	}
-	for i, r := range records { // This graph only shows whether to adopt the space, so the sender's word will do.
-		if _, err := grow(&g, c.spaceID, records[i:i+1], slices.Contains(c.votes.marked, r.ID())); err != nil {
+	for _, r := range records {
+		if err := o.add(r, c.votes.marked); err != nil {
 			return err
 		}
 	}
+	g := o.graph
 	if !n.admits(c.spaceID, g.Owners()) {
 		a.dropOffer()
 		a.declined, a.owners = true, g.Owners()
@@ -66,6 +68,26 @@ func (a *admission) consider(records []*authority.Record) error {
 	a.dropOffer()
 	c.votes.marked = g.Void()
 	return n.space(c.spaceID).apply(allRecords(g), c)
+}
+
+// add takes a record from a sender who calls some void. This graph only shows whether to adopt the space, so that word will do.
+// An earlier sender may have left a succession in force that is void, and what the true owners have signed since then seems malformed.
+func (o *offer) add(r *authority.Record, void []authority.RecordID) error {
+	g := o.graph
+	_, err := grow(&g, g.Space(), []*authority.Record{r}, slices.Contains(void, r.ID()))
+	if !errors.Is(err, authority.ErrMalformed) || !slices.ContainsFunc(void, func(id authority.RecordID) bool {
+		return g.Has(id) && !g.IsVoid(id) && g.Record(id).Kind() == authority.KindSuccession
+	}) {
+		return err
+	}
+	g, err = g.Revised(func(id authority.RecordID) bool { return o.graph.IsVoid(id) || slices.Contains(void, id) }, nil)
+	if err == nil {
+		_, err = grow(&g, g.Space(), []*authority.Record{r}, slices.Contains(void, r.ID()))
+	}
+	if err == nil {
+		o.graph = g
+	}
+	return err
 }
 
 // admits reports whether the operator's policy and quota let this node take a space on.
