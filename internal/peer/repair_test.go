@@ -132,7 +132,11 @@ func TestItTakesTwoMembersToExpelAThirdWhoseSpacesThenMove(t *testing.T) {
 	_, err = out.ExpelPeer(ctx, first.Self.Card)
 	wantCode(t, err, client.CodeInvalid)
 
-	first.Stop()
+	// The other two hosts can replace the expelled one before the second signature has come here.
+	until(t, "the expulsion to spread", func() bool { return stateAt(first).State == client.PeerExpelled })
+	for _, p := range peers { // So that none can tell it again.
+		p.Stop()
+	}
 	if first.Start(); stateAt(first).State != client.PeerExpelled {
 		t.Error("a restart undid the expulsion")
 	}
