@@ -107,44 +107,61 @@ func TestAnEarlyEditOutlivesAReplacedHostThatHearsOfTheRemovalFromItsAuthor(t *t
 	}
 }
 
-// forgetAResignation has a host resign with only the owner in reach, who has dismissed a second. The first then loses its disk and catches up without
-// either record. After some time the owner and the third host are cut off, and she removes Ada. It reports whether that is called confirmed.
-func forgetAResignation(t *testing.T, after time.Duration) bool {
+// crossAResignation has a host resign with only the owner in reach, who has dismissed a second. The third is the senior one.
+func crossAResignation(t *testing.T) (n bureau, stays, resigns, dismissed *peer) {
 	t.Helper()
 	w, n := newBureau(t, 3)
 	g := n.owner.graphs[n.id]
 	i := slices.IndexFunc(n.hosts, func(p *peer) bool { return p.id == g.Senior(g.Hosts()) })
-	stays, resigns, dismissed := n.hosts[i], n.hosts[(i+1)%3], n.hosts[(i+2)%3]
+	stays, resigns, dismissed = n.hosts[i], n.hosts[(i+1)%3], n.hosts[(i+2)%3]
 	w.net.split(resigns, n.owner)
 	w.must(n.remove(n.owner, dismissed, n.root))
 	w.must(n.remove(resigns, resigns, n.root))
 	w.run(20 * time.Second)
-	resigns.crash()
-	w.run(5 * time.Minute)
-	w.net.heal()
-	w.net.split(n.owner)
-	resigns.wipe()
-	w.within(time.Minute, "it has caught up", func() bool { return !resigns.node.RecordFreshness(n.id).Unproven })
-	w.run(after)
-	w.net.heal()
-	w.net.split(stays, n.owner)
-	w.run(30 * time.Second)
-	w.must(n.remove(n.owner, n.ada, n.root))
-	confirmed := w.until(time.Minute, n.nothingPending)
-	w.run(pastLease)
-	n.delivers(n.cam, n.ada) // The other two are most of the hosts that they know.
-	return confirmed
+	return n, stays, resigns, dismissed
 }
 
+// The host that resigned loses its disk, and catches up without either record. The owner and the third host are then cut off,
+// before its next vote has reached them or after, and she removes Ada.
 func TestAResignationThatItsHostHasForgottenConfirmsNoRemoval(t *testing.T) {
-	if forgetAResignation(t, 5*time.Minute) {
-		t.Error("the removal is called confirmed, and she is still served")
+	for _, after := range []time.Duration{0, 5 * time.Minute} {
+		t.Run(fmt.Sprint("the partition begins after ", after), func(t *testing.T) {
+			n, stays, resigns, _ := crossAResignation(t)
+			w := n.w
+			resigns.crash()
+			w.run(5 * time.Minute)
+			w.net.heal()
+			w.net.split(n.owner)
+			resigns.wipe()
+			w.within(time.Minute, "it has caught up", func() bool { return !resigns.node.RecordFreshness(n.id).Unproven })
+			w.run(after)
+			w.net.heal()
+			w.net.split(stays, n.owner)
+			w.run(30 * time.Second)
+			w.must(n.remove(n.owner, n.ada, n.root))
+			confirmed := w.until(time.Minute, n.nothingPending)
+			w.run(pastLease)
+			n.delivers(n.cam, n.ada) // The other two are most of the hosts that they know.
+			if confirmed {
+				t.Error("the removal is called confirmed, and she is still served")
+			}
+			w.net.heal()
+			w.within(2*time.Minute, "it is confirmed once they meet", n.nothingPending)
+		})
 	}
 }
 
-// This is one of the README's known issues, so it expects the wrong answer.
-func TestAForgottenResignationCountsIfAPartitionHidesItsHostsNextVote(t *testing.T) {
-	if !forgetAResignation(t, 0) {
-		t.Error("the removal now stays pending, so ask for that here and take the known issue out of the README")
+func TestACrossedResignationIsConfirmedOnceEitherHostThatLeftAnswers(t *testing.T) {
+	for _, resignedIsGone := range []bool{false, true} {
+		t.Run(fmt.Sprint("the one that resigned is gone: ", resignedIsGone), func(t *testing.T) {
+			n, _, resigns, gone := crossAResignation(t)
+			if resignedIsGone {
+				gone = resigns
+			}
+			gone.crash()
+			n.w.net.heal()
+			n.w.must(n.remove(n.owner, n.ada, n.root))
+			n.w.within(2*time.Minute, "all is confirmed", n.nothingPending)
+		})
 	}
 }

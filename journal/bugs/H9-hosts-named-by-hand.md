@@ -36,8 +36,15 @@ Her device still had the old vote, counted it, and so took that host for the onl
 
 **Fix.** Before a peer says that it has a record, it sends the latest vote of each dismissed host of that time which has changed disks and is not for the record (`voteFlow.correct`). The test is `TestAResignationThatItsHostHasForgottenConfirmsNoRemoval`.
 
-**Still open.** A partition can begin after the wiped host has caught up, and before its next vote has reached the third. `TestAForgottenResignationCountsIfAPartitionHidesItsHostsNextVote` expects that.
-To close it, a wiped host would have to stay out of every majority until most others had stored word of its new disk, which takes a new message. To stop counting signed votes would stop spaces again. Neither was built.
+**That left a gap.** A partition could begin after the wiped host had caught up, and before its next vote had reached the third.
+
+**Second fix.** A signed vote no longer counts where its host, having forgotten it, could prevail with the hosts that are not known to have the change (`signedFor`, `Voters.HingesOn`).
+That holds for every kind of signed vote that stands in for an answer, until its host's dismissal is confirmed or it answers that it has that. In the case that stopped spaces every other host has voted too, so the vote still counts there.
+No message changes. The test above now plays both moments, and `TestACrossedResignationIsConfirmedOnceEitherHostThatLeftAnswers` shows that the change does not wait for both. Seeds 1 to 3,000 of `playMove` and `playRetiring` pass.
+
+**Cost.** If both hosts that left are out of reach, the one that stays waits for either, or for `host abandon`. It cannot tell them from two hosts that go on without it.
+
+**Limit.** The rule allows for one lost disk among those that voted. Against a second there is only `voteFlow.correct`.
 
 ## A dismissed host did not find them
 

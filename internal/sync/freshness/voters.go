@@ -77,6 +77,11 @@ func (v Voters) Prevails(some []identity.DeviceID) bool {
 	return v.Majority(some) || 2*in == size && slices.Contains(v.Steady, v.Senior) && slices.Contains(some, v.Senior)
 }
 
+// HingesOn reports whether some voters lack a record, and might prevail if one of its holders forgot it and joined them.
+func (v Voters) HingesOn(holder identity.DeviceID, holders []identity.DeviceID) bool {
+	return v.Has(holder) && len(without(v.All(), holders)) > 0 && !v.Prevails(without(holders, []identity.DeviceID{holder}))
+}
+
 // worstSet sizes the set of hosts in which some devices have the least share, and counts them in it.
 func (v Voters) worstSet(some []identity.DeviceID) (in, size int) {
 	size = len(v.Steady)

@@ -307,9 +307,33 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
 	if !p.change.IsZero() {
-		return voters.Prevails(slices.Concat(kept, ps.space.voting.pastAsking(p.id), ps.space.voting.knownToBeOut(p), ps.leftOnTheirWord(p)))
+		return voters.Prevails(slices.Concat(kept, ps.signedFor(p, voters, kept)))
 	}
 	return voters.Majority(kept)
+}
+
+// signedFor returns the former hosts whose signed votes for a change of hosts stand in for their answers. Such a vote outlives its
+// host's disk, so it does not count if that host could forget the change, and go on with those that are not known to have it.
+// Those may not have heard of the changes that crossed this one either, so the hosts of its own time are counted too.
+func (ps *pendingRecords) signedFor(p *pending, voters freshness.Voters, kept []identity.DeviceID) []identity.DeviceID {
+	g, vo := ps.space.graph, &ps.space.voting
+	signers := slices.Concat(vo.pastAsking(p.id), vo.knownToBeOut(p), ps.leftOnTheirWord(p))
+	if len(signers) == 0 {
+		return nil
+	}
+	holders := slices.Concat(kept, signers, vo.book.Supporters(g, p.id))
+	then := freshness.Voters{Steady: p.change.Undo(g.HostingAt(p.id).Hosts)}
+	then.Senior = g.Senior(then.Steady)
+	return slices.DeleteFunc(signers, func(host identity.DeviceID) bool {
+		return ps.mayHaveStayed(host) && (voters.HingesOn(host, holders) || then.HingesOn(host, holders))
+	})
+}
+
+// mayHaveStayed reports whether a former host may take itself for a host: its dismissal is pending, and it has not answered that it has that.
+func (ps *pendingRecords) mayHaveStayed(host identity.DeviceID) bool {
+	return slices.ContainsFunc(ps.list, func(p *pending) bool {
+		return slices.Contains(p.change.Removed, host) && !slices.Contains(p.keptBy(), host)
+	})
 }
 
 // leftOnTheirWord returns the former hosts that have signed a vote for a change of hosts which another has crossed.
