@@ -53,6 +53,8 @@ type peer struct {
 	previews bool
 	// invitations are what its home peers would keep for it.
 	invitations []invitation
+	// card is what it knows of its own person.
+	card identity.Card
 	// hostile peers may be refused without the test failing.
 	hostile bool
 	// stalled keeps the node's events from its observer.
@@ -165,7 +167,7 @@ func (p *peer) start() {
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
 		Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
-		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart,
+		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: filepath.Join(w.exports, fmt.Sprint(p.name, "-", p.life)), Observe: p.checkAnnounced})

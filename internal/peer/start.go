@@ -176,6 +176,7 @@ func (p *Peer) openStore() (err error) {
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,
 		Retired:      p.Contacts.IsRetired,
+		OwnCard:      p.Self.Card,
 		AnswerPublic: public.Answer,
 		Observe:      p.observeNode,
 		Audit:        p.config.Audit,

@@ -73,6 +73,9 @@ func (in *intake) take(m *protocol.Item) error {
 	if s.relaying {
 		return s.relay.passOn(m, c)
 	}
+	if s.passOnRetirements() {
+		return in.take(m)
+	}
 	if m.Flags&protocol.Ahead != 0 {
 		return s.previews.take(c, m)
 	}

@@ -81,6 +81,8 @@ type Config struct {
 	// Retired reports whether a chain passes through a key known to be retired.
 	// It is called under the node's lock.
 	Retired func(identity.Chain) bool
+	// OwnCard returns the card of this device's person. It is called under the node's lock.
+	OwnCard func() identity.Card
 	// AnswerPublic serves public documents to outsiders. Without it they all look absent.
 	AnswerPublic PublicAnswerer
 	// Observe gets every event in order, outside the lock. It may call the node.

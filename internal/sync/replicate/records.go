@@ -335,6 +335,7 @@ func (s *space) reassess(origin origin) {
 		s.relay.resign()
 	}
 	s.membership, s.host, s.relaying = g.Membership(self), gate.IsHost(g, self), g.IsRelay(self)
+	s.cardChecked = s.cardChecked && s.membership == authority.Member
 	if s.membership == authority.Former && was == authority.Member {
 		s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)
 	}
@@ -372,6 +373,28 @@ func (sc *scope) record() authority.RecordID {
 		return authority.RecordID(sc.s.id)
 	}
 	return authority.RecordID(sc.id)
+}
+
+// passOnRetirements comes before a space takes an item. Where no lease is needed, this device vouches for all that it had before a cut
+// came into its records. So a retirement that was made before the space came must be there first. It reports whether it added records.
+func (s *space) passOnRetirements() bool {
+	if s.cardChecked || s.membership != authority.Member || s.n.cfg.OwnCard == nil {
+		return false
+	}
+	s.cardChecked = true
+	card, before := s.n.cfg.OwnCard(), s.graph.Len()
+	isNew := func(notice identity.Retirement) bool { return !s.graph.Retired(notice.Chain()) }
+	if len(s.graph.Hosts()) > 0 && s.graph.Lease() != authority.NoLease || !slices.ContainsFunc(card.Retirements, isNew) {
+		return false
+	}
+	records, err := s.graph.Admit(card) // With the person's other devices, since those decide whether readers are believed.
+	if err == nil {
+		err = s.apply(records, nil)
+	}
+	if err != nil {
+		s.n.cfg.Log.Warn("could not pass on a retirement", "error", err)
+	}
+	return s.graph.Len() > before
 }
 
 // enrolStrangers admits connected devices whose chains show that they act for a member.

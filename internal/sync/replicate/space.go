@@ -32,6 +32,8 @@ type space struct {
 	fresh freshness.Copy
 	// witnessed is set if it has been a witness in this incarnation of the store.
 	witnessed bool
+	// cardChecked is set once the retirements on this person's card have been looked for, since the start or since it became a member.
+	cardChecked bool
 
 	scopes  []*scope
 	byScope map[authority.ScopeID]*scope
