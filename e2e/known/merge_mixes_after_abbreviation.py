@@ -5,7 +5,7 @@ import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirna
 from folders import tree, write
 from partition import *
 CONTROL = "--control" in sys.argv
-def story(who, what): return f"{who} told the {'investigations' if CONTROL else 'invest.'} Editor that he was {what}.\n"
+def story(who, what): return f"{who} told the {'secretary' if CONTROL else 'secret.'} General that he was {what}.\n"
 hosts, (ann, bob) = network(1, "ann", "bob"); s = newsroom(ann, (bob, "write")); A, B = TMP + "/A", TMP + "/B"
 def agree(): return tree(A) == tree(B) and all(f["state"] == "in sync" for p in (ann, bob) for f in p.json("folder", "list"))
 write(A + "/story.md", story("Smith", "innocent")); ann.json("folder", "add", A, s); bob.json("folder", "add", B, s); until(lambda: "story.md" in tree(B) and agree(), "the first sync", 30)

@@ -18,6 +18,7 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 		named    = "We were told by Robin Example today.\n\nTwo.\n\nThree.\n"
 		cut      = "We were told today.\n\nTwo.\n\nThree.\n"
 		replaced = "We were told by a clerk today.\n\nTwo.\n\nThree.\n"
+		rest     = "Two.\n\nThree.\n"
 		edited   = named + "\nFour.\n"
 		extended = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
 		redated  = "We were told by Robin Example on Monday.\n\nTwo.\n\nThree.\n"
@@ -26,20 +27,23 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 		first, deleted, edit string
 		newcomer, guest      bool
 		// next is put on the edit as soon as that is there.
-		next, want, copied string
+		next, want, copied, alsoCopied string
 	}{
-		"cut":                            {first: named, deleted: cut, edit: edited, want: cut + "\nFour.\n"},
-		"cut, and put at once":           {first: named, deleted: cut, edit: edited, next: named + "\nFive.\n", want: cut + "\nFive.\n"},
-		"replaced":                       {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
-		"in the edited sentence":         {first: named, deleted: cut, edit: extended, want: cut, copied: extended},
-		"cut by the edit":                {first: named, deleted: redated, edit: cut, want: cut, copied: redated},
-		"replaced, with newcomer":        {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: edited},
-		"cut by the edit, with newcomer": {first: named, deleted: redated, edit: cut, newcomer: true, want: cut},
-		"before a short sentence":        {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: "One. It was Robin. Two. More.\n"},
-		"corrected beside a clash":       {first: "Monday.\n\nGuilty.\n", deleted: "Tuesday.\n\nGuilty, or not.\n", edit: "Friday.\n\nGuilty.\n", want: "Friday.\n\nGuilty, or not.\n", copied: "Tuesday.\n\nGuilty, or not.\n"},
-		"cut beside a clash":             {first: "Robin said so.\n\nMonday.\n", deleted: "Someone said so.\n\nMonday noon.\n", edit: "Robin said so.\n\nFriday.\n", want: "Someone said so.\n\nFriday.\n", copied: "Someone said so.\n\nMonday noon.\n"},
-		"added, with a guest since":      {first: cut, deleted: named, edit: cut + "\nFour.\n", guest: true, want: cut + "\nFour.\n"},
-		"no text":                        {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: "\x00Robin!", copied: "\x00"},
+		"cut":                                {first: named, deleted: cut, edit: edited, want: cut + "\nFour.\n"},
+		"cut, and put at once":               {first: named, deleted: cut, edit: edited, next: named + "\nFive.\n", want: cut + "\nFive.\n"},
+		"replaced":                           {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
+		"in the edited sentence":             {first: named, deleted: cut, edit: extended, want: cut, copied: extended},
+		"cut by the edit":                    {first: named, deleted: redated, edit: cut, want: rest, copied: redated, alsoCopied: cut},
+		"cut, and reworded by the edit":      {first: named, deleted: cut, edit: redated, want: rest, copied: cut, alsoCopied: redated},
+		"replaced in a clash, with newcomer": {first: named, deleted: replaced, edit: extended, newcomer: true, want: rest, copied: extended},
+		"extended, with newcomer":            {first: named, deleted: extended, edit: cut, newcomer: true, want: cut},
+		"replaced, with newcomer":            {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: edited},
+		"cut by the edit, with newcomer":     {first: named, deleted: redated, edit: cut, newcomer: true, want: rest, copied: cut},
+		"before a short sentence":            {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: "One. It was Robin. Two. More.\n"},
+		"corrected beside a clash":           {first: "Monday.\n\nGuilty.\n", deleted: "Tuesday.\n\nGuilty, or not.\n", edit: "Friday.\n\nGuilty.\n", want: "Friday.\n\nGuilty, or not.\n", copied: "Tuesday.\n\nGuilty, or not.\n"},
+		"cut beside a clash":                 {first: "Robin said so.\n\nMonday.\n", deleted: "Someone said so.\n\nMonday noon.\n", edit: "Robin said so.\n\nFriday.\n", want: "Someone said so.\n\nFriday.\n", copied: "Someone said so.\n\nMonday noon.\n"},
+		"added, with a guest since":          {first: cut, deleted: named, edit: cut + "\nFour.\n", guest: true, want: cut + "\nFour.\n"},
+		"no text":                            {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: "\x00Robin!", copied: "\x00"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,12 +78,49 @@ func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 				got = append(got, fmt.Sprintf("copy %v: %s", strings.Contains(doc.Path, "conflict"), text))
 			}
 			want := []string{"copy false: " + c.want}
-			if c.copied != "" {
-				want = append(want, "copy true: "+c.copied)
+			for _, copied := range []string{c.copied, c.alsoCopied} {
+				if copied != "" {
+					want = append(want, "copy true: "+copied)
+				}
 			}
+			slices.Sort(want)
 			if slices.Sort(got); !slices.Equal(got, want) {
 				t.Errorf("there are %q, want %q", got, want)
 			}
+		})
+	}
+}
+
+// Ana takes a name out, erases the version that had it, and deletes the story. Ben has edited that version meanwhile.
+func TestAnEditThatCrossesADeletionBringsNoErasedNameBack(t *testing.T) {
+	const named, cut, edited = "Robin told us.\n\nTwo.\n", "A clerk told us.\n\nTwo.\n", "Robin told us.\n\nTwo.\n\nThree.\n"
+	for name, c := range map[string]struct {
+		start, want string
+		newcomer    bool
+	}{
+		"text":          {want: cut},
+		"no text":       {start: "\x00", want: "\x00" + cut},
+		"with newcomer": {newcomer: true, want: "Two.\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newColleagues(t), t.Context()
+			first := n.ana.Write("news:story.md", c.start+named, client.Saved)
+			n.ben.AwaitText("news:story.md", c.start+named)
+			n.apart(func() {
+				n.ana.Write("news:story.md", c.start+cut, client.Saved)
+				must(n.ana.Erase(ctx, eraseOf("news:story.md", first.Version)))(t)
+				must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t)
+				if c.newcomer {
+					n.ana.Share(testnet.Device(t, "Dan", n.host), "news", client.Read)
+				}
+			}, func() { n.ben.Write("news:story.md", c.start+edited, client.Local) })
+			n.cat.AwaitText("news:story.md", c.want)
+			var docs []client.Document
+			until(t, "a conflict copy", func() bool {
+				docs, _ = n.cat.List(ctx, "news", client.ListOptions{})
+				return len(docs) == 2
+			})
+			n.cat.AwaitText("news:"+docs[0].Path, c.start+edited)
 		})
 	}
 }

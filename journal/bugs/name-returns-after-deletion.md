@@ -10,7 +10,9 @@
 - **Regressions,** found by model testers. At first the deleted text won every clash, which undid a redaction in the edit. A clash with no cut word dropped the deleted text's corrections with no copy.
   What was not text stayed deleted, so the upgrade deleted a live photo and withdrew its public copy. Then a clash in another paragraph undid a cut, so the changes that clash with nothing are taken beside the copy. And a guest did not count as a newcomer, so the upgrade sent one the deleted words.
   Each is now a case of the test.
-- **What is left.** If each side took out words that the other has, or the file is not text, or its base is gone, nothing tells which side has the name. The edit is then current. With a newcomer there is no copy either.
+- **Later.** If each side had taken out words that the other has, the edit was current, and with a newcomer it was so after any clash. Nothing tells which side has the name, so the sentences with such words are now left out, and the texts are kept as conflict copies (`merge/without.go`).
+  An erased base gave the edit the name too. The side that erased it now wins, as it does with no deletion.
+- **What is left.** A file that is not prose has no sentences to leave out: a table or a program may be wrong without a line. If both sides replaced something there, or it is not text, the edit is current. With a newcomer there is no copy either.
 - **Not chosen.** Dropping only the replaced words leaves sentences that nobody wrote. Dropping the sentence with no copy changes a story in silence.
-- **Tests.** `TestAnEditThatCrossesADeletionBringsNoNameBack`, `TestConcurrentWorkIsAllKept`, `TestUntouchedKeepsOnlyWholeSentencesOfBothTexts`.
-- **Cost.** More conflict copies, and such a copy has the name, as in any conflict with a redaction. The edit is current for a second or more before the join.
+- **Tests.** `TestAnEditThatCrossesADeletionBringsNoNameBack`, `TestConcurrentWorkIsAllKept`, `TestAnEditThatCrossesADeletionBringsNoErasedNameBack`, `TestWithoutDropsTheWholeSentencesThatKeepACutWord`.
+- **Cost.** A story can come back without a sentence that both changed, or empty if that was all. More conflict copies, and such a copy has the name, as in any conflict with a redaction. The edit is current for a second or more before the join.

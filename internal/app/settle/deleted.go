@@ -24,8 +24,10 @@ import (
 //  1. The two are merged, if all of both merges.
 //  2. Otherwise the edit is current, with those of the other's changes that clash with nothing, and the deleted text is a conflict copy.
 //     But if only the edit has words that the other took out, the deleted text is current and the edit a conflict copy.
-//  3. A reader who has come since the deletion is shown no word that the deleted text added. If there are such, and the edit has words that it took out,
-//     the sentences that it changed are dropped if that merges, and the edit is a conflict copy. Otherwise the edit stays as it is.
+//     If each has, either may be the one with a name. The sentences that have those words are then left out, and both are conflict copies.
+//  3. If the deleted text's side removed the version that both were made from, that text is current and the edit a conflict copy.
+//  4. A reader who has come since the deletion is shown no word that the deleted text added. If there are such, the edit is current
+//     without its sentences that have words which the other took out, or under rule 3 lacks. If that leaves any out, it is a conflict copy too.
 
 // unseenTexts returns the texts that a deletion ended, but for those that some edits build on. One that does not open here is an error.
 func (j *joiner) unseenTexts(deletion item.ID, edits []item.ID) (texts []*draft, failure error) {
@@ -72,16 +74,14 @@ func (j *joiner) takeDeleted(joined *draft, edits []item.ID, deletions []*draft,
 			if err != nil {
 				return nil, err
 			}
-			take := j.takeOrKeepBoth
-			if j.hasNewReaders(deletion.Version) && !j.onlyCuts(base, deleted) {
-				take = j.takeCuts
-			}
-			switch lost, err := take(joined, base, deleted); {
-			case err != nil:
+			lost, err := j.takeUnseen(joined, edits, base, deleted, j.hasNewReaders(deletion.Version))
+			if err != nil {
 				return nil, err
-			case lost == deletedText:
+			}
+			if lost&deletedText != 0 {
 				losers = append(losers, deleted)
-			case lost == editedText:
+			}
+			if lost&editedText != 0 {
 				outdated, err := j.distinct(edits, base)
 				if err != nil {
 					return nil, err
@@ -93,45 +93,65 @@ func (j *joiner) takeDeleted(joined *draft, edits []item.ID, deletions []*draft,
 	return losers, nil
 }
 
-// side says which text becomes a conflict copy.
-type side uint8
+// sides says which texts become conflict copies.
+type sides uint8
 
 const (
-	neither side = iota
-	deletedText
-	editedText
+	neither     sides = 0
+	deletedText sides = 1
+	editedText  sides = 2
 )
 
+// takeUnseen applies the rules to one deleted text.
+func (j *joiner) takeUnseen(joined *draft, edits []item.ID, base, deleted *draft, newReaders bool) (sides, error) {
+	_, removed := j.lostBase(edits, []item.ID{deleted.Version})
+	switch removed = removed && base.Deleted; {
+	case removed && newReaders:
+		return j.takeCuts(joined, joined, deleted)
+	case removed: // 3
+		if same, err := j.same(joined, deleted); same || err != nil {
+			return neither, err
+		}
+		joined.adopt(deleted)
+		return editedText, nil
+	case newReaders && !j.onlyCuts(base, deleted):
+		return j.takeCuts(joined, base, deleted)
+	}
+	return j.takeOrKeepBoth(joined, base, deleted)
+}
+
 // takeOrKeepBoth is rules 1 and 2.
-func (j *joiner) takeOrKeepBoth(joined, base, deleted *draft) (side, error) {
+func (j *joiner) takeOrKeepBoth(joined, base, deleted *draft) (sides, error) {
 	if clean, err := j.takeContent(joined, base, deleted, false); clean || err != nil {
 		return neither, err
 	}
 	texts, err := j.mergeableTexts(base, deleted, joined)
 	if err != nil {
 		return deletedText, unlessUnmergeable(err)
-	} else if !j.keepsCutWords(texts[0], texts[1], texts[2]) || j.keepsCutWords(texts[0], texts[2], texts[1]) {
-		_, err := j.takeContent(joined, base, deleted, true)
+	}
+	undoesCut := j.keepsCutWords(texts[0], texts[1], texts[2])
+	if undoesCut && !j.keepsCutWords(texts[0], texts[2], texts[1]) {
+		joined.merged, joined.text, joined.Size = true, texts[1], deleted.Size
+		return editedText, j.ctx.Err()
+	}
+	if _, err := j.takeContent(joined, base, deleted, true); err != nil || !undoesCut {
 		return deletedText, cmp.Or(err, j.ctx.Err())
 	}
-	joined.merged, joined.text, joined.Size = true, texts[1], deleted.Size
-	return editedText, j.ctx.Err()
+	lost, err := j.takeCuts(joined, base, deleted)
+	return lost | deletedText, err
 }
 
-// takeCuts is rule 3.
-func (j *joiner) takeCuts(joined, base, deleted *draft) (side, error) {
+// takeCuts leaves out the sentences that have words which the deleted text took out of base.
+func (j *joiner) takeCuts(joined, base, deleted *draft) (sides, error) {
 	texts, err := j.mergeableTexts(base, deleted, joined)
 	if err != nil {
 		return neither, unlessUnmergeable(err)
-	} else if bytes.Equal(texts[1], texts[2]) || !j.keepsCutWords(texts[0], texts[1], texts[2]) {
-		return neither, j.ctx.Err()
 	}
-	rest := confined.Untouched(j.ctx, joined.Path, texts[0], texts[1])
-	text, clean, err := confined.Files(j.ctx, joined.Path, texts[0], rest, texts[2], false)
-	if err != nil || !clean || len(bytes.TrimSpace(rest)) == 0 || bytes.Equal(text, texts[2]) {
-		return neither, cmp.Or(err, j.ctx.Err())
+	rest, err := confined.Without(j.ctx, joined.Path, texts[0], texts[1], texts[2])
+	if err != nil || bytes.Equal(rest, texts[2]) {
+		return neither, err
 	}
-	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
+	joined.merged, joined.text, joined.Size = true, rest, int64(len(rest))
 	return editedText, nil
 }
 

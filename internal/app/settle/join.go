@@ -27,6 +27,13 @@ type draft struct {
 	text   []byte
 }
 
+// adopt gives a draft another's content.
+func (d *draft) adopt(other *draft) {
+	path, mode, date := d.Path, d.Mode, d.Time
+	*d = *other
+	d.Path, d.Mode, d.Time = path, mode, date
+}
+
 // joiner works out what concurrent versions of one document come to. The
 // outcome depends only on the versions, so it is the same on every device.
 type joiner struct {
@@ -176,9 +183,7 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 		}
 	}
 	if same, err := j.same(base, joined); same || err != nil {
-		path, mode, date := joined.Path, joined.Mode, joined.Time
-		*joined = *next
-		joined.Path, joined.Mode, joined.Time = path, mode, date
+		joined.adopt(next)
 		return same, err
 	}
 	var texts [3][]byte

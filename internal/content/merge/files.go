@@ -33,30 +33,6 @@ func Favouring(name string, base, winner, other []byte) []byte {
 	return winner
 }
 
-// Untouched returns prose without the sentences that a later text has cut or reworded. For any other format it returns nothing.
-func Untouched(name string, base, later []byte) (text []byte) {
-	if !isProse(name) {
-		return nil
-	}
-	left, gap := count(wholeSentences(string(later))), ""
-	var dropped bool
-	for _, token := range wholeSentences(string(base)) {
-		switch {
-		case isGap(token) && dropped && (len(text) == 0 || strings.Contains(gap, "\n\n") || !strings.Contains(token, "\n")):
-		case isGap(token) && dropped:
-			gap = strings.TrimRight(gap, " \t") + token
-		case isGap(token):
-			gap += token
-		case left[strings.TrimSpace(token)] == 0:
-			dropped = true
-		default:
-			left[strings.TrimSpace(token)]--
-			text, gap, dropped = append(append(text, gap...), token...), "", false
-		}
-	}
-	return append(text, gap...)
-}
-
 func files(name string, base, a, b []byte, favourA bool) (text []byte, clean bool) {
 	if !Mergeable(base) || !Mergeable(a) || !Mergeable(b) { // 1
 		return nil, false

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +56,10 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 		{"Smith told the internat. Committee that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Smith told the Massachus. Senate that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Smith told the publ. The Guardian that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the invest. Editor that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the govern. Office and a depart. Head that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the publ. She Magazine that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the ret. His Honour Judge Lund that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Schmidt nannte den stellv. Minister unschuldig.", "Schmidt", "Meier", "unschuldig", "schuldig"},
 		{"Ruiz vive en la avda. Diagonal desde ayer.", "Ruiz", "Gil", "ayer", "mayo"},
 		{"They paid est. $40 million to three firms, incl. Acme, last year.", "paid", "owed", "last", "this"},
@@ -219,6 +224,9 @@ func FuzzFiles(f *testing.F) {
 			merged(t, name, base, a, b)
 		}
 		Choices("a.md", []byte(base), []byte(a), Favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b))
+		if rest := Without("a.md", []byte(base), []byte(a), []byte(b)); len(rest) > len(b) {
+			t.Fatalf("%q is left of %q", rest, b)
+		}
 		if got := join(wholeSentences(a)); got != a {
 			t.Fatalf("the sentences give %q, want %q", got, a)
 		}
@@ -292,15 +300,24 @@ func TestSectionsThatShareALineAreNotShuffledIntoOne(t *testing.T) {
 	}
 }
 
-func TestUntouchedKeepsOnlyWholeSentencesOfBothTexts(t *testing.T) {
-	for _, c := range []struct{ name, base, later, want string }{
-		{"a.md", "Robin told us.\n\nIt was sold.\n", "A clerk told us.\n\nIt was sold.\n", "It was sold.\n"},
-		{"a.md", "It was sold. She told Robin so. They left.\n", "It was sold. She told us so. They left.\n", "It was sold. They left.\n"},
-		{"a.md", "It was sold. She told Robin so.\n\nThey left.\n", "It was sold.\n\nThey left. More.\n", "It was sold.\n\nThey left.\n"},
-		{"a.md", "It was sold.\n\nRobin told us.\n\nThey left.\n", "It was sold.\n\nNew words.\n\nThey left.\n", "It was sold.\n\nThey left.\n"},
-		{"a.json", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", ""},
+func TestWithoutDropsTheWholeSentencesThatKeepACutWord(t *testing.T) {
+	for _, c := range []struct{ name, base, cutter, text, want string }{ // With no text, it is the base.
+		{"a.md", "Robin told us.\n\nIt was sold.\n", "A clerk told us.\n\nIt was sold.\n", "", "It was sold.\n"},
+		{"a.md", "It was sold. She told Robin so. They left.\n", "It was sold. She told us so. They left.\n", "", "It was sold. They left.\n"},
+		{"a.md", "It was sold. She told Robin so.\n\nThey left.\n", "It was sold.\n\nThey left. More.\n", "", "It was sold.\n\nThey left.\n"},
+		{"a.md", "It was sold.\n\nRobin told us.\n\nThey left.\n", "It was sold.\n\nNew words.\n\nThey left.\n", "", "It was sold.\n\nThey left.\n"},
+		{"a.md", "It was sold. She told\nRobin so. They left.\n", "It was sold. She told\nus so. They left.\n", "", "It was sold. They left.\n"},
+		{"a.md", "Robin told the Calif.\nSenate so. They left.\n", "She told the Calif.\nSenate so. They left.\n", "", "They left.\n"},
+		{"a.md", "Robin told us today.\n\nRobin is mayor.\n", "She told us today.\n\nRobin is mayor.\n", "Robin told us later.\n\nRobin is the mayor.\n", "Robin is the mayor.\n"},
+		{"a.md", "We heard it today from Robin.\n\nRobin is mayor.\n", "We heard it today.\n\nRobin is mayor.\n", "We heard it later. It was Robin.\n\nRobin is mayor.\n", "We heard it later.\n\nRobin is mayor.\n"},
+		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nThank Robin.\n", "He told us.\n\nOne.\n\nTwo.\n"},
+		{"a.md", "It was sold.\n", "It was sold to Robin.\n", "It was sold today.\n", "It was sold today.\n"},
+		{"a.md", "One.\n\nFrom Robin.\n\nTwo.\n\nFrom Robin.\n", "One.\n\nTwo.\n\nFrom Robin.\nNew.\n", "", "One.\n\nTwo.\n\nFrom Robin.\n"},
+		{"a.md", "Robin told us.\n", "She told us.\n", "", ""},
+		{"a.json", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", "", "[\n1,\n2\n]\n"},
+		{"notes", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", "", "[\n1,\n2\n]\n"},
 	} {
-		if got := string(Untouched(c.name, []byte(c.base), []byte(c.later))); got != c.want {
+		if got := string(Without(c.name, []byte(c.base), []byte(c.cutter), []byte(cmp.Or(c.text, c.base)))); got != c.want {
 			t.Errorf("%q gives %q, want %q", c.base, got, c.want)
 		}
 	}

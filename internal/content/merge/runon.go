@@ -50,8 +50,8 @@ func mayRunOn(first, gap, second string) bool {
 	return !opensSentence(second)
 }
 
-// nameStarts are the openers that also begin names, as in "The Times". In German every noun has a capital, so that says nothing.
-var nameStarts = strings.Fields(`a an el los one the two un une`)
+// nameStarts are the openers that also begin names, as in "The Times" and "Her Majesty". In German every noun has a capital, so that says nothing.
+var nameStarts = strings.Fields(`a an el her his los one our she the two un une`)
 
 func opensSentence(text string) bool {
 	opening, rest, spaced := strings.Cut(strings.TrimLeftFunc(text, unicode.IsPunct), " ")

@@ -86,7 +86,7 @@ func init() {
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
 	choiceJob = newJob("choices", func(in texts) []merge.Edit { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B) })
-	cutJob = newJob("cut", func(in texts) []byte { return merge.Untouched(in.Name, in.Base, in.A) })
+	cutJob = newJob("cut", func(in texts) []byte { return merge.Without(in.Name, in.Base, in.A, in.B) })
 }
 
 // Files is [merge.Files]. If that fails it is [merge.Favouring] of a, which is clean if [merge.OnlyAdded],
@@ -103,13 +103,13 @@ func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (te
 	return out.Text, clean, nil
 }
 
-// Untouched is [merge.Untouched]. Failing all else, no sentence is.
-func Untouched(ctx context.Context, name string, base, later []byte) []byte {
-	text, err := cutJob.ask(ctx, texts{Name: name, Base: base, A: later})
+// Without is [merge.Without]. Failing all else, text stays whole. The only error is that of ctx.
+func Without(ctx context.Context, name string, base, cutter, text []byte) ([]byte, error) {
+	rest, err := cutJob.ask(ctx, texts{Name: name, Base: base, A: cutter, B: text})
 	if err != nil {
-		return nil
+		return text, ctx.Err()
 	}
-	return text
+	return rest, nil
 }
 
 // verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.
