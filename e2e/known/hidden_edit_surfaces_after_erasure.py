@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Bob, offline, adds a line with `put`. Ann cuts the source's name, and her save is the current one once he is back. She erases the version that had the name, and later restarts.
-Right: the restart changes nothing that is listed. --control: Bob is online, so his line comes first and she erases his version too."""
+"""Bob, offline, adds lines with two `put`s. Ann cuts the source's name, but his save is the current one once he is back. She erases the version that both began with, and later restarts.
+Right: the restart changes nothing that is listed. --control: Bob is online, so his lines come first and she erases his versions too."""
 import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
 from partition import *
 CONTROL = "--control" in sys.argv
@@ -8,11 +8,11 @@ hosts, (ann, bob) = network(1, "ann", "bob"); s = newsroom(ann, (bob, "write"));
 text = lambda who, end="End.": f"The board met.\n\nThe source is {who}.\n\nMiddle.\n\n{end}\n".encode()
 first = ann.put(doc, text("Robin Example"))["version"]; until(lambda: bob.has(doc, text("Robin Example")), "Bob reads")
 if not CONTROL: partition(bob)
-his = bob.put(doc, text("Robin Example", "End. More."), "--wait", "local")["version"]
+early, his = (bob.put(doc, text("Robin Example", end), "--wait", "local")["version"] for end in ("End. More.", "End. More. Most."))
 arrived = lambda: ann.run("get", doc, "--version", his).returncode == 0
 if CONTROL: until(arrived, "Bob's line arrives")
-ann.put(doc, text("a clerk")); ann.put(doc, text("an official")); partition(); until(arrived, "Bob's line arrives", 60); time.sleep(10)
-for version in [first] + [his] * CONTROL: ann.json("erase", doc, "--version", version, "--yes")
+ann.put(doc, text("an official")); partition(); until(arrived, "Bob's line arrives", 60); time.sleep(10)
+for version in [first] + [early, his] * CONTROL: ann.json("erase", doc, "--version", version, "--yes")
 named = lambda: [d["path"] for d in ann.json("ls", s) if b"Robin" in ann.run("get", f"{s}:{d['path']}").stdout]
 time.sleep(10); before = named(); ann.stop(); ann.start(); within(20, lambda: named() != before)
-verdict([f"only after a restart is the name listed, in {named()}"] * (named() != before), "the restart changes nothing")
+verdict([f"the name was listed in {before}, and after a restart in {named()}"] * (named() != before), "the restart changes nothing")

@@ -9,7 +9,11 @@ With an edit in place of the rename the same happened with no upgrade, at the ne
 
 **Fix.** A rename also stands in if the other side was made from that very parent, since it then has exactly the base's text.
 
-**Left.** An edit of the erased version still has the erased words, and nothing can tell them from its own. It is a saved write, so it is kept, as a conflict copy, which appears only when the document next changes or a writer restarts.
+**An edit** of the erased version still has the erased words, and nothing can tell them from its own. It became a conflict copy at the next change or restart. The background work joins such heads so that the eraser's side is current.
+So it now leaves them side by side, as they were, if the eraser had seen both and no hidden one is hers. `TestErasingTheBaseOfAHiddenPutLeavesItHiddenThroughARestart` was seen to fail before.
+
+**Left.** If the colleague's edit is the current one when she erases, it stays so until the next change or restart. Then her text is current and his a conflict copy.
+Never joining those would let his later saves bring the name back, since an erasure does not say which head its eraser saw as current.
 
 **Tried and undone.** Making that copy at once. A second tester erased each version that had the name, oldest first, as the manual says, and the copy from the first erasure outlasted both.
 

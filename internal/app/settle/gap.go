@@ -1,6 +1,8 @@
 package settle
 
 import (
+	"slices"
+
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -48,6 +50,11 @@ func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
 		byA, byB = byA || ofA.authors[device], byB || ofB.authors[device]
 	}
 	return len(removers) > 0, byB && !byA
+}
+
+// removerSaw reports whether both sides had begun, and were known to whoever removed their base.
+func (j *joiner) removerSaw(a, b []item.ID) bool {
+	return j.Node.Eraser.Spared(j.scope.Space, j.scope.ID, j.resource, slices.Concat(j.branch(a, b).afterGaps, j.branch(b, a).afterGaps)...)
 }
 
 // standIn returns a base by which one side gives nothing but its name, or nil. That is for a side which has only renamed

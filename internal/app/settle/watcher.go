@@ -153,7 +153,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	if len(shown.LeftBehind) > 0 {
 		w.leftBehind.Store(in.Space, true)
 	}
-	joins := len(heads) > 1 && (w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads) || w.joiner(ctx, in, resource).missesDeletedText(heads))
+	joins := len(heads) > 1 && (w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads, shown.Version) || w.joiner(ctx, in, resource).missesDeletedText(heads))
 	switch {
 	case err != nil:
 		return 0, err
@@ -195,11 +195,12 @@ func (w *Watcher) renamed(about subject, heads []item.ID) bool {
 
 // baseIsGone reports whether the version from which some heads went apart has been removed. Nobody can merge
 // those, and until they are joined the one that still has the erased words may be current.
-func (w *Watcher) baseIsGone(ctx context.Context, about subject, heads []item.ID) bool {
+// A head that the remover had seen stays behind the current one, unless it is the remover's own. A copy of it would only list the erased words again.
+func (w *Watcher) baseIsGone(ctx context.Context, about subject, heads []item.ID, current item.ID) bool {
 	j := w.joiner(ctx, about.scope, about.resource)
 	return slices.ContainsFunc(heads[1:], func(head item.ID) bool {
-		lost, _ := j.lostBase(heads[:1], []item.ID{head})
-		return lost
+		lost, byHead := j.lostBase(heads[:1], []item.ID{head})
+		return lost && (byHead || heads[0] != current || !j.removerSaw(heads[:1], []item.ID{head}))
 	})
 }
 

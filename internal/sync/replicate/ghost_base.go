@@ -82,6 +82,32 @@ func (er *Eraser) Unspared(space authority.SpaceID, scope authority.ScopeID, res
 	})
 }
 
+// Spared reports whether all of some versions had been seen by a device that erased or thinned their parents.
+func (er *Eraser) Spared(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, versions ...item.ID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil || sc.s.documents[resource] == nil {
+		return false
+	}
+	d := sc.s.documents[resource]
+	return !slices.ContainsFunc(versions, func(id item.ID) bool {
+		e := d.find(id)
+		return e == nil || slices.ContainsFunc(d.parentsOf(e), func(parent item.ID) bool {
+			if !d.isGhost(parent) {
+				return false
+			}
+			for _, o := range d.ghost(parent).by {
+				if slices.Contains(o.Spared, id) {
+					return false
+				}
+			}
+			return true
+		})
+	})
+}
+
 // RootErased reports whether a version leads back, through erased and thinned ones alone, to a first version that was erased.
 func (er *Eraser) RootErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) bool {
 	n := er.node
