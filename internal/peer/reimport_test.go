@@ -292,3 +292,51 @@ func TestAnImportOfManyVersionsReadsTheirHistoryOnce(t *testing.T) {
 		t.Errorf("a version takes %d allocations in a short history, and %d in a long one", short, long)
 	}
 }
+
+// Ana imports a directory, and erases or deletes one of its documents. Later the rest of it moves to a group.
+func TestAnImportBringsNothingBackThatEndedBeforeItsFolderMoved(t *testing.T) {
+	const named = "The source is Bob."
+	dated := time.Date(2020, 1, 1, 0, 0, 0, 123, time.UTC)
+	for name, c := range map[string]struct {
+		deleted, byBen, taken bool
+		movedTo               string
+		redated               time.Duration
+	}{
+		"erased":                  {movedTo: "done/story"},
+		"erased, with a new date": {movedTo: "done/story", redated: time.Hour},
+		"erased, on Ben's device": {movedTo: "done/story", byBen: true},
+		"deleted":                 {movedTo: "done/story", deleted: true},
+		"another folder moved":    {movedTo: "other/story", taken: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newColleagues(t), t.Context()
+			must(n.ana.CreateGroup(ctx, "news/probe"))(t)
+			n.ana.Share(n.ben, "news/probe", client.Write)
+			importAs(t, n.ana, "news:archive/tips/one", named, dated)
+			importAs(t, n.ana, "news:archive/story", "It was sold.", dated)
+			old := located(t, n.ana, "news:archive/story").Scope
+			if c.deleted {
+				must(n.ana.Remove(ctx, testnet.Doc("news:archive/tips/one"), client.WriteOptions{}))(t)
+			} else {
+				must(n.ana.Erase(ctx, eraseOf("news:archive/tips/one", "")))(t)
+			}
+			must(n.ana.Move(ctx, testnet.Doc("news:archive/story"), testnet.Doc("news/probe:"+c.movedTo), client.WriteOptions{}))(t)
+			importer := n.ana
+			if c.byBen {
+				importer = n.ben
+				until(t, "the erasure's note", func() bool {
+					stamps, _ := note.ErasedStamps(n.ben.Running.Documents.Vault, old)
+					return len(stamps) > 0
+				})
+			}
+			importer.AwaitText("news/probe:"+c.movedTo, "It was sold.")
+			n.awaitPaths(importer, "news", "story.md")
+			if taken := importAs(t, importer, "news/probe:done/tips/one", named, dated.Add(c.redated)); taken != c.taken {
+				t.Errorf("the file was taken: %v", taken)
+			}
+			if !importAs(t, importer, "news/probe:done/tips/two", "Later work.", dated) {
+				t.Error("another file was left out")
+			}
+		})
+	}
+}

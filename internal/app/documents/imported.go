@@ -62,13 +62,8 @@ func (all imports) documents() iter.Seq[imported] {
 // importsFile can be large. So each scope's imports are packed, and it is read only for an import.
 type importsFile = home.File[map[authority.ScopeID][]byte]
 
-func (s *Service) loadImports(scope authority.ScopeID) (*importsFile, imports, error) {
-	file, err := home.Load[map[authority.ScopeID][]byte](s.Home, "imported.json")
-	if err != nil {
-		return nil, nil, err
-	}
-	all, err := unpackImports(file.Get()[scope])
-	return file, all, err
+func (s *Service) loadImports() (*importsFile, error) {
+	return home.Load[map[authority.ScopeID][]byte](s.Home, "imported.json")
 }
 
 func unpackImports(packed []byte) (imports, error) {
@@ -106,7 +101,11 @@ func (s *Service) rememberImport(scope authority.ScopeID, files []importedFile) 
 	}
 	s.remembering.Lock()
 	defer s.remembering.Unlock()
-	stored, all, err := s.loadImports(scope)
+	stored, err := s.loadImports()
+	if err != nil {
+		return err
+	}
+	all, err := unpackImports(stored.Get()[scope])
 	if err != nil {
 		return err
 	}

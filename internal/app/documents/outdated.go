@@ -23,6 +23,7 @@ import (
 //  4. This device imported it under any name, and that version may have been erased. If the whole document was, the name is enough.
 //  5. This device has never imported a file of that name, and a document that has or had the name has lost a version to an erasure.
 //  6. It has the size and the date of a file that has been erased.
+//  7. It would be a new document in a folder that has moved here, and was erased or deleted where the folder was.
 const (
 	replacesLater = "its document has been changed since. To replace that text, put this file by itself"
 	revivesGone   = "its document has since been deleted, moved or renamed. To add it again, put this file by itself"
@@ -54,6 +55,8 @@ type importJudge struct {
 	latest map[importedContent]bool
 	// elsewhere returns the contents that were imported into other scopes.
 	elsewhere func() (map[fingerprint]bool, error)
+	// former returns the scopes of rule 7.
+	former func() []formerScope
 }
 
 type importedContent struct {
@@ -62,7 +65,17 @@ type importedContent struct {
 }
 
 func (s *Service) newImportJudge(in vault.Scope) (importJudge, error) {
-	file, earlier, err := s.loadImports(in.ID)
+	file, err := s.loadImports()
+	if err != nil {
+		return importJudge{}, err
+	}
+	j, err := s.judgeIn(in, file)
+	j.former = sync.OnceValue(func() []formerScope { return j.formerScopes(file) })
+	return j, err
+}
+
+func (s *Service) judgeIn(in vault.Scope, file *importsFile) (importJudge, error) {
+	earlier, err := unpackImports(file.Get()[in.ID])
 	j := importJudge{
 		Service: s, in: in, earlier: earlier, erased: s.Node.Eraser.ErasedIn(in.Space, in.ID),
 		erasedContents: map[fingerprint]bool{}, latest: map[importedContent]bool{},
@@ -120,7 +133,9 @@ func (j importJudge) whyLeftOut(file candidate, over item.ResourceID) (string, e
 			return revivesGone, err
 		}
 	}
-	if !listed || j.followsOwnWork(now) {
+	if !listed {
+		return j.whyEndedBeforeMove(file), nil
+	} else if j.followsOwnWork(now) {
 		return "", nil
 	}
 	log, err := j.Vault.Log(j.in, over)
