@@ -186,7 +186,11 @@ func TestAGuestsEditDoesNotReleaseADraftThatIsHeld(t *testing.T) {
 	s.gus.Write(s.copy, sharedText+"\nFour.\n", client.Saved)
 	s.editor.AwaitText(storyDoc, "Ines told us.\n\n"+sharedText+"\nFour.\n")
 	must(0, s.editor.Running.Guests.Tend(t.Context(), located(t, s.editor, storyDoc)))(t) // as it does in the background
+	s.editor.Write(storyDoc, "Ines told us.\n\n"+sharedText+"\nFour.\n\nFive.\n", client.Saved)
+	s.tend(t)
+	s.awaitHeld(t)
 	s.editor.Write(storyDoc, "Final.\n", client.Saved)
+	must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Write, Confirmed: true}))(t)
 	s.gus.AwaitText(s.copy, "Final.\n")
 	s.wantNeverSent(t, "Ines")
 }

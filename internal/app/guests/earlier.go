@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -35,7 +37,7 @@ type draft struct {
 //  2. it is a file from someone who had not heard of the share, so that the guard could not ask about its guest;
 //  3. it was made of a version that does. If it is just one of its parents again, only that counts.
 //
-// A merge with no conflict keeps each side's cuts. So once it is vetted, one side that is not earlier is enough.
+// A merge with no conflict keeps each side's cuts. So once it is vetted, a side does not count if the others have cut what made it earlier.
 // What cannot be read counts as earlier.
 func (r *round) isEarlier(id item.ID) (bool, error) {
 	return (&drafts{r, r.pastOf(r.link), map[draft]bool{}}).isEarlier(draft{id: id})
@@ -67,8 +69,12 @@ func (ds *drafts) judge(d draft) (bool, error) {
 		return repeats, err
 	}
 	knew, err := ds.knewOfShare(d.id)
-	if err != nil || version.AfterGap && knew && ds.sharedIsGone() { // It may have been among the erased parents.
+	if err != nil {
 		return false, err
+	} else if version.AfterGap && knew {
+		if written, err := ds.Vault.Stat(ds.team, ds.Resource, d.id); err != nil || slices.Contains(written.Parents, ds.Version) { // That is the erased parent.
+			return false, err
+		}
 	}
 	sources := version.Parents // 3
 	if !slices.Contains([]document.Action{document.Joined, document.Conflicted, document.Renamed, document.Mirrored}, version.Action) {
@@ -81,19 +87,40 @@ func (ds *drafts) judge(d draft) (bool, error) {
 	} else if repeats {
 		sources = []item.ID{parent}
 	}
-	count := 0
+	var earlier, others []item.ID
 	for _, source := range sources {
-		if earlier, err := ds.isEarlier(draft{source, d.vetted}); err != nil {
+		if is, err := ds.isEarlier(draft{source, d.vetted}); err != nil {
 			return false, err
-		} else if earlier {
-			count++
+		} else if is {
+			earlier = append(earlier, source)
+		} else {
+			others = append(others, source)
 		}
 	}
-	return count == len(sources) || count > 0 && (!d.vetted || version.Action != document.Joined), nil
+	if len(earlier) == 0 || len(others) == 0 || !d.vetted || version.Action != document.Joined {
+		return len(earlier) > 0 || len(others) == 0, nil
+	}
+	cut, err := ds.areCutBy(earlier, others)
+	return !cut, err
 }
 
-func (ds *drafts) sharedIsGone() bool {
-	return len(ds.Node.Reader.Revisions(ds.team.Space, ds.Resource, ds.Version)) == 0
+// areCutBy reports whether some sides of a merge are earlier only through the base that they share with the others, and have brought nothing back since.
+func (ds *drafts) areCutBy(earlier, others []item.ID) (bool, error) {
+	history := ancestry.Of(&ds.Node.Reader, ds.team.Space, ds.Resource)
+	own := map[item.ID]bool{}
+	history.Walk(earlier, others, func(v replicate.Revision) ancestry.Next {
+		own[v.ID] = true
+		return ancestry.Follow
+	})
+	if slices.ContainsFunc(ds.ours, func(v vault.Revision) bool { return own[v.Version] && (v.Locked || v.Action == document.Restored) }) {
+		return false, nil
+	}
+	for _, base := range history.Bases(earlier, others) {
+		if is, err := ds.isEarlier(draft{base, true}); is || err != nil {
+			return is, err
+		}
+	}
+	return false, nil
 }
 
 // wasInCopy reports whether the copy has had the bytes of a version of the original.

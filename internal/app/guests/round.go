@@ -2,9 +2,7 @@ package guests
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"io"
 	"slices"
 
 	"harborline/internal/app/settle"
@@ -37,9 +35,6 @@ type round struct {
 	// justChanged reports whether a version of the original or the copy has just come. It is nil in a round that a user waits for.
 	justChanged func(item.ResourceID) bool
 }
-
-// sums remembers what versions hash to.
-type sums struct{ of map[item.ID][sha256.Size]byte }
 
 func (s *Service) newRound(ctx context.Context, l link, known *sums) *round {
 	return &round{Service: s, link: l, ctx: ctx, sums: known}
@@ -234,78 +229,9 @@ func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	}
 	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Time: v.Time, Action: document.Mirrored}, content)
 	if err == nil {
-		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: parents, Size: made.Size})
+		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: parents, Size: made.Size, Time: made.Time, Action: made.Action})
 	}
 	return err
-}
-
-// twinsOf returns the twins of some versions of the copy. For one that has none, its parents stand in.
-func (r *round) twinsOf(versions []item.ID) (twins []item.ID, _ error) {
-	wanted := map[item.ID]bool{}
-	for _, id := range versions {
-		wanted[id] = true
-	}
-	for _, v := range slices.Backward(r.theirs) {
-		if !wanted[v.Version] {
-			continue
-		}
-		twin, found, err := r.twin(v, func(ours vault.Revision) bool { return !ours.SetAside })
-		switch {
-		case err != nil:
-			return nil, err
-		case !found:
-			for _, parent := range v.Parents {
-				wanted[parent] = true
-			}
-		case !slices.Contains(twins, twin) && len(twins) < settle.MaxHeads:
-			twins = append(twins, twin)
-		}
-	}
-	return twins, nil
-}
-
-// twin finds the latest of some versions of the original that has the bytes of a version of the copy.
-func (r *round) twin(theirs vault.Revision, among func(vault.Revision) bool) (_ item.ID, found bool, _ error) {
-	if theirs.Deleted || theirs.Locked {
-		return item.ID{}, false, nil
-	}
-	for _, ours := range slices.Backward(r.ours) {
-		if ours.Size != theirs.Size || ours.Deleted || ours.Locked || !among(ours) {
-			continue
-		}
-		if same, err := r.same(ours.Version, theirs.Version); same || err != nil {
-			return ours.Version, same, err
-		}
-	}
-	return item.ID{}, false, nil
-}
-
-func (r *round) same(ours, theirs item.ID) (bool, error) {
-	a, err := r.sum(r.team, r.Resource, ours)
-	if err != nil {
-		return false, err
-	}
-	b, err := r.sum(r.group, r.copyID(), theirs)
-	return err == nil && a == b, err
-}
-
-func (r *round) sum(in vault.Scope, resource item.ResourceID, version item.ID) (sum [sha256.Size]byte, _ error) {
-	if sum, known := r.sums.of[version]; known {
-		return sum, nil
-	}
-	content, err := r.Vault.Open(in, resource, version)
-	if err != nil {
-		return sum, err
-	}
-	hash := sha256.New()
-	if _, err := io.Copy(hash, content); err != nil {
-		return sum, err
-	}
-	if r.sums.of == nil || len(r.sums.of) >= maxSums {
-		r.sums.of = map[item.ID][sha256.Size]byte{}
-	}
-	r.sums.of[version] = [sha256.Size]byte(hash.Sum(nil))
-	return r.sums.of[version], nil
 }
 
 func (r *round) settler() settle.Settler {
