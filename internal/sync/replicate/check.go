@@ -7,6 +7,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/votes"
 )
 
 // checks is one channel's part in confirming records. A Check and its answers are
@@ -133,7 +134,7 @@ func (cs *checks) onCheck(m *protocol.Check) {
 			continue
 		}
 		k := check{id: id}
-		switch p, followed := s.pending.find(id), i >= len(m.Cuts) && s.wasFollowed(id); {
+		switch p, followed := s.pending.find(id), i >= len(m.Cuts) && (s.wasFollowed(id) || cs.waitsForAsker(id)); {
 		case p != nil && (!p.relayed || !followed): // One that is only asked about again for a device may need the vote of a host that waits for this answer.
 		case followed: // Every peer follows every such change until it is confirmed.
 			k.confirmed = !slices.ContainsFunc(s.pending.list, func(p *pending) bool {
@@ -153,6 +154,20 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		c.send(controlLane, &protocol.Voids{IDs: batch})
 	}
 	c.wake()
+}
+
+// waitsForAsker reports whether a second dismissal of a host waits here for the vote of the other end, a leaving host that may get its vote
+// only once that dismissal is confirmed. The hosts that have confirmed a later change have the dismissal too, so that need not wait.
+func (cs *checks) waitsForAsker(id authority.RecordID) bool {
+	c := cs.channel
+	s := c.space
+	p := s.pending.find(id)
+	if p == nil || !p.relayed || c.membership != authority.Former || c.theirs&protocol.Witness != 0 || !s.pending.concerns(c.link.peer) {
+		return false
+	}
+	return slices.ContainsFunc(s.voting.past.terms, func(t votes.Term) bool {
+		return s.pending.find(t.EndedBy) == nil && s.graph.Covers([]authority.RecordID{t.EndedBy}, id)
+	})
 }
 
 func (cs *checks) onChecked(m *protocol.Checked) {
