@@ -70,3 +70,18 @@ func TestAMergeDoesNotReleaseADraftThatWasRestoredApart(t *testing.T) {
 	s.awaitHeld(t)
 	s.wantNeverSent(t, "Omar")
 }
+
+// This shows a known issue that the README lists. It is expected to find its fault, and fails once that is gone.
+func TestKnownIssueErasingARestoredDraftReleasesItsEdits(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Read)
+	s.reporter.Stop()
+	log := must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t)
+	restored := must(s.editor.Restore(t.Context(), testnet.Doc(storyDoc), log[1].Version, client.WriteOptions{}))(t)
+	s.editor.Write(storyDoc, "Ines told us so.\n", client.Saved)
+	s.tend(t)
+	s.awaitHeld(t)
+	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, restored.Version)))(t)
+	s.editor.Write(storyDoc, "Ines told us so today.\n", client.Saved)
+	s.gus.AwaitText(s.copy, "Ines told us so today.\n")
+}

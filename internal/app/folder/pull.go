@@ -114,6 +114,8 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 			return nil, nil, errAwaited
 		} else if sound, err := f.checkFooting(r); !sound {
 			return nil, nil, err
+		} else if doc != nil && f.isOvertaken(doc, r) {
+			return nil, nil, errAwaited
 		}
 	}
 	if r != nil && doc == nil && !f.hasEnded(r) {
@@ -157,6 +159,17 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 		return nil, nil, nil // it is queued again when that one has gone
 	}
 	return &removal{task: task{name: r.Name}, was: r, to: name}, nil, nil
+}
+
+// isOvertaken reports whether the catalog has an earlier version than a file's only because the store has gone on since it was read, as one that is being fetched back does.
+func (f *folder) isOvertaken(doc *listed, r *record) bool {
+	now, err := f.vault().Stat(f.scope, r.Resource, item.ID{})
+	if err == nil && now.Version == doc.version || !ancestry.Of(&f.node().Reader, f.scope.Space, r.Resource).Includes([]item.ID{r.Version}, []item.ID{doc.version}) {
+		return false
+	}
+	f.written = append(f.written, r.Resource)
+	f.wakeAt(time.Now())
+	return true
 }
 
 // hasEnded reports whether a document that the catalog lacks is known to be gone. While a store is fetched back, it may only be yet to come.
