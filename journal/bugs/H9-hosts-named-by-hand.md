@@ -39,8 +39,9 @@ Her device still had the old vote, counted it, and so took that host for the onl
 **That left a gap.** A partition could begin after the wiped host had caught up, and before its next vote had reached the third.
 
 **Second fix.** A signed vote no longer counts where its host, having forgotten it, could prevail with the hosts that are not known to have the change (`signedFor`, `Voters.HingesOn`).
-That holds for every kind of signed vote that stands in for an answer, until its host's dismissal is confirmed or it answers that it has that. In the case that stopped spaces every other host has voted too, so the vote still counts there.
-No message changes. The test above now plays both moments, and `TestACrossedResignationIsConfirmedOnceEitherHostThatLeftAnswers` shows that the change does not wait for both. Seeds 1 to 3,000 of `playMove` and `playRetiring` pass.
+Where changes have crossed, that holds for every kind of signed vote that stands in for an answer, until its host's dismissal is confirmed or it says that it is out. In the case that stopped spaces every other host has voted too, so the vote still counts there.
+No message is new. The test above now plays both moments, and `TestACrossedResignationIsConfirmedOnceEitherHostThatLeftAnswers` shows that the change does not wait for both.
+A first version waited for the host's answer about each of its dismissals, though it is told of only one. That stopped the fault schedule "113 with hosts that retire".
 
 **Cost.** If both hosts that left are out of reach, the one that stays waits for either, or for `host abandon`. It cannot tell them from two hosts that go on without it.
 

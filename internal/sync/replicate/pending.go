@@ -312,14 +312,15 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 	return voters.Majority(kept)
 }
 
-// signedFor returns the former hosts whose signed votes for a change of hosts stand in for their answers. Such a vote outlives its
-// host's disk, so it does not count if that host could forget the change, and go on with those that are not known to have it.
-// Those may not have heard of the changes that crossed this one either, so the hosts of its own time are counted too.
+// signedFor returns the former hosts whose signed votes for a change of hosts stand in for their answers. Such a vote outlives its host's
+// disk. So where changes have crossed, it does not count if that host could forget this one, and go on with those not known to have it.
+// Those may not have heard of the other changes either, so the hosts of this one's own time are counted too.
 func (ps *pendingRecords) signedFor(p *pending, voters freshness.Voters, kept []identity.DeviceID) []identity.DeviceID {
 	g, vo := ps.space.graph, &ps.space.voting
-	signers := slices.Concat(vo.pastAsking(p.id), vo.knownToBeOut(p), ps.leftOnTheirWord(p))
-	if len(signers) == 0 {
-		return nil
+	left := ps.leftOnTheirWord(p)
+	signers := slices.Concat(vo.pastAsking(p.id), vo.knownToBeOut(p), left)
+	if len(left) == 0 {
+		return signers
 	}
 	holders := slices.Concat(kept, signers, vo.book.Supporters(g, p.id))
 	then := freshness.Voters{Steady: p.change.Undo(g.HostingAt(p.id).Hosts)}
@@ -329,11 +330,11 @@ func (ps *pendingRecords) signedFor(p *pending, voters freshness.Voters, kept []
 	})
 }
 
-// mayHaveStayed reports whether a former host may take itself for a host: its dismissal is pending, and it has not answered that it has that.
+// mayHaveStayed reports whether a former host may take itself for a host: its dismissal is pending, and it is not in reach to say that it is out.
 func (ps *pendingRecords) mayHaveStayed(host identity.DeviceID) bool {
-	return slices.ContainsFunc(ps.list, func(p *pending) bool {
-		return slices.Contains(p.change.Removed, host) && !slices.Contains(p.keptBy(), host)
-	})
+	saysItIsOut := func(c *channel) bool { return c.link.peer == host && c.link.well() && c.theirs&protocol.Removed != 0 }
+	return slices.ContainsFunc(ps.list, func(p *pending) bool { return slices.Contains(p.change.Removed, host) }) &&
+		!slices.ContainsFunc(ps.space.channels, saysItIsOut)
 }
 
 // leftOnTheirWord returns the former hosts that have signed a vote for a change of hosts which another has crossed.
