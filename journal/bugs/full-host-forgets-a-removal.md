@@ -1,16 +1,18 @@
-# A lone host with a full disk forgets a removal at a restart
+# A lone host with a full disk forgot a removal at a restart
 
-**Found by** a model tester, on real processes. It is open, and 0.4.0 has it too.
+**Found by** a model tester, on real processes. 0.4.0 has it too.
 
 **How it showed.** A space's only host had a full disk. It obeyed a revoke, which stayed pending. It was restarted while the owner was away, and then sent the removed reader a document.
 
 **Cause.** A record that the store cannot take is kept in memory until there is room (`storeRecord`). The only host needs nobody's word to serve after a start.
 
-**Why it is not fixed.** These were weighed by reading the code, and none was built.
+**Fix.** When a commit fails while such a cut is not durable, the host sets a bit for the space in the store's control file, whose room is reserved (`replicate/unstored.go`). The commit that stores the cut clears it.
+A start that finds the bit treats the space as it does one with damaged records. The host is then no witness, and serves again when the admins' devices have answered, or after `host release`.
 
-- The store's reserve is only a hint to the file system. It is skipped on a nearly full disk and outside Linux, and items use it up.
-  The log is written in order, so a cut cannot pass an item that did not fit.
-- The control file has 3 kB that are always there, but they are for an erasure's intent, and a cut needs the records before it too.
-- A mark there could stop the host from serving after a start. Nothing says who may lift it, and a host with a full disk is promised to keep serving.
+**Not chosen.** Keeping the cut itself in reserved room. It needs all the records before it too, and those have no bound.
 
-**Test.** `TestALoneHostKeepsARemovalThroughARestartOnlyIfItHadRoom` expects the leak on a full disk.
+**Cost.** That wait, after a restart only. There are 1,024 bits, so another space that the peer hosts alone may share one and wait too.
+
+**Limits.** The bit is written after the failed commit, so a crash in that moment forgets the cut, as one before any fsync does. A file system that needs room to overwrite a block may refuse the bit. In both cases the removal is still shown as pending.
+
+**Tests.** `TestALoneHostServesNoRemovedPersonAfterARestart` and `TestFlagsAreKeptOnAFullDiskAndThroughACrash`. On real processes, with a limit on the size of the host's files, 0.4.0 sent the document and this version did not.

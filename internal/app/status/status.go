@@ -178,7 +178,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		problem("the space has no host, so it syncs only between devices that are online together")
 	}
 	if status.Freshness.Unproven && !status.Freshness.State.InProgress() && r.Role == mesh.RoleCommunity {
-		problem("this copy is new or was put back from a backup, so it serves nobody until the other hosts or an admin's device have answered; "+
+		problem("this copy is new, was put back from a backup, or had no room for a removal, so it serves nobody until the other hosts or an admin's device have answered; "+
 			"if they are gone for good, see `harborline host release %.12s`", space)
 	}
 	if status.Released {

@@ -28,6 +28,7 @@ type disk struct {
 	err error
 	// unwritten are records in force, and marks that go with them, which the store has not taken yet.
 	unwritten []unwritten
+	unstored  unstoredCuts
 	owed      []owedReceipt
 	marks     latestMarks
 	removals  []removal
@@ -124,6 +125,9 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 	} else if p != nil {
 		tag = tagPendingRecord
 	}
+	if r.IsCut() && s.hostsAlone() {
+		s.noteUnstored()
+	}
 	if len(d.unwritten) == 0 {
 		if ref, err := n.disk.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
 			if r.IsCut() {
@@ -176,15 +180,17 @@ func (n *Node) CommitWanted() bool { return n.disk.commitNow.Take() }
 func (n *Node) Commit() {
 	d := &n.disk
 	n.lock()
-	bytes := d.unsynced
+	bytes, flags, allAppended := d.unsynced, d.unstored.begin(), len(d.unwritten) == 0
 	d.lazyAt = time.Time{}
 	n.unlock()
 
 	ref, err := n.cfg.Store.Commit()
 
+	defer func() { d.writeFlags(flags) }() // After the lock is released.
 	n.lock()
 	defer n.unlock()
 	defer n.progress.fire()
+	flags = d.unstored.end(flags, err == nil && allAppended)
 	if err == nil && n.closed && d.unanchored { // No sweep follows the last commit.
 		d.unanchored = n.cfg.Store.Reanchor() != nil
 	}

@@ -193,6 +193,7 @@ func Open(cfg Config) (*Node, error) {
 	n.lock()
 	defer n.unlock()
 	n.Budget.setLimit(cfg.Budget)
+	n.disk.doubtFlagged()
 	for _, s := range n.order {
 		n.milestones.restoreVotes(&s.voting.book)
 		s.fresh.Resume(n.now, s.witnessed)

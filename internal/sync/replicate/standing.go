@@ -133,8 +133,12 @@ func (sg *standing) becomeWitness() {
 	s := sg.space
 	n := s.n
 	s.witnessed = true
-	if len(n.disk.unwritten) == 0 { // The mark must not outlive the records that it speaks of.
-		n.disk.remember(witnessMark(s.id, n.cfg.Store.Incarnation()))
+	switch mark := witnessMark(s.id, n.cfg.Store.Incarnation()); {
+	case s.hostsAlone(): // Without the mark, it would wait for the admins again at its next start.
+		n.disk.storeMark(mark)
+		n.disk.wantSync()
+	case len(n.disk.unwritten) == 0: // The mark must not outlive the records that it speaks of.
+		n.disk.remember(mark)
 		n.disk.wantSync()
 	}
 	if s.host {

@@ -37,6 +37,7 @@ type Store struct {
 	pageSize    int
 	control     File
 	recovery    Recovery
+	flags       Flags
 	incarnation [16]byte
 	maxReserve  atomic.Int64
 
