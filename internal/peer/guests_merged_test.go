@@ -85,3 +85,43 @@ func TestKnownIssueErasingARestoredDraftReleasesItsEdits(t *testing.T) {
 	s.editor.Write(storyDoc, "Ines told us so today.\n", client.Saved)
 	s.gus.AwaitText(s.copy, "Ines told us so today.\n")
 }
+
+func TestAClashTakesNothingElseFromAGuest(t *testing.T) {
+	t.Parallel()
+	const hers = "Two.\n\nThree boats.\n"
+	s := shareStory(t, client.Write)
+	s.guestWritesApart(hers)
+	s.editor.Write(storyDoc, "One.\n\nTwo.\n\nThree ships.\n", client.Saved)
+	s.gus.Start()
+	s.awaitConflictCopy(t, hers)
+	s.gus.AwaitText(s.copy, "Two.\n\nThree ships.\n")
+}
+
+func TestAClashTakesNothingElseFromTypingThatWasThenRenamedOrMerged(t *testing.T) {
+	t.Parallel()
+	for _, action := range []document.Action{document.Renamed, document.Joined} {
+		const his = "Two.\n\nThree boats.\n"
+		p := testnet.Device(t, "Ana")
+		newSpace(t, p, "paper")
+		p.Write(storyDoc, sharedText, client.Local)
+		base := currentVersion(t, p, storyDoc)
+		typed := writeOn(t, p, storyDoc, vault.Write{Edits: []byte("typed")}, his, base)
+		loser := writeOn(t, p, storyDoc, vault.Write{Action: action}, his, typed)
+		winner := writeOn(t, p, storyDoc, vault.Write{}, "One.\n\nTwo.\n\nThree ships.\n", base)
+		at := located(t, p, storyDoc)
+		must(0, p.Running.Documents.Settler().Join(t.Context(), at.Scope, at.Resource, []item.ID{loser, winner}))(t)
+		wantText(t, p, storyDoc, "Two.\n\nThree ships.\n")
+	}
+}
+
+func TestTwoEditsThatFollowedAMoveAtOnceAreJoined(t *testing.T) {
+	t.Parallel()
+	p := testnet.Device(t, "Ana")
+	newSpace(t, p, "paper")
+	p.Write(storyDoc, sharedText, client.Local)
+	moved := currentVersion(t, p, storyDoc)
+	for _, text := range []string{"Two.\n\nThree.\n", sharedText + "\nFour.\n"} {
+		writeOn(t, p, storyDoc, vault.Write{Action: document.Accepted}, text, moved)
+	}
+	p.AwaitText(storyDoc, "Two.\n\nThree.\n\nFour.\n")
+}

@@ -17,6 +17,7 @@ import (
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // draft is a version, or what several come to when they are joined.
@@ -62,7 +63,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
 //  3. Texts merge if [merge.Files] can merge them.
 //  4. Otherwise the later save wins, and the other is a loser. A loser that was
-//     typed may be hours of work, so its changes to other sentences are kept too.
+//     typed may be hours of work, and a guest is shown no conflict copy, so their changes to other sentences are kept too.
 //  5. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
@@ -79,7 +80,11 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 		if err != nil {
 			return nil, nil, err
 		}
-		kept, err := j.take(joined, base, next, len(next.Edits) > 0)
+		partly, err := j.isTakenInPart(next.Version, done)
+		if err != nil {
+			return nil, nil, err
+		}
+		kept, err := j.take(joined, base, next, partly)
 		for _, other := range losers {
 			if !kept && err == nil {
 				kept, err = j.same(other, next)
@@ -96,6 +101,28 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 	}
 	outdated, err := j.takeDeleted(joined, done, deletions, depth)
 	return joined, append(losers, outdated...), err
+}
+
+// isTakenInPart reports whether a version's words, as far as the others lack them, were typed, accepted or passed on through a share.
+// A rename or a join has no words of its own, so its parents count.
+func (j *joiner) isTakenInPart(version item.ID, others []item.ID) (is bool, err error) {
+	j.history.Walk([]item.ID{version}, others, func(r replicate.Revision) ancestry.Next {
+		d, failure := j.load(r.ID)
+		switch {
+		case errors.Is(failure, document.ErrInvalid), errors.Is(failure, vault.ErrWithheld):
+			return ancestry.Prune
+		case failure != nil:
+			err = failure
+			return ancestry.Stop
+		case len(d.Edits) > 0, d.Action == document.Mirrored, d.Action == document.Accepted:
+			is = true
+			return ancestry.Stop
+		case d.Action == document.Renamed, d.Action == document.Joined, d.Action == document.Conflicted:
+			return ancestry.Follow
+		}
+		return ancestry.Prune
+	})
+	return is, err
 }
 
 // split applies rule 1. A resolution, or the start of a conflict copy, is no

@@ -204,10 +204,10 @@ func (w *Watcher) baseIsGone(ctx context.Context, about subject, heads []item.ID
 	})
 }
 
-// fromEditor reports whether one of heads was typed, or is a join that another device made at the same time as this one.
+// fromEditor reports whether one of heads was typed, or is a join or an accepted edit that another device made at the same time as this one.
 func (w *Watcher) fromEditor(about subject, heads []item.ID) bool {
 	return slices.ContainsFunc(heads, func(head item.ID) bool {
 		entry, _ := w.Vault.Stat(about.scope, about.resource, head) // one that does not open is not known to be either
-		return len(entry.Edits) > 0 || entry.Action == document.Joined || entry.Action == document.Conflicted
+		return len(entry.Edits) > 0 || entry.Action == document.Joined || entry.Action == document.Conflicted || entry.Action == document.Accepted
 	})
 }
