@@ -20,6 +20,9 @@ func typeAtOnce(t *testing.T, first, colleagues, third string) sharedStory {
 	s.editor.Stop()
 	s.editor.Config.TypingSlack, s.editor.Config.GuestPauseSlack = time.Hour, time.Hour
 	s.editor.Start()
+	// The keeper starts in the background, and knows of no typing that came before it did. Once it has passed a text on, it is there.
+	s.reporter.Write(storyDoc, sharedText+"\n", client.Saved)
+	s.gus.AwaitText(s.copy, sharedText+"\n")
 	must(0, retype(t, s.gus, s.copy, first))(t)
 	s.reporter.AwaitText(storyDoc, first) // One who types alone is not held up.
 	must(0, retype(t, s.reporter, storyDoc, colleagues))(t)

@@ -18,7 +18,7 @@ type heldVersion struct {
 }
 
 // passOn writes the original's current text into the copy.
-func (r *round) passOn(agreed item.ID) error {
+func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 	heads := r.heads()
 	if len(heads) == 0 {
 		return nil
@@ -43,6 +43,11 @@ func (r *round) passOn(agreed item.ID) error {
 	if inStep {
 		r.held.Delete(r.group)
 		return r.join(r.group, r.copyID(), idsOf(heads)) // Two devices may have passed the same text on.
+	}
+	if waits, err := r.lateEditAwaitsPause(settled); err != nil {
+		return err
+	} else if waits {
+		return errTyping
 	}
 	if original.Entry.Version != agreed {
 		if held, err := r.holdBack(original.Entry); held || err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -32,6 +33,25 @@ func (r *round) awaitsPause(settled map[item.ID]bool) (bool, error) {
 		}
 	}
 	if !waits {
+		return false, nil
+	}
+	orphans, err := r.orphans(settled)
+	return len(orphans) == 0, err
+}
+
+// lateEditAwaitsPause reports whether the team has edited the original since the round began, while a guest is typing.
+// [round.awaitsPause] has not seen that edit, so it is left to the next round. The round's own versions are mirrored or joins.
+func (r *round) lateEditAwaitsPause(settled map[item.ID]bool) (bool, error) {
+	if r.justChanged == nil || !r.isBeingTyped(r.copyID(), r.heads()) {
+		return false, nil
+	}
+	seen := map[item.ID]bool{}
+	for _, v := range r.oursAtFirst {
+		seen[v.Version] = true
+	}
+	if !slices.ContainsFunc(r.ours, func(v vault.Revision) bool {
+		return !seen[v.Version] && v.Action != document.Mirrored && len(v.Parents) < 2
+	}) {
 		return false, nil
 	}
 	orphans, err := r.orphans(settled)

@@ -28,6 +28,8 @@ type round struct {
 	sums *sums
 	// ours is the original's history, and theirs the copy's, oldest first.
 	ours, theirs []vault.Revision
+	// oursAtFirst is the original's history as the round found it.
+	oursAtFirst []vault.Revision
 	// withheld is set if the original has more versions than ours.
 	withheld bool
 	// named are versions of the copy whose twins this device has just erased.
@@ -58,7 +60,7 @@ func (r *round) run(agreed item.ID) error {
 		return err
 	}
 	if len(r.grantsOf(r.link)) > 0 { // 2
-		err = r.passOn(agreed)
+		err = r.passOn(agreed, settled)
 	} else {
 		err = r.removeCopy(settled)
 	}
@@ -74,6 +76,7 @@ func (r *round) load() (err error) {
 	if err := r.loadOurs(); err != nil {
 		return err
 	}
+	r.oursAtFirst = r.ours
 	r.theirs, err = r.Vault.Log(r.group, r.copyID())
 	return err
 }
