@@ -340,3 +340,28 @@ func TestAnImportBringsNothingBackThatEndedBeforeItsFolderMoved(t *testing.T) {
 		})
 	}
 }
+
+// Ana touches up a file that she has imported. Later Ben cuts a name from its document, which then leaves its path.
+func TestAnImportUndoesNoCutInADocumentThatHasLeftItsName(t *testing.T) {
+	longAgo, future := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2120, 1, 1, 0, 0, 0, 0, time.UTC)
+	for name, left := range map[string][]string{"renamed": {"port", "story.md"}, "deleted": {"story.md"}} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newColleagues(t), t.Context()
+			n.importNotes(t, "The source is Bob.", longAgo)
+			n.ben.AwaitText("news:notes", "The source is Bob.")
+			n.ben.Write("news:notes", "The source is X.", client.Saved)
+			if name == "renamed" {
+				must(n.ben.Move(ctx, testnet.Doc("news:notes"), testnet.Doc("news:port"), client.WriteOptions{}))(t)
+			} else {
+				must(n.ben.Remove(ctx, testnet.Doc("news:notes"), client.WriteOptions{}))(t)
+			}
+			n.awaitPaths(n.ana, "news", left...)
+			if n.importNotes(t, "The source is Bob. More.", longAgo.Add(time.Hour)) {
+				t.Error("a file from before the cut was taken")
+			}
+			if !n.importNotes(t, "Later work.", future) {
+				t.Error("later work was left out")
+			}
+		})
+	}
+}

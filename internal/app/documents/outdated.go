@@ -20,6 +20,7 @@ import (
 //  1. It would replace a text, and this device last imported these very bytes into that document, or anywhere else if the document was moved here.
 //  2. It would replace a text that someone else has changed or that was moved here, and equals a version from before that or is dated before it.
 //  3. It equals a version of a document that has left its name, unless the name is free, and that was all this device's work and before the file's date.
+//     Or the name is free, this device imported that document under it, and the file is dated before someone else's change to it.
 //  4. This device imported it under any name, and that version may have been erased. If the whole document was, the name is enough.
 //  5. This device has never imported a file of that name, and a document that has or had the name has lost a version to an erasure.
 //  6. It has the size and the date of a file that has been erased.
@@ -180,8 +181,14 @@ func (j importJudge) bringsBack(file candidate, resource item.ResourceID, nameTa
 	} else if log = slices.DeleteFunc(log, func(r vault.Revision) bool { return r.SetAside }); len(log) == 0 {
 		return false, nil
 	}
-	if last := log[len(log)-1]; !nameTaken && last.Author == j.Device.ID() && file.dated.After(last.Written) && j.lastChangeElsewhere(file, resource, log) < 0 {
-		return false, nil
+	if !nameTaken {
+		last, changed := log[len(log)-1], j.lastChangeElsewhere(file, resource, log)
+		if changed < 0 && last.Author == j.Device.ID() && file.dated.After(last.Written) {
+			return false, nil
+		} else if changed >= 0 && !file.dated.IsZero() && file.dated.Before(log[changed].Written) &&
+			slices.ContainsFunc(j.earlier[nameprint(file.path)], func(doc imported) bool { return doc.Resource == resource }) {
+			return true, nil
+		}
 	}
 	wasImported := func(doc imported) bool { // That version may have been thinned away.
 		return doc.Resource == resource && slices.Contains(doc.Contents, fingerprint(file.hash))
