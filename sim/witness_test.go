@@ -100,6 +100,70 @@ func TestASpaceMadeOfflineStartsWithOneHostDown(t *testing.T) {
 	n.delivers(n.owner, n.ben)
 }
 
+func TestAWipedHostThatIsAddedAgainIsNoNewcomer(t *testing.T) {
+	w, n := newBureau(t, 3)
+	senior, others := n.bySeniority()
+	keeps, forgets := others[0], others[1]
+	w.must(n.grant(n.owner, n.cam, n.root, authority.Admin))
+	w.run(15 * time.Second)
+	w.net.split(senior, n.owner, n.ada)
+	w.must(n.remove(n.cam, n.ada, n.root))
+	w.run(pastLease)
+	forgets.crash()
+	w.net.heal()
+	w.net.split(keeps, n.cam, n.ben, forgets)
+	w.must(n.remove(n.owner, forgets, n.root))
+	w.must(n.grant(n.owner, forgets, n.root, authority.Hold))
+	w.net.heal()
+	w.net.split(keeps, n.cam, n.ben)
+	forgets.replaceDisk(crashfs.New(1))
+	w.run(pastLease)
+	n.withholds(n.owner, n.ada)
+	w.net.heal()
+	w.run(pastLease)
+	n.delivers(n.owner, n.ben)
+}
+
+// An owner is off while the host that she added catches up, helps to confirm a removal, and loses its disk.
+func TestAWipedHostIsNoNewcomerOnTheWordOfAnOwnerWhoWasAway(t *testing.T) {
+	for name, listed := range map[string]bool{"its home lists the space": true, "a host shows it its own vote": false} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newBureau(t, 2)
+			keeps, cutOff, forgets := n.hosts[0], n.hosts[1], n.spare[0]
+			w.must(n.grant(n.owner, n.cam, n.root, authority.Admin))
+			w.run(15 * time.Second)
+			forgets.crash()
+			w.must(n.grant(n.owner, forgets, n.root, authority.Hold))
+			w.run(time.Second)
+			n.owner.node.Commit()
+			n.owner.crash()
+			forgets.start()
+			w.run(pastLease)
+			w.net.split(cutOff, n.ada)
+			w.must(n.remove(n.cam, n.ada, n.root))
+			w.run(pastLease)
+			w.net.heal()
+			w.net.split(keeps, n.cam, n.ben)
+			forgets.hosted = func(authority.SpaceID) bool { return listed }
+			if listed { // It meets the owner first.
+				cutOff.crash()
+			}
+			forgets.replaceDisk(crashfs.New(1))
+			w.run(pastLease)
+			n.owner.start()
+			w.run(pastLease)
+			if listed {
+				cutOff.start()
+				w.run(pastLease)
+			}
+			n.withholds(n.owner, n.ada)
+			w.net.heal()
+			w.run(pastLease)
+			n.delivers(n.owner, n.ben)
+		})
+	}
+}
+
 func TestHostsAddedOutOfReachStartWithoutTheOwner(t *testing.T) {
 	w, n := newBureau(t, 1)
 	w.net.split(n.spare...)

@@ -63,7 +63,7 @@ func (c *Copy) proven(s Situation) bool {
 //
 //  1. it has the records of a witness in every majority that it could have been in; or
 //  2. it has those of a host or an owner whose lease began after this process did; or
-//  3. the owner who appointed it says that it never had the space; or
+//  3. the owner who appointed it says that it never had the space, and it knows no better, for she may have been away; or
 //  4. it has those of every other host, so that only a cut that all its holders lost is in doubt, and
 //     a. a host or an owner still holds a lease, or a host says that this one never had the space; or
 //     b. it has the records of all the admins' devices too, one of which is a witness.
@@ -78,7 +78,7 @@ func (c *Copy) provenHost(s Situation) bool {
 	agreed := func(p Peer) bool { return p.Progress >= Agreed }
 	began := shownLease(s)
 	switch {
-	case s.Voters.Prevails(s.those(Peer.testifies)), began.After(c.born), welcomes(Owner): // Rules 1 to 3.
+	case s.Voters.Prevails(s.those(Peer.testifies)), began.After(c.born), welcomes(Owner) && !s.HostedBefore: // Rules 1 to 3.
 		return true
 	case s.Lease == 0:
 		return s.any(adminTestifies)

@@ -31,6 +31,8 @@ type Situation struct {
 	Others int
 	// Admins are the live devices of the space's owners and admins. Only an [Unproven] host needs them.
 	Admins []identity.DeviceID
+	// HostedBefore is set on an [Unproven] host that knows that it has had the space, whoever calls it a newcomer.
+	HostedBefore bool
 }
 
 // Role is what another peer is to the space.

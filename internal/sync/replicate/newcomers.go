@@ -9,11 +9,33 @@ import (
 )
 
 // newcomers are hosts that this node saw being appointed, and has not yet seen catch up. A host cannot
-// tell a space that is new to it from one that it has lost. Being told that it is a newcomer lets it start.
+// always tell a space that is new to it from one that it has lost. Being told that it is a newcomer lets it start.
 type newcomers struct {
 	space *space
 	hosts []identity.DeviceID
 	since time.Time
+	// listed is set if this node's home had the space down as hosted before this process got it.
+	listed bool
+}
+
+// hostedBefore reports whether anything shows that this node is no newcomer itself: its home's list,
+// a vote that it cast with another disk, or a dismissal. Whoever calls it one may have missed all that.
+func (nc *newcomers) hostedBefore() bool {
+	s := nc.space
+	own := s.voting.book.Latest(s.n.self)
+	return nc.listed || own != nil && own.Disk != s.n.diskID() || s.voting.past.dismissed(s.n.self)
+}
+
+// dismissed reports whether a device has ever stopped being a host.
+func (h *hostHistory) dismissed(host identity.DeviceID) bool {
+	after := h.hosts
+	for _, t := range slices.Backward(h.terms) {
+		if slices.Contains(t.Hosts, host) && !slices.Contains(after, host) {
+			return true
+		}
+		after = t.Hosts
+	}
+	return false
 }
 
 func (nc *newcomers) note(hosts []identity.DeviceID) {

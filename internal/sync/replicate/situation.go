@@ -32,7 +32,7 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 			st.Others = sg.others(sc)
 		}
 		if s.host && !s.witnessed {
-			st.Admins = s.graph.Admins()
+			st.Admins, st.HostedBefore = s.graph.Admins(), s.newcomers.hostedBefore()
 		}
 	}
 	for _, id := range called {

@@ -93,6 +93,7 @@ type space struct {
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
+	s.newcomers.listed = n.cfg.Hosted != nil && n.cfg.Hosted(id)
 	s.unchecked.space = s
 	s.council.space = s
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
