@@ -1,7 +1,9 @@
 package peer_test
 
 import (
+	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -133,5 +135,58 @@ func TestAHostThatHasLostItsStoreIsNotSafeToSwitchOff(t *testing.T) {
 	ana.Start()
 	until(t, "the space to be back", func() bool {
 		return slices.ContainsFunc(must(host.Drain(ctx))(t).Stuck, func(s client.StuckSpace) bool { return strings.Contains(s.Reason, "only an owner") })
+	})
+}
+
+func TestAHostThatDeclinesItsOwnSpaceIsNotSafeToSwitchOff(t *testing.T) {
+	t.Parallel()
+	for _, named := range []int{1, 3} {
+		ctx, peers := t.Context(), testnet.Community(t, 3)
+		ana, host := testnet.Device(t, "Ana", peers...), peers[0]
+		space := newSpace(t, ana, "desk", peers[:named]...).Space
+		written := ana.Write("desk:a", "text", client.Replicated)
+		must(host.SetDrain(ctx, client.DrainRequest{}))(t)
+		host.Wipe()
+		// A backup that is older than the space does not list it.
+		path := filepath.Join(host.Config.Home, "settings.json")
+		var settings map[string]json.RawMessage
+		if err := json.Unmarshal(must(os.ReadFile(path))(t), &settings); err != nil {
+			t.Fatal(err)
+		}
+		delete(settings, "hosted")
+		if err := os.WriteFile(path, must(json.Marshal(settings))(t), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		host.Start()
+		until(t, "the drain to name the space", func() bool {
+			left := must(host.Drain(ctx))(t)
+			return !left.Safe && len(left.Stuck) == 1 && left.Stuck[0].Space == space && strings.Contains(left.Stuck[0].Reason, "declines it")
+		})
+		if named == 1 {
+			must(host.SetDrain(ctx, client.DrainRequest{Cancel: true}))(t)
+			until(t, "the space to come back", func() bool { return holds(t, host, written.Blobs[0]) })
+			continue
+		}
+		must(ana.RemoveHost(ctx, "desk", host.Self.Device))(t)
+		until(t, "the drain to let the space go", func() bool { return must(host.Drain(ctx))(t).Spaces == 0 })
+	}
+}
+
+func TestARestoredHostNamesTheAdminsDeviceThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana := testnet.Device(t, "Ana", host)
+	newSpace(t, ana, "desk", host)
+	ana.Write("desk:a", "text", client.Replicated)
+	ana.Stop()
+	host.Stop()
+	if err := os.Remove(filepath.Join(peer.StoreDir(host.Config.Home), "control")); err != nil {
+		t.Fatal(err)
+	}
+	host.Start()
+	until(t, "status to name the device", func() bool {
+		return slices.ContainsFunc(must(host.Status(ctx))(t).Spaces, func(s client.SpaceStatus) bool {
+			return strings.Contains(strings.Join(s.Problems, "\n"), "out of reach: "+ana.Self.Device[:12])
+		})
 	})
 }

@@ -23,7 +23,7 @@ var Reasons = map[freshness.State]string{
 	freshness.Fetching:        "this peer is still fetching what it missed",
 	freshness.Connecting:      "no other peer has answered yet",
 	freshness.Offline:         "no other peer is in reach",
-	freshness.CutOff:          "too few of the space's hosts are in reach",
+	freshness.CutOff:          "too few of the space's hosts are in reach and able to serve it",
 	freshness.Trailing:        "newer writes are still arriving",
 }
 

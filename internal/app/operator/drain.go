@@ -42,6 +42,8 @@ const askSparesEvery = 5 * time.Second
 const (
 	lostReason = "this peer hosted it and has lost its copy, so it cannot tell whether it is still a host: " +
 		"wait for the space's other hosts or an owner to reach it, or ask an owner whether `harborline host list` names it"
+	declinedReason = "it counts on this peer as a host, and this peer declines it, as after a restore from a backup that is older than the space: " +
+		"take it back with `harborline drain --cancel` and a policy that admits its owners, and then drain again; or, if most of its hosts are well, ask an owner to run `host remove`"
 	noHeirReason = "this peer was dismissed, and none of the hosts that it knows is in reach to take over its copy: " +
 		"if they have all been replaced, ask an owner to run `harborline host add` for this peer, and then `host remove`"
 )
@@ -95,6 +97,10 @@ func (d *Drain) Progress(ctx context.Context) schema.Drain {
 	}
 	for _, space := range codec.SortIDs(slices.Collect(maps.Keys(lost))) {
 		out.Spaces, out.Stuck = out.Spaces+1, append(out.Stuck, schema.StuckSpace{Space: space.String(), Reason: lostReason})
+	}
+	declined := d.Node.Declined()
+	for _, space := range codec.SortIDs(slices.Collect(maps.Keys(declined))) {
+		out.Spaces, out.Stuck = out.Spaces+1, append(out.Stuck, schema.StuckSpace{Space: space.String(), Owners: describe.IDs(declined[space]), Reason: declinedReason})
 	}
 	mail := d.Mesh.MailLeft()
 	out.Mailboxes, out.StuckMailboxes = mail.Boxes, mail.Stuck

@@ -58,6 +58,7 @@ func (a *admission) consider(records []*authority.Record) error {
 	if !n.admits(c.spaceID, g.Owners()) {
 		a.dropOffer()
 		a.declined, a.owners = true, g.Owners()
+		a.countedOn = g.IsHost(n.self) || g.Membership(n.self) == authority.Stranger
 		n.declined.add(c)
 		c.wake()
 		return nil
@@ -107,6 +108,20 @@ func (d *declinedOffers) add(c *channel) {
 		d.checkAt = c.link.n.now.Add(diskRetry)
 		c.link.n.wakeAt(d.checkAt)
 	}
+}
+
+// Declined returns the owners of each space that this node declines, and that a peer in reach takes it for a host of.
+// After a restore from an old backup, nothing here tells such a space from a new one.
+func (n *Node) Declined() map[authority.SpaceID][]identity.PersonID {
+	n.lock()
+	defer n.unlock()
+	spaces := map[authority.SpaceID][]identity.PersonID{}
+	for _, c := range n.declined.channels {
+		if !c.closed && c.admission.countedOn && n.spaces[c.spaceID] == nil {
+			spaces[c.spaceID] = slices.Clone(c.admission.owners)
+		}
+	}
+	return spaces
 }
 
 // tick ends the connections whose offers would be taken now. Their records were dropped, and come again only on a new one.

@@ -32,6 +32,8 @@ type admission struct {
 	declined bool
 	// owners are those of a space that was declined.
 	owners []identity.PersonID
+	// countedOn is set if that space may have this node among its hosts. It is declined by its first records, which may not say.
+	countedOn bool
 }
 
 // strangeLoad is the channels that strangers have opened, and the bytes of records held back on them.
