@@ -338,7 +338,10 @@ func (r *schedule) checkOrder() {
 		var made, confirmed time.Time
 		for id, at := range r.watched.madeAt {
 			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) && !r.writesOnAfter(it, id) {
-				cuts, made, confirmed = append(cuts, id), earliest(made, at), earliest(confirmed, r.watched.confirmedAt[id])
+				cuts, made = append(cuts, id), earliest(made, at)
+				if !r.sawRight(it, id, id) { // New terms are no removal, even if one crosses them.
+					confirmed = earliest(confirmed, r.watched.confirmedAt[id])
+				}
 			}
 		}
 		inDoubt := func(cut authority.RecordID) bool {
@@ -375,9 +378,15 @@ func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
 			notLater = append(notLater, other)
 		}
 	}
+	return r.sawRight(it, cut, notLater...)
+}
+
+// sawRight reports whether a cut had seen a grant by which an item's author may still write after some records.
+func (r *schedule) sawRight(it *item.Item, cut authority.RecordID, after ...authority.RecordID) bool {
+	truth := r.owner.graphs[r.id]
 	byVoidSeat := len(it.Grants) == 1 && truth.IsVoid(it.Grants[0]) && truth.Record(it.Grants[0]).Kind() == authority.KindSuccession
 	return !byVoidSeat && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
-		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, notLater)
+		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, after)
 	})
 }
 

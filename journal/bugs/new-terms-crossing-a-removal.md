@@ -12,3 +12,6 @@ Later an admin on her side, who had heard of neither record, ended the old grant
 If any of the first cuts is by release 0.4.0, all of them still count, so what that release set aside stays in review.
 
 **Tests.** `TestNewTermsThatCrossARemovalAreNotAmongTheCutsThatEndARight` and `TestAWriteBetweenNewTermsAndARemovalThatCrossedThemStaysTheDocument`.
+
+**The check changed with it.** `checkOrder` took new terms for a confirmed removal once a real one crossed them, and so failed seed 1664, whose edits were made while their author had the right.
+Only a cut that had seen no other right of hers now starts the time after which an edit must be set aside.
