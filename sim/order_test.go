@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -336,10 +337,12 @@ func (r *schedule) checkOrder() {
 		}
 		var cuts []authority.RecordID
 		var made, confirmed time.Time
+		settled := maps.Clone(r.watched.confirmedAt)
+		maps.DeleteFunc(settled, func(_ authority.RecordID, at time.Time) bool { return at.IsZero() || !at.Before(wr.madeAt) })
 		for id, at := range r.watched.madeAt {
-			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) && !r.writesOnAfter(it, id) {
+			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) && !r.writesOnAfter(it, id, r.watched.madeAt) {
 				cuts, made = append(cuts, id), earliest(made, at)
-				if !r.sawRight(it, id, id) { // New terms are no removal, even if one crosses them.
+				if !r.writesOnAfter(it, id, settled) { // New terms are no removal until one that crosses them is confirmed.
 					confirmed = earliest(confirmed, r.watched.confirmedAt[id])
 				}
 			}
@@ -370,23 +373,17 @@ func (r *schedule) checkOrder() {
 	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are set aside; signed after its confirmation: %d", early, unknowable, inReview, late)
 }
 
-// writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor a cut that crossed it ended that.
-func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID) bool {
+// writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor one of some cuts that crossed it ended that.
+func (r *schedule) writesOnAfter(it *item.Item, cut authority.RecordID, among map[authority.RecordID]time.Time) bool {
 	truth, notLater := r.owner.graphs[r.id], []authority.RecordID{cut}
-	for other := range r.watched.madeAt {
+	for other := range among {
 		if truth.Has(other) && !truth.Covers([]authority.RecordID{other}, cut) {
 			notLater = append(notLater, other)
 		}
 	}
-	return r.sawRight(it, cut, notLater...)
-}
-
-// sawRight reports whether a cut had seen a grant by which an item's author may still write after some records.
-func (r *schedule) sawRight(it *item.Item, cut authority.RecordID, after ...authority.RecordID) bool {
-	truth := r.owner.graphs[r.id]
 	byVoidSeat := len(it.Grants) == 1 && truth.IsVoid(it.Grants[0]) && truth.Record(it.Grants[0]).Kind() == authority.KindSuccession
 	return !byVoidSeat && slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: r.w.byID[it.Author].device.Person()}), func(g authority.Grant) bool {
-		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, after)
+		return truth.Covers([]authority.RecordID{cut}, g.ID) && truth.Entitled(it.Author, it.Scope, authority.Write, []authority.RecordID{g.ID}, notLater)
 	})
 }
 

@@ -14,4 +14,5 @@ If any of the first cuts is by release 0.4.0, all of them still count, so what t
 **Tests.** `TestNewTermsThatCrossARemovalAreNotAmongTheCutsThatEndARight` and `TestAWriteBetweenNewTermsAndARemovalThatCrossedThemStaysTheDocument`.
 
 **The check changed with it.** `checkOrder` took new terms for a confirmed removal once a real one crossed them, and so failed seed 1664, whose edits were made while their author had the right.
-Only a cut that had seen no other right of hers now starts the time after which an edit must be set aside.
+A cut that crosses them now counts against an edit only if it was confirmed before that was made.
+A first version excused every cut that had seen another right. A model that checked it found that too loose, where two admins each revoke one of two grants.
