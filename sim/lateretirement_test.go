@@ -60,3 +60,27 @@ func TestKnownIssueAThiefsEditCountsIfTheRetiringDeviceKnowsOfNoOther(t *testing
 		t.Error("the thief's edit no longer counts, so ask for that here and take the known issue out of the README")
 	}
 }
+
+// Here the thief's laptop itself brings the edit to the device that has its retirement.
+func TestAThiefsEditDoesNotCountIfItComesBeforeTheRetirementIsPassedOn(t *testing.T) {
+	n, _ := loseTheOnlyWriter(t)
+	w := n.w
+	notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
+	w.must(err)
+	n.owner.card = identity.Card{Person: n.owner.device.Person(), Retirements: []identity.Retirement{notice}}
+	passOn := func(by *peer) {
+		_, err := n.change(by, func(g *authority.Graph) ([]*authority.Record, error) { return g.RelayNotices(n.owner.card) })
+		w.must(err)
+	}
+	w.net.heal()
+	w.net.split(n.ada)
+	passOn(n.ada)
+	late := n.write(n.laptop, n.root, "late")
+	w.run(time.Minute)
+	n.laptop.crash()
+	passOn(n.owner)
+	w.net.heal()
+	if w.run(2 * time.Minute); late.currentOn(n.owner) || late.currentOn(n.ada) {
+		t.Error("the thief's edit counts")
+	}
+}
