@@ -121,10 +121,10 @@ func (e *end) transmit(frame []byte) { e.carry(packet{len(frame), frame}) }
 
 func (e *end) carry(p packet) {
 	w := e.owner.w
-	delay := w.net.delay + w.between(0, w.net.delay/10) + time.Duration(p.size)*10*time.Nanosecond
+	delay := w.net.delay + drawBetween(w.traffic, 0, w.net.delay/10) + time.Duration(p.size)*10*time.Nanosecond
 	delay += e.cross(p.size)
-	if w.rand.Float64() < w.net.loss {
-		delay += w.between(200*time.Millisecond, 600*time.Millisecond)
+	if w.traffic.Float64() < w.net.loss {
+		delay += drawBetween(w.traffic, 200*time.Millisecond, 600*time.Millisecond)
 	}
 	if at := w.now.Add(delay); at.After(e.arriveAt) {
 		e.arriveAt = at

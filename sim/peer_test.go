@@ -300,7 +300,7 @@ func (p *peer) settle() {
 	}
 	if !p.committing && n.CommitWanted() {
 		p.committing = true
-		p.later(w.between(p.fsync/2, p.fsync), func() { p.committing = false; n.Commit() })
+		p.later(drawBetween(w.traffic, p.fsync/2, p.fsync), func() { p.committing = false; n.Commit() })
 	}
 	if p.tickAt.After(next) || !p.tickAt.After(w.now) {
 		p.tickAt = next

@@ -113,6 +113,7 @@ func newSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) *schedule 
 
 func (r *schedule) play() {
 	w := r.w
+	w.nextAction()
 	w.net.loss = pick(w, []float64{0, 0, 0.02})
 	gaps := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}
 	if r.pace == long {
@@ -124,13 +125,15 @@ func (r *schedule) play() {
 	r.watch()
 
 	for range 60 {
+		w.nextAction()
 		r.act()
-		if r.erasing {
+		if w.nextAction(); r.erasing {
 			r.editOrErase()
 		}
-		if r.alsoAct != nil {
+		if w.nextAction(); r.alsoAct != nil {
 			r.alsoAct()
 		}
+		w.nextAction()
 		w.until(w.between(0, pick(w, gaps)), func() bool {
 			r.noteSaved()
 			return false

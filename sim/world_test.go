@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"hash"
-	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -29,9 +28,9 @@ func TestMain(m *testing.M) {
 
 // world is virtual time, and the peers that live in it.
 type world struct {
+	chance
 	t     testing.TB
 	seed  uint64
-	rand  *rand.Rand
 	now   time.Time
 	queue eventQueue
 	count int
@@ -76,7 +75,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 func worldOf(t testing.TB, seed uint64) *world {
 	procs := runtime.GOMAXPROCS(1) // Parallel sealing would draw its random bytes in any order.
 	t.Cleanup(func() { runtime.GOMAXPROCS(procs) })
-	w := &world{t: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 1)), now: epoch, byID: map[identity.DeviceID]*peer{},
+	w := &world{t: t, seed: seed, chance: newChance(seed), now: epoch, byID: map[identity.DeviceID]*peer{},
 		items: map[item.ID]*item.Item{}, hosted: map[item.ID][]*peer{}, firstPieces: map[pieceWay]bool{}}
 	w.exports = t.TempDir()
 	w.erasable, w.savers = map[item.ID]bool{}, map[item.ID]saver{}
@@ -150,12 +149,6 @@ func (w *world) within(limit time.Duration, what string, done func() bool) {
 		w.t.Fatalf("at %v, not within %v: %s", w.now.Sub(epoch), limit, what)
 	}
 }
-
-func (w *world) between(least, most time.Duration) time.Duration {
-	return least + time.Duration(w.rand.Int64N(int64(most-least)+1))
-}
-
-func pick[T any](w *world, list []T) T { return list[w.rand.IntN(len(list))] }
 
 func (w *world) logf(format string, args ...any) {
 	if *trace {
