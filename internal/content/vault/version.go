@@ -190,7 +190,8 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		}
 		return view{doc: doc, locked: true}, ErrNoKey
 	}
-	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside && !shown.setAside })
+	// The history is read after doc, so it can have a version that has come since. That one must not pass for set aside.
+	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside != shown.setAside })
 	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
 		if shown.version = try(r.ID); isPassing(shown.unread) {
 			return view{doc: doc, unread: shown.unread}, shown.unread
