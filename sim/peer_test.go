@@ -470,49 +470,6 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 	}
 }
 
-// checkScope covers what tells of a scope or a space without carrying its items or records.
-func (p *peer) checkScope(to *peer, m protocol.Message) {
-	var set protocol.Set
-	switch m := m.(type) {
-	case *protocol.Compare:
-		set = m.Set
-	case *protocol.Compared:
-		set = m.Set
-	case *protocol.Coming:
-		set.Scope = m.Scope
-	case *protocol.Skip:
-		set.Scope = m.Scope
-	case *protocol.Hint:
-		set.Scope = m.Scope
-	case *protocol.Preview:
-		set.Scope = m.Scope
-	case *protocol.WantPreview:
-		set.Scope = m.Scope
-	case *protocol.Confirm:
-		set.Scope = m.Scope
-	case *protocol.WantKeys:
-		set.Scope = m.Scope
-	case *protocol.Heads:
-		for _, id := range slices.Concat(m.Heads, m.Landmarks) {
-			for _, g := range p.graphs {
-				if r := g.Record(id); r != nil && g.Membership(to.id) != authority.Member {
-					p.checkRecord(to, r.Bytes())
-				}
-			}
-		}
-		return
-	default:
-		return
-	}
-	for _, g := range p.graphs {
-		if p.handsOverTo(to, g) || g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, set.Scope) >= authority.Hold &&
-			(!set.Envelopes || g.IsHost(to.id)) {
-			return
-		}
-	}
-	p.w.t.Fatalf("%s sent %s a %s about a scope that its own records forbid", p.name, to.name, describe(m))
-}
-
 // mustUnlessFull accepts a refusal for want of room, but only from a process whose disk did fill.
 func (p *peer) mustUnlessFull(err error) {
 	p.w.t.Helper()

@@ -75,9 +75,7 @@ func (wa *watch) noteConfirmed() {
 
 // checkExposure requires a peer that sends content to a device to hold every cut that was confirmed a minute ago.
 func (wa *watch) checkExposure(from, to *peer, m protocol.Message) {
-	switch m.(type) {
-	case *protocol.Item, *protocol.Piece, *protocol.Blob, *protocol.Compare, *protocol.Hint, *protocol.Coming, *protocol.Skip, *protocol.Preview, *protocol.Confirm, *protocol.WantKeys, *protocol.Same:
-	default:
+	if !wa.w.disclosureOf(m).content {
 		return
 	}
 	g := from.graphs[wa.id]

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -171,6 +172,18 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		for _, id := range m.IDs {
 			sent(evSentReceipt, keyOf(id), nil)
 		}
+	case // No check reads these. They keep up a connection or a channel,
+		*protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Same, *protocol.Update, *protocol.SetMode, *protocol.Close,
+		*protocol.Renew, *protocol.Renewed, *protocol.Clock, *protocol.Milestone, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load,
+		// ask or refuse,
+		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.WantVotes, *protocol.Fetch,
+		*protocol.NoBlobs, *protocol.Absent,
+		// are for anyone,
+		*protocol.ReadPublic, *protocol.RawPublic,
+		// or date writes and settle records.
+		*protocol.Dated, *protocol.Voids, *protocol.Dismiss, *protocol.Lineage, *protocol.Motion, *protocol.Approval:
+	default:
+		r.add(history.Event{Kind: evUnread}, fmt.Appendf(nil, "Recorder.Tap does not know what a %T discloses", m))
 	}
 }
 
