@@ -7,4 +7,5 @@
 - **What failed.** Making the page in the background lost the race on a busy device. Marking each edit as it is written was not built: it would cost a page, kept for good, for each offline save.
 - **Test.** `TestAnOfflineRedactionHoldsThoughTheLinkDropsBeforeItIsSent`, and `TestAnOfflineRedactionHoldsHoweverBusyItsWriterIs`, which stops the writer's vault while the device returns. No test stops the device between the horizon and the page.
 - **Cost.** A page, and perhaps a key, when a writer with unsent edits hears of a horizon. The backlog waits for that. A newcomer waits for such a document until the edit comes.
-- **Left.** If the page cannot be written, as on a full disk, the backlog goes without it.
+- **On a full disk.** At first the backlog went without the page if that could not be written. The page is now a duty: the node holds the backlog, and asks again until it is stored. The same goes for the page about a deletion, and a start looks for both.
+  `TestAnOfflineRedactionHoldsThoughItsWritersDiskIsFull` and `TestADeletionHoldsThoughThereWasNoRoomToWarnOfIt` both gave the newcomer the name before that.

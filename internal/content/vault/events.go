@@ -95,8 +95,10 @@ func (v *Vault) Handle(e replicate.Event) {
 			s.lookForGaps()
 		}
 	case replicate.ScopeLost:
-		v.export(id)
+		e.Fail(v.export(id))
 		v.drop(id)
+	case replicate.WarningOwed:
+		e.Fail(v.forewarnOfBacklog(e.Space))
 	case replicate.ScopeErased:
 		v.drop(id)
 	}
@@ -222,7 +224,6 @@ func (v *Vault) spaceFound(space authority.SpaceID) {
 	for _, s := range scopes {
 		if len(v.node.Writes.Unsaved(space, s.ID)) > 0 {
 			s.paths.placed.Store(true)
-			s.forewarnOfEdits()
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package vault
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"harborline/internal/authority"
@@ -17,27 +20,81 @@ import (
 
 // forewarn follows this device's own write.
 func (s *scope) forewarn(ver *version) {
-	if s.public || !ver.Deleted || s.v.node.Freshness(s.Space, s.ID).State.UpToDate() ||
-		!slices.ContainsFunc(ver.item.Parents, func(id item.ID) bool { return s.v.node.Writes.State(s.Space, id) < replicate.Saved }) {
+	if s.public || !ver.Deleted || s.v.node.Freshness(s.Space, s.ID).State.UpToDate() || !s.followsUnsaved(ver.item) {
 		return
 	}
-	why := seal.Deletion
-	if ver.movedAway() {
-		why = seal.Departure
+	if newStocktake(s, nil).publishMarks([]seal.Listing{markOfEnd(ver)}) != nil {
+		s.v.node.Writes.OweWarning(s.Space)
 	}
-	_, err := newStocktake(s, nil).publishPage(seal.Inventory{Listings: []seal.Listing{seal.Withhold(ver.item.ID, ver.item.Resource, why)}}, false)
-	s.v.report("say that a document is deleted", err)
 }
 
-// forewarnOfEdits follows someone else's horizon, and a start. It marks this device's latest edits that are still
-// on their way. The Node holds those back until the event has been handled, so this cannot be left to Run.
-func (s *scope) forewarnOfEdits() {
-	if !s.hasHorizon() {
-		return
+func (s *scope) followsUnsaved(it *item.Item) bool {
+	return slices.ContainsFunc(it.Parents, func(id item.ID) bool { return s.v.node.Writes.State(s.Space, id) < replicate.Saved })
+}
+
+func markOfEnd(deletion *version) seal.Listing {
+	why := seal.Deletion
+	if deletion.movedAway() {
+		why = seal.Departure
 	}
-	var marks []seal.Listing
-	t, replaced := newStocktake(s, s.latestHorizons()), map[item.ID]bool{}
-	for _, id := range slices.Backward(s.v.node.Writes.Unsaved(s.Space, s.ID)) {
+	return seal.Withhold(deletion.item.ID, deletion.item.Resource, why)
+}
+
+// forewarnOfBacklog writes every mark that this device's unsaved versions lack.
+// The Node holds those back until that has worked, so this cannot be left to Run.
+func (v *Vault) forewarnOfBacklog(space authority.SpaceID) error {
+	var failed error
+	scopes, _ := v.privateScopes(space)
+	for _, s := range scopes {
+		unsaved := v.node.Writes.Unsaved(space, s.ID)
+		if len(unsaved) == 0 {
+			continue
+		}
+		t := newStocktake(s, s.latestHorizons())
+		var marks []seal.Listing
+		unread := v.WithEveryRead(func() { marks = append(t.unmarkedEnds(unsaved), t.unmarkedEdits(unsaved)...) })
+		if err := cmp.Or(t.publishMarks(marks), unread); err != nil && !errors.Is(err, ErrForbidden) { // Nobody would heed its page.
+			failed = fmt.Errorf("unsent writes wait until a note that must go ahead of them can be stored: %w", err)
+		}
+	}
+	return failed
+}
+
+func (t *stocktake) publishMarks(marks []seal.Listing) error {
+	for listings := range slices.Chunk(marks, seal.MaxListings) {
+		if _, err := t.publishPage(seal.Inventory{Listings: listings}, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unmarkedEnds returns the marks that forewarn could not write, for want of room or because the device stopped.
+func (t *stocktake) unmarkedEnds(unsaved []item.ID) (marks []seal.Listing) {
+	marked := map[seal.Listing]bool{}
+	t.withInventory(func(x *inventory) {
+		for _, l := range x.withheld {
+			marked[l.Listing] = true
+		}
+	})
+	for _, id := range unsaved {
+		if it, err := t.anyItem(id); err != nil || !t.followsUnsaved(it) {
+			continue
+		}
+		if ver, err := t.version(item.ResourceID{}, id); err == nil && ver.Deleted && !marked[markOfEnd(ver)] {
+			marks = append(marks, markOfEnd(ver))
+		}
+	}
+	return marks
+}
+
+// unmarkedEdits returns marks for the latest edits that were made before someone else's horizon.
+func (t *stocktake) unmarkedEdits(unsaved []item.ID) (marks []seal.Listing) {
+	if !t.hasHorizon() {
+		return nil
+	}
+	replaced := map[item.ID]bool{}
+	for _, id := range slices.Backward(unsaved) {
 		it, behind := t.itemBehind(id)
 		if !behind {
 			continue
@@ -49,10 +106,7 @@ func (s *scope) forewarnOfEdits() {
 			replaced[parent] = true
 		}
 	}
-	for listings := range slices.Chunk(marks, seal.MaxListings) {
-		_, err := t.publishPage(seal.Inventory{Listings: listings}, false)
-		s.v.report("mark edits that are on their way", err)
-	}
+	return marks
 }
 
 // isUnderWay reports whether a version is this device's own, and not on every host yet.

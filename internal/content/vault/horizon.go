@@ -157,9 +157,6 @@ func (s *scope) horizonsAdded(records []*authority.Record) {
 	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Scope() == s.ID }) &&
 		len(s.v.node.Writes.Unsaved(s.Space, s.ID)) > 0 {
 		s.owesTopUp.Store(true)
-		if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Signer() != s.v.me }) {
-			s.forewarnOfEdits()
-		}
 	}
 }
 

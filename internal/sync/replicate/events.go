@@ -22,7 +22,7 @@ const (
 	// KeysWanted reports that Device, which may read Scope, lacks the keys of Epochs.
 	KeysWanted
 	// ScopeLost reports that this node may no longer hold Scope. Its items can be
-	// read until the observer returns, so that unsaved work can be exported.
+	// read until the observer has exported the unsaved work. If it calls [Event.Fail], they are kept and it is told again.
 	ScopeLost
 	// ScopeErased reports that a lost scope has left the disk.
 	ScopeErased
@@ -45,6 +45,9 @@ const (
 	// BlobsLacking reports a Version, Live if it has just been written, of a document that is not all here.
 	// The observer names to [Reader.Hurry] the items that it reads from.
 	BlobsLacking
+	// WarningOwed asks for the notes that must go ahead of this node's unsaved versions.
+	// If the observer calls [Event.Fail], those go on waiting and it is asked again.
+	WarningOwed
 )
 
 // Event is something that the layers above may act on. What it points to is immutable.
@@ -64,6 +67,8 @@ type Event struct {
 
 	// handled runs under the lock once the observer has returned.
 	handled func()
+	// failure is where Fail puts its error. Only a duty has one.
+	failure *error
 }
 
 type eventQueue struct {

@@ -60,10 +60,11 @@ func (sc *scope) setHeld(held bool) {
 	s.n.Writes.wakeAll()
 	sc.exporting++
 	sc.startHandOver()
-	s.n.emit(Event{Kind: ScopeLost, Space: s.id, Scope: sc.id, handled: func() {
-		sc.exporting--
-		s.wakeIn(0)
-	}})
+	s.outbox.duties.add(s, &duty{
+		event:  Event{Kind: ScopeLost, Space: s.id, Scope: sc.id},
+		needed: func() bool { return !sc.held },
+		done:   func() { sc.exporting--; s.wakeIn(0) },
+	})
 }
 
 func (sc *scope) startHandOver() {

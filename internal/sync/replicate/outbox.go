@@ -17,7 +17,8 @@ type outbox struct {
 	// hedges are recent live writes, oldest first.
 	hedges []hedge
 	marks  stateMarks
-	// unwarned counts the reports of horizons that the observer has yet to handle.
+	// duties are what the observer has yet to do for unsaved writes, and unwarned counts the warnings among them.
+	duties   duties
 	unwarned int
 }
 
@@ -82,6 +83,7 @@ func (o *outbox) noteReceipt(e *entry, by *channel) {
 
 func (o *outbox) tick() {
 	s := o.space
+	o.duties.tick(s)
 	o.tickHedges()
 	if !s.due(o.retry.at) {
 		return

@@ -9,23 +9,35 @@ import (
 
 // Versions go out oldest first. After a horizon, whoever has only the first part of a device's backlog could
 // give a newcomer the key to a version that the rest replaces. The observer writes notes that warn of this when it
-// hears of the horizon. So the backlog waits until the observer has returned, and the notes go ahead of it.
+// hears of the horizon, and likewise of a deletion. The backlog waits until those are stored, and they go ahead of it.
 
 // reportRecords tells the observer of new records, or with none of a space that was found on disk.
 func (s *space) reportRecords(added []*authority.Record) {
-	e := Event{Kind: RecordsAdded, Space: s.id, Records: added}
-	if s.n.cfg.Observe != nil && s.mayNeedWarning(added) {
-		s.outbox.unwarned++
-		e.handled = s.outbox.warned
+	s.n.emit(Event{Kind: RecordsAdded, Space: s.id, Records: added})
+	// The device may have stopped before it had written the notes. Whoever draws a horizon writes them with it.
+	if len(added) == 0 || len(s.outbox.list) > 0 &&
+		slices.ContainsFunc(added, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon && r.Signer() != s.n.self }) {
+		s.outbox.oweWarning()
 	}
-	s.n.emit(e)
 }
 
-func (s *space) mayNeedWarning(added []*authority.Record) bool {
-	if len(added) == 0 { // The device may have stopped between a horizon and its notes.
-		return slices.ContainsFunc(s.scopes, func(sc *scope) bool { return len(s.graph.LatestHorizons(sc.id)) > 0 })
+// OweWarning holds back this device's unsaved versions in a space, until the observer has handled a WarningOwed.
+func (ws *Writes) OweWarning(space authority.SpaceID) {
+	n := ws.node
+	n.lock()
+	defer n.unlock()
+	if s := n.spaces[space]; s != nil {
+		s.outbox.oweWarning()
 	}
-	return len(s.outbox.list) > 0 && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.Kind() == authority.KindHorizon })
+}
+
+func (o *outbox) oweWarning() {
+	s := o.space
+	waits := func(d *duty) bool { return d.event.Kind == WarningOwed && !d.retryAt.IsZero() }
+	if s.n.cfg.Observe != nil && !slices.ContainsFunc(o.duties.list, waits) {
+		o.unwarned++
+		o.duties.add(s, &duty{event: Event{Kind: WarningOwed, Space: s.id}, needed: func() bool { return len(o.list) > 0 }, done: o.warned})
+	}
 }
 
 // awaitsWarning reports whether a queued item is part of a backlog that must wait. A live write never does.
