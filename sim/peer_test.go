@@ -381,7 +381,9 @@ func (p *peer) sent(to *peer, frame []byte) {
 		fmt.Fprintf(w.history, "%d %s %s %d ", w.now.UnixNano(), p.name, to.name, len(frame))
 		w.history.Write(frame)
 	}
-	to.bytesIn += len(frame)
+	if to.bytesIn += len(frame); w.onFrame != nil {
+		w.onFrame(p, to, m, len(frame))
+	}
 	p.noteStanding(m)
 	p.checkScope(to, m)
 	if lineage, ok := m.(*protocol.Lineage); ok {

@@ -57,6 +57,8 @@ type world struct {
 	noArchives bool
 	// onSend, if set, sees every message as it is written.
 	onSend func(from, to *peer, m protocol.Message)
+	// onFrame, if set, sees every frame once, with its size, however many parts it goes in.
+	onFrame func(from, to *peer, m protocol.Message, size int)
 	// onReadable, if set, is told of each version that a vault announces.
 	onReadable func(p *peer, version item.ID)
 	// onAudit, if set, sees every change of a node's state.

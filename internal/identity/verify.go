@@ -18,11 +18,11 @@ func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
 		return ed25519.Verify(key[:], message, sig[:])
 	}
 	h := cachedHash(sha256.Sum256(slices.Concat(key[:], sig[:], message)))
-	if !verifiedSignatures.has(h) {
+	if cache := &verifiedSignatures[h[len(h)-1]]; !cache.has(h) {
 		if !ed25519.Verify(key[:], message, sig[:]) {
 			return false
 		}
-		verifiedSignatures.add(h)
+		cache.add(h)
 	}
 	return true
 }
@@ -30,9 +30,10 @@ func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
 // RememberSignatures makes Verify check a good signature only once. It saves a tenth of the time of a
 // simulation, whose peers share a process (journal/seeds.md). A real peer seldom meets a signature twice,
 // so it is off there. Call it before any other goroutine starts.
-func RememberSignatures() { verifiedSignatures = new(hashCache) }
+func RememberSignatures() { verifiedSignatures = new([256]hashCache) }
 
-var verifiedSignatures *hashCache
+// verifiedSignatures has a cache for each last byte of a hash, so that the records of a large space fit.
+var verifiedSignatures *[256]hashCache
 
 // verifiedChains has whole chains. A peer meets the same one in each connection, card and space of a device.
 var verifiedChains hashCache
