@@ -16,6 +16,8 @@ type Facts interface {
 	OfSpace(authority.SpaceID) View
 	// OfPublic is for a version of a public document.
 	OfPublic(version *item.Item) View
+	// Rejudged is for a write under way, whose channel may have closed: the view that admitted it, with the records as they are now.
+	Rejudged(View) View
 }
 
 // Consult gives a port its one source of facts, for good. Until then it lets out nothing about any space.

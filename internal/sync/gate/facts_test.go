@@ -22,6 +22,11 @@ func (f oneChannel) OfChannel(ch protocol.Channel) gate.View {
 func (oneChannel) OfSpace(authority.SpaceID) gate.View { return gate.View{} }
 func (oneChannel) OfPublic(*item.Item) gate.View       { return gate.View{} }
 
+func (f oneChannel) Rejudged(v gate.View) gate.View {
+	v.Graph = f.view.Graph
+	return v
+}
+
 func TestAPortGoesOnlyByItsOwnFacts(t *testing.T) {
 	s := newStory(t)
 	port, m := gate.NewPort(&stuck{peer: s.reporter.ID()}), s.item(nil)

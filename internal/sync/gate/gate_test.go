@@ -199,6 +199,26 @@ func TestCutOvertakesAWriteUnderWay(t *testing.T) {
 	}
 }
 
+func TestCutOvertakesAWriteAfterTheGraphWasReplaced(t *testing.T) {
+	s := newStory(t)
+	conn := &stuck{peer: s.reporter.ID(), writing: make(chan struct{}), closed: make(chan struct{})}
+	port, facts := gate.NewPort(conn), &oneChannel{s.view()}
+	port.Consult(facts)
+	port.Offer(1, s.item(nil))
+	go func() { _ = port.Flush() }()
+	<-conn.writing
+
+	revised, err := s.g.Revised(s.g.IsVoid, func(*authority.Graph, *authority.Record) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.g, facts.view.Graph = revised, revised
+	s.remove(s.reporter)
+	if port.Recall(); !conn.returned {
+		t.Fatal("the write was judged by the records as they were when it began")
+	}
+}
+
 func TestALineageCarriesNoOtherRecord(t *testing.T) {
 	s := newStory(t)
 	s.expect(&protocol.Lineage{}, s.former)

@@ -150,7 +150,7 @@ func emptied[T any](s []T) []T {
 func (p *Port) Recall() {
 	p.mu.Lock()
 	forbidden := slices.ContainsFunc(p.admitted, func(a admission) bool {
-		return Decide(p.peer, a.view, a.message) != Send
+		return a.view.Graph != nil && Decide(p.peer, p.facts.Rejudged(a.view), a.message) != Send
 	})
 	p.mu.Unlock()
 	if forbidden {

@@ -28,6 +28,15 @@ func (f facts) OfSpace(id authority.SpaceID) gate.View {
 	return gate.View{}
 }
 
+func (f facts) Rejudged(v gate.View) gate.View {
+	if s := f.link.n.spaces[v.Graph.Space()]; s != nil && s.graph != nil {
+		v.Graph = s.graph
+		v.Hosting = v.Hosting && s.graph.IsHost(s.n.self)
+		v.Doubted = s.graph.IsHost(f.link.peer) && s.pending.doubts(f.link.peer)
+	}
+	return v
+}
+
 func (f facts) OfPublic(version *item.Item) gate.View {
 	if s := f.link.n.spaces[version.Space]; s != nil {
 		return s.publicView(version.Resource)
