@@ -170,7 +170,7 @@ func (p *Peer) handOver(successor *identity.Device) error {
 		return err
 	}
 	p.vault.Drain()
-	if err := p.node.Sync(p.life.Ctx); err != nil {
+	if err := cmp.Or(p.node.Sync(p.life.Ctx), p.Devices.ListPendingErasures()); err != nil {
 		return err
 	}
 	return errors.Join(p.home.SetDevice(successor), p.Close())

@@ -150,13 +150,15 @@ func (p *Peer) CheckVisit() error {
 // TryReporter is [Peer.JoinReporter] for a caller who will go on waiting. While there is hope, delay says what for.
 func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema.Joined, delay string, _ error) {
 	joined, err := p.JoinReporter(ctx, timeout)
-	switch {
+	switch obstacle := p.reach.Obstacle(); {
 	case !joined.Waiting && schema.CodeOf(err) != schema.CodeUnavailable || ctx.Err() != nil:
 		return joined, "", cmp.Or(ctx.Err(), err)
 	case joined.Waiting && p.Status.Report(ctx).Attached && p.hasUnknownCode():
 		return joined, "nobody has been let in with this code, so check its words and their order, and the reporter's device is offline", nil
 	case joined.Waiting && p.Status.Report(ctx).Attached:
 		return joined, "the reporter's device is offline", nil
+	case obstacle != nil:
+		return joined, obstacle.Message + " (" + obstacle.Hint + ")", nil
 	case p.mesh.Status().Peers > 0 && p.endpoint.Stats().Open > 0:
 		return joined, "the network is slow to answer", nil
 	case p.config.visit.Proxy != "":

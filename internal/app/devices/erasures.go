@@ -19,8 +19,8 @@ func (s *Service) owedErasures() (home.Table[item.ID, vault.Scope], error) {
 
 func isPending(p replicate.Progress) bool { return !p.Confirmed && !p.Refused }
 
-// listPendingErasures comes before this device gives up its key.
-func (s *Service) listPendingErasures() error {
+// ListPendingErasures comes before this device gives up its key.
+func (s *Service) ListPendingErasures() error {
 	owed, err := s.owedErasures()
 	if err != nil {
 		return err

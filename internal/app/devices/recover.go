@@ -59,6 +59,9 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	bounded, cancel := s.Life.Bound(ctx, patience)
 	defer cancel()
 	if err := s.Mesh.Recover(bounded, recovery); err != nil {
+		if obstacle := s.Reach.Obstacle(); obstacle != nil {
+			return schema.Recovered{}, obstacle
+		}
 		return schema.Recovered{}, schema.Errorf(schema.CodeUnavailable, "no community peer has given your list of spaces").
 			WithHint("check that you are online, and that the address or invitation is right; pass another with --peer")
 	}
@@ -203,7 +206,7 @@ func (s *Service) changeKey(ctx context.Context, successor *identity.Device) (sc
 	}
 	// Their acceptances would be sealed to the old key.
 	withdrawing := s.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(invitations.Invitation) bool { return true })
-	if err := cmp.Or(withdrawing, s.Node.Sync(ctx), s.listPendingErasures()); err != nil {
+	if err := cmp.Or(withdrawing, s.Node.Sync(ctx), s.ListPendingErasures()); err != nil {
 		return schema.Device{}, err
 	}
 	if err := s.Home.SetDevice(successor); err != nil {

@@ -185,7 +185,7 @@ func (s *Service) awaitSpace(ctx context.Context, link links.Link, timeout time.
 		_ = await.Sleep(ctx, pause) // the loop ends with ctx
 	}
 	status, _ := s.Node.SpaceStatus(space)
-	switch mismatch := s.Reach.VersionProblem(); {
+	switch mismatch := s.Reach.Obstacle(); {
 	case status.Membership == authority.Member:
 		return nil
 	case status.Problem != nil:

@@ -111,16 +111,43 @@ func (socks) Listen(string) (net.Listener, error) {
 }
 
 func (s socks) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return s.dialer.DialContext(ctx, "tcp", addr)
+	c, err := s.dialer.DialContext(ctx, "tcp", addr)
+	if err != nil && strings.Contains(err.Error(), "authentication") { // Package proxy has no value for it.
+		return nil, ErrProxyRefuses
+	}
+	return c, err
+}
+
+var (
+	// ErrProxyRefuses reports that a proxy will carry nothing for these credentials.
+	ErrProxyRefuses = errors.New("the proxy refuses the user name and password")
+	// ErrProxyDown reports that the proxy itself cannot be reached.
+	ErrProxyDown = errors.New("nothing goes through the proxy, which does not answer")
+)
+
+// ProxyProblem returns [ErrProxyRefuses] or [ErrProxyDown] if the latest dial ended so, and otherwise nil.
+func (e *Endpoint) ProxyProblem() error {
+	e.dials.mu.Lock()
+	defer e.dials.mu.Unlock()
+	for _, problem := range []error{ErrProxyRefuses, ErrProxyDown} {
+		if errors.Is(e.dials.failure, problem) {
+			return problem
+		}
+	}
+	return nil
 }
 
 // forward presents a Network as the dialer that package proxy wants.
 type forward struct{ via Network }
 
 func (f forward) Dial(_, addr string) (net.Conn, error) {
-	return f.via.Dial(context.Background(), addr)
+	return f.DialContext(context.Background(), "tcp", addr)
 }
 
 func (f forward) DialContext(ctx context.Context, _, addr string) (net.Conn, error) {
-	return f.via.Dial(ctx, addr)
+	c, err := f.via.Dial(ctx, addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrProxyDown, err)
+	}
+	return c, nil
 }

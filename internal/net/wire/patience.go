@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -13,11 +14,16 @@ type dialTimes struct {
 	last [2]time.Duration
 	// timeouts counts those since that ran out of time.
 	timeouts int
+	// failure is that of the latest dial that was not called off, or nil.
+	failure error
 }
 
 func (d *dialTimes) note(took time.Duration, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if !errors.Is(err, context.Canceled) {
+		d.failure = err
+	}
 	var timeout interface{ Timeout() bool }
 	switch {
 	case err == nil && d.last[1] == 0:
