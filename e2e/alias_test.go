@@ -20,7 +20,7 @@ func withSource(t *testing.T) (hosts []*peer, reporter, source *peer, recovery s
 	reporter.serve("--peer", hosts[0].Card)
 	tip := filepath.Join(t.TempDir(), "tip")
 	must(t, os.WriteFile(tip, []byte("a tip"), 0o600))
-	link := ask[client.Invitation](reporter, "source", "invite", "tips").Link
+	link := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link
 	source.run("source", "join", link, "--direct", "--keep", "--send", tip, patiently)
 	reporter.reads("tips:tip", "a tip")
 	return hosts, reporter, source.serve(), recovery
@@ -51,7 +51,7 @@ func TestALinkedDeviceSharesSourcesUntilItIsRetired(t *testing.T) {
 	phone.reads("tips:tip", "a tip")
 
 	// One that the phone makes is the laptop's too, and the laptop can take it from the phone.
-	second := ask[client.Invitation](phone, "source", "invite", "second")
+	second := ask[client.Invitation](phone, "source", "invite", "--yes", "second")
 	phone.put("second:welcome", "from the phone", client.Replicated)
 	laptop.reads("second:welcome", "from the phone")
 	clerk := emptyHome(t, "clerk")

@@ -79,7 +79,7 @@ func TestSealedHomesDoNotShowHowManySourcesTheyHave(t *testing.T) {
 		reporter.serve("--passphrase-file", words)
 		for i := range sources {
 			space, source := fmt.Sprint("tips", i), emptyHome(t, "source")
-			link := ask[client.Invitation](reporter, "source", "invite", space).Link
+			link := ask[client.Invitation](reporter, "source", "invite", "--yes", space).Link
 			tip, text := filepath.Join(t.TempDir(), "tip"), prose(100_000*(i+1))
 			must(t, os.WriteFile(tip, []byte(text), 0o600))
 			source.run("source", "join", link, "--direct", "--keep", "--send", tip, patiently)

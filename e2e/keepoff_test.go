@@ -15,7 +15,7 @@ func TestASpaceIsKeptOffOneDeviceAndComesBackWithANewKey(t *testing.T) {
 	for _, space := range []string{"probe", "recipes"} {
 		laptop.run("space", "create", space, "--host", hosts[0].Card)
 	}
-	laptop.run("source", "invite", "tips", "--host", hosts[0].Card)
+	laptop.run("source", "invite", "--yes", "tips", "--host", hosts[0].Card)
 	phone := laptop.link("phone")
 	laptop.put("probe:notes", "the clerk", client.Saved)
 	laptop.put("tips:tip", "the judge", client.Saved)

@@ -47,7 +47,7 @@ func TestAnExportPlantsNoRepository(t *testing.T) {
 func TestASourcesFolderTellsNothingOfTheirMachine(t *testing.T) {
 	_, people := network(t, 1, 1)
 	reporter, source, dir := people[0], emptyHome(t, "source"), t.TempDir()
-	link := ask[client.Invitation](reporter, "source", "invite", "tips").Link
+	link := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link
 	ledger, lock := filepath.Join(dir, "ledger.csv"), filepath.Join(dir, ".~lock.ledger.csv#")
 	copied := time.Date(2020, 3, 4, 5, 6, 7, 0, time.UTC)
 	must(t, os.WriteFile(ledger, []byte("figures"), 0o600))

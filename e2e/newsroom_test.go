@@ -200,7 +200,7 @@ func openNewsroom(t *testing.T) *newsroom {
 	})
 
 	n.publication = decode[client.Published](t, n.publish("Edition 0\n", patience).got.stdout)
-	n.sourceLink = ask[client.Invitation](n.reporters[0], append([]string{"source", "invite", tips}, onAllHosts...)...).Link
+	n.sourceLink = ask[client.Invitation](n.reporters[0], append([]string{"source", "invite", "--yes", tips}, onAllHosts...)...).Link
 	n.reporters[0].put(tips+":hello.md", "Send what you have.", client.Replicated)
 	return n
 }

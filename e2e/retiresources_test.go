@@ -12,10 +12,10 @@ func TestRetiringADeviceSucceedsWithSeveralSources(t *testing.T) {
 	for _, lost := range []string{"phone", "laptop"} {
 		t.Run(lost, func(t *testing.T) {
 			_, laptop, source, recovery := withSource(t)
-			welcome, link := filepath.Join(t.TempDir(), "welcome"), ask[client.Invitation](laptop, "source", "invite", "second").Link
+			welcome, link := filepath.Join(t.TempDir(), "welcome"), ask[client.Invitation](laptop, "source", "invite", "--yes", "second").Link
 			must(t, os.WriteFile(welcome, []byte("hello"), 0o600))
 			emptyHome(t, "second").run("source", "join", link, "--direct", "--send", welcome, patiently)
-			laptop.run("source", "invite", "unused")
+			laptop.run("source", "invite", "--yes", "unused")
 			phone := laptop.link("phone")
 			phone.reads("tips:tip", "a tip")
 			phone.reads("second:welcome", "hello")

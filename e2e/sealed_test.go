@@ -43,7 +43,7 @@ func useEverything(t *testing.T, host, reporter, editor, stranger *peer) usedHom
 	reporter.run("device", "rename", "this", "Devicename")
 	own := ask[client.Space](reporter, "space", "create", "Spacename", "--host", host.Card).Space
 	reporter.run("invite", "Spacename", "--for", "Inviteename")
-	tips := ask[client.Invitation](reporter, "source", "invite", "Sourcespace", "--host", host.Card).Space
+	tips := ask[client.Invitation](reporter, "source", "invite", "--yes", "Sourcespace", "--host", host.Card).Space
 	reporter.put("Spacename:Publishedfile.md", "Publishedtext", client.Saved)
 	reporter.run("publish", "Spacename:Publishedfile.md")
 

@@ -131,7 +131,7 @@ func TestSourceSendsThroughAProxyAndLearnsNothing(t *testing.T) {
 	newsroom := ask[client.Space](editor, "space", "create", "newsroom-name")
 	reporter.run("join", editor.grant(reporter, "newsroom-name", client.Write).Link, patiently)
 	story := editor.put("newsroom-name:story.md", "the newsroom's own", client.Saved)
-	invited := ask[client.Invitation](reporter, "source", "invite", "tips")
+	invited := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips")
 	editor.refuses("for a source", "join", invited.Link)
 	editor.refuses("usual identity", "source", "join", invited.Link, "--direct")
 
@@ -204,7 +204,7 @@ func (p *peer) neverSaw(texts ...string) {
 func TestSourceNeverFallsBackFromItsProxy(t *testing.T) {
 	_, people := network(t, 1, 1)
 	reporter, source := people[0], emptyHome(t, "source")
-	invited := ask[client.Invitation](reporter, "source", "invite")
+	invited := ask[client.Invitation](reporter, "source", "invite", "--yes")
 	proxy := startProxy(t, nil)
 	file := savedOnWindows(t, "a tip")
 	o := source.try("source", "join", invited.Link, "--proxy", proxy.Addr().String(), "--send", file, "--timeout", "1s")
@@ -261,7 +261,7 @@ func TestASourceLeavesNothingAndComesBackWithACode(t *testing.T) {
 	slow.Test(t)
 	hosts, people := network(t, 2, 1)
 	reporter, source := people[0], visitor{t, t.TempDir()}
-	link, ledger := ask[client.Invitation](reporter, "source", "invite", "tips").Link, filepath.Join(t.TempDir(), "ledger.txt")
+	link, ledger := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link, filepath.Join(t.TempDir(), "ledger.txt")
 	must(t, os.WriteFile(ledger, []byte("January"), 0o600))
 
 	t.Log("Runs that end while the reporter is away leave nothing, and do not use up the link.")
@@ -326,7 +326,7 @@ func TestASourceSendsACleanedCopyUnasked(t *testing.T) {
 	reporter, source := people[0], visitor{t, t.TempDir()}
 	invoice, original := filepath.Join(t.TempDir(), "invoice.docx"), wordFile(t, "Clerk Quill")
 	must(t, os.WriteFile(invoice, []byte(original), 0o600))
-	source.run("", "source", "join", ask[client.Invitation](reporter, "source", "invite", "tips").Link, "--direct", "--send", invoice, patiently)
+	source.run("", "source", "join", ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link, "--direct", "--send", invoice, patiently)
 	source.leftNothing()
 	reporter.answers(0, "invoice.docx", "ls", "tips")
 	received := reporter.run("get", "tips:invoice.docx")

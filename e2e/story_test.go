@@ -89,7 +89,7 @@ func TestAnInvestigationFromFirstDraftToPublication(t *testing.T) {
 	editor.reads(doc, draft(lead, "MONEY", reply))
 
 	t.Log("A source sends Ana a file through a proxy, once warned that it names its author.")
-	tips := ask[client.Invitation](ana, "source", "invite", "tips")
+	tips := ask[client.Invitation](ana, "source", "invite", "--yes", "tips")
 	routes := map[string]string{}
 	for _, host := range hosts {
 		routes[host.Address] = host.Address

@@ -77,3 +77,17 @@ then make the others forget a space that it went on using. So an alias closes wh
 
 A space from before aliases could have been handed to an alias as its new owner. Its hosts would then have seen both keys in one graph.
 So the source is invited to a new space, and the link travels through the old one. Neither loser was built.
+
+## Asking before the hosts are chosen
+
+A model tester saw that the warning about shared hosts came after the space was on them. The choice is now checked between finding the hosts and signing the first record, and a refusal destroys the alias.
+
+Two choices ask. One is a host that holds the reporter's other spaces. The other leaves out only such hosts: with six peers and a newsroom on three, the three that a source's space avoids are the newsroom's.
+No placement hides that in a small network. Picking at random would put the space on a newsroom's host 19 times in 20, which is worse.
+
+Asking also about a peer that has merely seen the everyday key was not done. In a network of three or four that is every peer, so the question would teach people to pass `--yes`. That stays a note.
+
+## A name is not a reason to reuse a space
+
+Inviting under a name that had an unused link made a new link to the old space, which was meant for a lost link. A second source then read what had been left for the first.
+Reusing only empty spaces would have been a guess too, since another device may have written there. Replacing a link is now a request of its own, which says what the new holder will read.

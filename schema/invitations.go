@@ -74,6 +74,11 @@ type SourceRequest struct {
 	// From is a source's space that an earlier release made under your everyday key. Its
 	// documents are copied to the new one, and the link is left in it for the source.
 	From string `json:"from,omitempty"`
+	// Replace is a source's space whose link was lost unused. It gets a new link, and the old one stops working.
+	// Whoever uses the new one reads all that the space holds. Name, From and Hosts must then be empty.
+	Replace string `json:"replace,omitempty"`
+	// Confirmed accepts hosts that hold your other spaces, or whose choice points to those. Without it such a request fails with [CodeHeld].
+	Confirmed bool `json:"confirmed,omitempty"`
 	// Hosts, Expires and QR are as in [SpaceRequest] and [InviteRequest].
 	Hosts   []string `json:"hosts,omitempty"`
 	Expires Duration `json:"expires,omitempty"`

@@ -21,7 +21,12 @@ import (
 // admitSource invites a source, who joins and sends SPACE:tip.
 func admitSource(t *testing.T, reporter *testnet.Peer, space string) (*testnet.Peer, client.Invitation) {
 	t.Helper()
-	invited := must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: space}))(t)
+	return admitSourceBy(t, reporter, space, client.SourceRequest{Name: space, Confirmed: true})
+}
+
+func admitSourceBy(t *testing.T, reporter *testnet.Peer, space string, req client.SourceRequest) (*testnet.Peer, client.Invitation) {
+	t.Helper()
+	invited := must(reporter.InviteSource(t.Context(), req))(t)
 	source := testnet.New(t, peer.InitOptions{Source: true}).Start()
 	must(source.JoinWith(t.Context(), client.JoinRequest{Link: invited.Link, Timeout: client.Duration(testnet.Patience)}))(t)
 	source.Write(space+":tip", "a tip", client.Replicated)
@@ -96,12 +101,25 @@ func TestASourcesSpaceKeepsOffANewsroomsOwnPeer(t *testing.T) {
 	own := hosts[0]
 	sam := testnet.Device(t, "sam", own)
 	must(own.SetSettings(t.Context(), client.Settings{Policy: client.Policy{Restricted: true, HostFor: []string{sam.Self.Card}}}))(t)
-	must(sam.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
+	newSpace(t, sam, "desk", own)
+	sam.AwaitStatus("the directory", func(s client.Status) bool { return s.Directory == len(hosts) })
+	wantAsked := func(req client.SourceRequest) {
+		t.Helper()
+		before := len(must(sam.Spaces(t.Context()))(t))
+		_, err := sam.InviteSource(t.Context(), req)
+		if wantCode(t, err, client.CodeHeld); len(must(sam.Spaces(t.Context()))(t)) != before {
+			t.Error("the space was made before she had agreed")
+		}
+	}
+	wantAsked(client.SourceRequest{Hosts: []string{own.Self.Card}})
+	wantAsked(client.SourceRequest{Name: "tips"}) // the only peer that it leaves out is her own
+	must(sam.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	if keys := hostKeys(t, sam, "tips"); len(keys) != 2 || slices.Contains(keys, own.Self.Device) {
 		t.Errorf("the hosts are %v", keys)
 	}
 	newSpace(t, sam, "paper", hosts...)
-	if !must(sam.InviteSource(t.Context(), client.SourceRequest{}))(t).SharedHosts {
+	wantAsked(client.SourceRequest{})
+	if !must(sam.InviteSource(t.Context(), client.SourceRequest{Confirmed: true}))(t).SharedHosts {
 		t.Error("with no other host to be had, the reporter is not told")
 	}
 }
@@ -195,12 +213,14 @@ func TestOnlyAnUnusedSourceLinkCanBeReplaced(t *testing.T) {
 	_, err := rita.InviteSource(ctx, client.SourceRequest{Name: "tips"})
 	wantCode(t, err, client.CodeExists)
 	must(rita.WithdrawInvitation(ctx, lost.ID))(t)
-	source, again := admitSource(t, rita, "tips")
+	_, err = rita.InviteSource(ctx, client.SourceRequest{Name: "tips"}) // for someone else, who would read what was left for the first
+	wantCode(t, err, client.CodeExists)
+	source, again := admitSourceBy(t, rita, "tips", client.SourceRequest{Replace: "tips"})
 	if again.Space != lost.Space {
 		t.Error("the new link is for another space")
 	}
 	must(rita.Revoke(ctx, client.RevokeRequest{Who: source.Self.Person, Scope: "tips"}))(t)
-	_, err = rita.InviteSource(ctx, client.SourceRequest{Name: "tips"})
+	_, err = rita.InviteSource(ctx, client.SourceRequest{Replace: "tips"})
 	wantCode(t, err, client.CodeExists)
 }
 

@@ -60,7 +60,7 @@ func TestASourceMovesFromTheEverydayKeyToAnAlias(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	rita := testnet.Device(t, "rita", hosts...)
 	newSpace(t, rita, "paper", hosts...)
-	must(rita.Running.Spaces.CreateWith(ctx, client.SpaceRequest{Name: "old"}, true))(t) // as the first releases did
+	must(rita.Running.Spaces.CreateWith(ctx, client.SpaceRequest{Name: "old"}, peer.AnyHosts))(t) // as the first releases did
 	rita.Write("old:papers/tip", "a tip", client.Saved)
 	asksToMove := func() bool {
 		return slices.ContainsFunc(must(rita.Status(ctx))(t).Problems, func(p string) bool { return strings.Contains(p, "source invite --from") })
@@ -70,7 +70,7 @@ func TestASourceMovesFromTheEverydayKeyToAnAlias(t *testing.T) {
 		t.Error("the status does not ask for the move")
 	}
 
-	invited := must(rita.InviteSource(ctx, client.SourceRequest{Name: "new", From: "old"}))(t)
+	invited := must(rita.InviteSource(ctx, client.SourceRequest{Name: "new", Confirmed: true, From: "old"}))(t)
 	content := must(rita.Get(ctx, testnet.Doc("old:we have moved.txt"), ""))(t)
 	defer content.Close()
 	note := string(must(io.ReadAll(content))(t))

@@ -305,7 +305,7 @@ func TestAReporterAbandonsTheHostOfASourcesSpace(t *testing.T) {
 	ctx, hosts, key := t.Context(), testnet.Community(t, 2), identity.NewRecovery()
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: key}, hosts[0]).Start()
 	ana.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
-	must(ana.InviteSource(ctx, client.SourceRequest{Name: "tips", Hosts: []string{hosts[1].Self.Card}}))(t)
+	must(ana.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{hosts[1].Self.Card}}))(t)
 	hosts[1].Stop()
 	req := client.AbandonRequest{Space: "tips", Hosts: []string{hosts[1].Self.Card}, AcceptCost: true, Recovery: string(key.Marshal())}
 	testnet.Eventually(t, "the host to be missed", func() error { _, err := ana.AbandonHosts(ctx, req); return err })

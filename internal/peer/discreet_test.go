@@ -35,11 +35,14 @@ func startOnLoopback(t *testing.T, opts InitOptions) *Peer {
 	return p
 }
 
+// AnyHosts accepts all hosts for a source's space.
+func AnyHosts([]identity.Card) error { return nil }
+
 // A source gets every note that was ever written, and not only the latest.
 func TestNoNoteInASourcesSpaceEverHeldAnAddress(t *testing.T) {
 	check := mustDo(t)
 	host, p := startOnLoopback(t, InitOptions{Community: true}), startOnLoopback(t, InitOptions{Name: "reporter"})
-	check(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{host.Self.Card().String()}}, true))
+	check(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{host.Self.Card().String()}}, AnyHosts))
 	root := catalog.RootOf(p.node.Spaces()[0])
 
 	epoch, err := p.node.Reader.Item(root.Space, p.node.Reader.Items(root.Space, root.ID, item.Epoch)[0])
@@ -111,7 +114,7 @@ func TestALinkToASourcesSpaceHasNoAddressWhileItsHostsAreDown(t *testing.T) {
 	host, p := startOnLoopback(t, InitOptions{Community: true}), startOnLoopback(t, InitOptions{Name: "reporter"})
 	card := host.Self.Card().String()
 	mustDo(t)(nil, host.Close())
-	mustDo(t)(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{card}}, true))
+	mustDo(t)(p.Spaces.CreateWith(t.Context(), client.SpaceRequest{Name: "tips", Hosts: []string{card}}, AnyHosts))
 	if said := p.reach.LinkTo(p.node.Spaces()[0]).Member.Addresses; len(said) > 0 {
 		t.Errorf("a second grant would tell the source %v", said)
 	}

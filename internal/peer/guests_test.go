@@ -153,7 +153,7 @@ func TestNoCopyIsMadeOfAGuestsCopy(t *testing.T) {
 	_, err = s.editor.CreateGroup(ctx, s.group+"/inner")
 	wantCode(t, err, client.CodeForbidden)
 	newSpace(t, s.gus, "own")
-	must(s.gus.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	must(s.gus.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	for _, to := range []string{"own:story.md", "tips:story.md"} {
 		_, err = s.gus.Move(ctx, copied, testnet.Doc(to), confirmed)
 		wantCode(t, err, client.CodeForbidden)

@@ -29,10 +29,9 @@ func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ sche
 	if req.Name, err = input.CleanName(req.Name); err != nil {
 		return schema.Invitation{}, err
 	}
-	for _, q := range as.running() {
-		if len(q.catalog.SpacesCalled(req.Name)) > 0 {
-			return q.inviteSourceAgain(req)
-		}
+	if slices.ContainsFunc(as.running(), func(q *Peer) bool { return len(q.catalog.SpacesCalled(req.Name)) > 0 }) {
+		return schema.Invitation{}, schema.Errorf(schema.CodeExists, "you already have a source's space called %q", req.Name).
+			WithHint("pick another name for another source. If this one's link is lost, use `harborline source invite --replace`")
 	}
 	_, badTicket := as.everyday.Invitations.NewTicket(req.Expires)
 	if err := cmp.Or(as.everyday.Self.CheckManagesDevices(), as.checkRoom(req.Name), badTicket); err != nil {
@@ -100,11 +99,54 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 	if err := q.Devices.ExtendCard(identity.Card{Devices: kept.Keys.Chains()}); err != nil {
 		return authority.SpaceID{}, err
 	}
-	made, err := q.Spaces.CreateWith(ctx, schema.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, true)
+	made, err := q.Spaces.CreateWith(ctx, schema.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, func(hosts []identity.Card) error {
+		if req.Confirmed {
+			return nil
+		}
+		return as.everyday.checkHostsOfSource(hosts)
+	})
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
 	return authority.ParseSpaceID(made.Space)
+}
+
+// checkHostsOfSource holds back a source's space whose hosts could give away whose it is.
+func (p *Peer) checkHostsOfSource(hosts []identity.Card) error {
+	circle, chosen := p.circle(), map[identity.DeviceID]bool{}
+	held := func(why string) error {
+		return schema.Errorf(schema.CodeHeld, "the source's space was not made: %s", why).
+			WithHint("name other community peers with --host, or go ahead with --yes")
+	}
+	for _, host := range hosts {
+		for _, chain := range host.Devices {
+			if chosen[chain.Device()] = true; circle[chain.Device()] == mesh.Insider {
+				return held("a host of it would also hold your other spaces, and could match the two by your address")
+			}
+		}
+	}
+	left := slices.DeleteFunc(slices.Clone(p.mesh.Directory()), func(e mesh.Entry) bool { return chosen[e.Key] })
+	if len(left) > 0 && !slices.ContainsFunc(left, func(e mesh.Entry) bool { return circle[e.Key] != mesh.Insider }) {
+		return held("it would be on every community peer but those of your other spaces, so the source and the hosts could tell which those are")
+	}
+	return nil
+}
+
+// replaceLink is [Aliases.InviteSource] for a space that exists.
+func (as *Aliases) replaceLink(req schema.SourceRequest) (schema.Invitation, error) {
+	if req.Name != "" || req.From != "" || len(req.Hosts) > 0 {
+		return schema.Invitation{}, schema.Errorf(schema.CodeInvalid, "a new link changes nothing else about a space, so it takes no name, hosts or earlier space")
+	}
+	q, err := as.everyday.For(req.Replace)
+	if err == nil {
+		_, err = q.Names.Space(req.Replace)
+	}
+	if err != nil {
+		return schema.Invitation{}, err
+	} else if q == as.everyday {
+		return schema.Invitation{}, schema.Errorf(schema.CodeInvalid, "%q is not a source's space", input.Clip(req.Replace))
+	}
+	return q.inviteSourceAgain(req)
 }
 
 // inviteSourceAgain replaces a lost link. A second source would read what the first had sent, so that is
@@ -112,25 +154,27 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 func (p *Peer) inviteSourceAgain(req schema.SourceRequest) (schema.Invitation, error) {
 	p.everyday().Aliases.mu.Lock()
 	defer p.everyday().Aliases.mu.Unlock()
-	taken := schema.Errorf(schema.CodeExists, "you already have a space called %q", req.Name).WithHint("pick another name")
+	taken := schema.Errorf(schema.CodeExists, "the link has been used, and a second source would read what the first had sent").WithHint("invite them to a new space")
 	earlier := slices.DeleteFunc(p.Invitations.List(), func(i schema.Invitation) bool { return !i.Source })
 	space := p.cover.space
 	if err := p.Access.AwaitCaughtUp(space); err != nil {
 		return schema.Invitation{}, err
 	}
-	if free, _ := catalog.InGraph(p.node, space, func(g *authority.Graph) (bool, error) {
-		_, used := access.SourceOf(g)
-		return !used && g.IsOwner(p.device.ID()) && (len(earlier) > 0 || g.Retired(g.At(0).Chain())), nil
-	}); !free {
-		return schema.Invitation{}, taken
-	}
-	for _, i := range earlier {
-		if i.State == schema.InvitationOpen {
-			return schema.Invitation{}, taken.WithHint("pick another name, or if its link is lost run `harborline invite withdraw %.8s` and then this again", i.ID)
+	if _, err := catalog.InGraph(p.node, space, func(g *authority.Graph) (none struct{}, _ error) {
+		if _, used := access.SourceOf(g); used {
+			return none, taken
+		} else if !g.IsOwner(p.device.ID()) || len(earlier) == 0 && !g.Retired(g.At(0).Chain()) {
+			return none, schema.Errorf(schema.CodeExists, "only the device that made the link can replace it").WithHint("use that device, or retire it if it is lost")
 		}
+		return none, nil
+	}); err != nil {
+		return schema.Invitation{}, err
 	}
-	// One that has only just expired could still admit someone who accepted it in time.
-	if err := p.Invitations.CloseInvitations(schema.InvitationExpired, func(i invitations.Invitation) bool { return i.Source }); err != nil {
+	if _, err := p.Invitations.NewTicket(req.Expires); err != nil {
+		return schema.Invitation{}, err
+	}
+	// Even one that has only just expired could still admit someone who accepted it in time.
+	if err := p.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(i invitations.Invitation) bool { return i.Source }); err != nil {
 		return schema.Invitation{}, err
 	}
 	if slices.ContainsFunc(p.Invitations.List(), func(i schema.Invitation) bool { return i.Source && i.Person != "" }) {

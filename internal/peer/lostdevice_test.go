@@ -138,7 +138,7 @@ func reporterWithSource(t *testing.T) (first, second, third *testnet.Peer, key *
 	t.Helper()
 	key = identity.NewRecovery()
 	first = deviceOf(t, key, testnet.Community(t, 3))
-	must(first.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
+	must(first.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	first.Write("tips:note", "note", client.Replicated)
 	second = independentOf(t, first, key)
 	second.AwaitText("tips:note", "note")
@@ -169,7 +169,7 @@ func TestRenewingBringsBackASourcesSpace(t *testing.T) {
 	t.Parallel()
 	ctx, key := t.Context(), identity.NewRecovery()
 	laptop := deviceOf(t, key, testnet.Community(t, 3))
-	must(laptop.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	must(laptop.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	laptop.Write("tips:note", "note", client.Replicated)
 	keepOff(t, laptop, laptop, "tips", key)
 	must(laptop.Running.Devices.ReplaceKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
@@ -186,7 +186,7 @@ func TestSpacesStayOffADeviceThatRetiresTheOneThatLinkedIt(t *testing.T) {
 	ctx, hosts, key := t.Context(), testnet.Community(t, 3), identity.NewRecovery()
 	first := deviceOf(t, key, hosts)
 	paper := newSpace(t, first, "paper").Space
-	must(first.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	must(first.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	first.Write("paper:note", "note", client.Replicated)
 	first.Write("tips:note", "note", client.Replicated)
 	desk := independentOf(t, first, key)
@@ -229,9 +229,9 @@ func TestOneDeviceAfterAnotherIsRetiredFromASourcesSpace(t *testing.T) {
 func TestASourcesUnusedLinkCanBeReplacedOnceItsDeviceIsRetired(t *testing.T) {
 	t.Parallel()
 	first, second, _, key := reporterWithSource(t)
-	_, err := second.InviteSource(t.Context(), client.SourceRequest{Name: "tips"})
+	_, err := second.InviteSource(t.Context(), client.SourceRequest{Replace: "tips"})
 	wantCode(t, err, client.CodeExists)
 	retireLost(t, second, first, key)
 	second.AwaitText("tips:note", "note")
-	must(second.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
+	must(second.InviteSource(t.Context(), client.SourceRequest{Replace: "tips"}))(t)
 }

@@ -32,10 +32,11 @@ Then delete the folder that you use now. LINK is:
 )
 
 // InviteSource makes an alias, a space for it and one outside source, and the link that
-// admits the source. Given the name of such a space whose link has lapsed unused, it makes
-// only a new link. If ctx ends before the space is made, nothing is kept.
+// admits the source. If ctx ends before the space is made, nothing is kept.
 func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (schema.Invitation, error) {
-	if req.From == "" {
+	if req.Replace != "" {
+		return as.replaceLink(req)
+	} else if req.From == "" {
 		return as.invite(ctx, req)
 	}
 	old, err := as.everyday.Names.Space(req.From)
@@ -53,7 +54,8 @@ func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (
 	if err != nil {
 		return schema.Invitation{}, err
 	}
-	if err = as.everyday.moveSource(ctx, catalog.RootOf(old), q, out); err != nil { // With its link withdrawn, asking again carries on.
+	if err = as.everyday.moveSource(ctx, catalog.RootOf(old), q, out); err != nil {
+		err = fmt.Errorf("%w; delete the unfinished space %q before you try again", err, out.Scope)
 		return schema.Invitation{}, errors.Join(err, q.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(invitations.Invitation) bool { return true }))
 	}
 	return out, nil

@@ -57,7 +57,7 @@ func TestAnAliasKeepsItsWritesThroughAPowerCutAndRefusesOnAFullDisk(t *testing.T
 	rita := testnet.New(t, peer.InitOptions{Name: "rita"}, hosts...)
 	rita.Config.FS = disk
 	rita.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
-	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	hosts[0].Stop()
 	rita.Write("tips:note", "only here", client.Local)
 

@@ -41,7 +41,7 @@ func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
 	ana.Config.ReviewEvery = 50 * time.Millisecond
 	ana.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(peers) })
-	must(ana.InviteSource(ctx, client.SourceRequest{Name: "harbour"}))(t)
+	must(ana.InviteSource(ctx, client.SourceRequest{Name: "harbour", Confirmed: true}))(t)
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "pinned", Hosts: []string{peers[0].Self.Card}}))(t)
 	newSpace(t, ana, "small")
 	newSpace(t, ana, "desk")

@@ -165,7 +165,7 @@ func TestASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 10, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	everyday := newSpace(t, ana, "desk")
-	invited := must(ana.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	invited := must(ana.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	spaces := must(ana.Spaces(ctx))(t)
 	hosts := hostsIn(spaces[slices.IndexFunc(spaces, func(s client.Space) bool { return s.Space == invited.Space })], peers)
 

@@ -39,7 +39,7 @@ func TestAPeerThatIsAskedForALostSpaceIsNotShownWhoAsks(t *testing.T) {
 func TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey(t *testing.T) {
 	t.Parallel()
 	rita := testnet.Device(t, "Rita", testnet.Community(t, 1)...) // It is her home peer, and hosts nothing of hers.
-	if !must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t).SharedHosts {
+	if !must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t).SharedHosts {
 		t.Error("she is not told")
 	}
 }

@@ -19,7 +19,7 @@ import (
 func visit(t *testing.T, patience time.Duration) (reporter, source *testnet.Peer) {
 	t.Helper()
 	reporter = testnet.Device(t, "Rita", testnet.Community(t, 1)...)
-	link := must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t).Link
+	link := must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t).Link
 	alias := must(reporter.Running.For("tips"))(t)
 	testnet.Eventually(t, "the alias to read its mail", func() error {
 		if !alias.Self.Registered.Load() {
@@ -57,7 +57,7 @@ func TestASourcesLinkNamesNeitherItsSpaceNorItsHosts(t *testing.T) {
 	const peers = 16 // At least six are strangers to the reporter, so all the hosts are seeds by chance in one link of five at most.
 	reporter := testnet.Device(t, "Rita", testnet.Community(t, peers)...)
 	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"} {
-		invited := must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: name}))(t)
+		invited := must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: name, Confirmed: true}))(t)
 		link, space := invited.Link, must(authority.ParseSpaceID(invited.Space))(t)
 		if bytes.Contains(must(codec.Find("hlinvite1", link))(t), space[:]) {
 			t.Fatal("the link names the space")
@@ -84,7 +84,7 @@ func TestASourcesLinkNamesAPeerThatOutlastsItsHosts(t *testing.T) {
 	newSpace(t, reporter, "paper")
 	newsroom := hostKeys(t, reporter, "paper")
 	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
-		seeds := seedKeys(t, must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: name}))(t).Link)
+		seeds := seedKeys(t, must(reporter.InviteSource(t.Context(), client.SourceRequest{Name: name, Confirmed: true}))(t).Link)
 		hosts := hostKeys(t, reporter, name)
 		if !slices.ContainsFunc(seeds, func(seed string) bool { return !slices.Contains(hosts, seed) }) {
 			t.Errorf("the link to %s names only its hosts", name)

@@ -123,7 +123,7 @@ func TestNoIdentityAsksTheHostsOfAnotherOfTheSamePerson(t *testing.T) {
 	rita := testnet.Device(t, "Rita", hosts[0])
 	rita.AwaitStatus("to know every community peer", func(s client.Status) bool { return s.Directory == len(hosts) })
 	newSpace(t, rita, "paper")
-	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips"}))(t)
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	shunned := rita.Running.Shunned()
 	for i, others := range []string{"tips", "paper"} {
 		keys := hostKeys(t, rita, others)

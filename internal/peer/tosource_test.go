@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
@@ -16,8 +17,8 @@ func TestWhatAReporterSendsASourceLosesItsMetadata(t *testing.T) {
 	ctx, hosts, memo := t.Context(), testnet.Community(t, 1), signedMemo(t)
 	rita := testnet.Device(t, "rita", hosts...)
 	newSpace(t, rita, "paper", hosts...)
-	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
-	must(rita.Running.Spaces.CreateWith(ctx, client.SpaceRequest{Name: "old"}, true))(t) // as the first releases did
+	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
+	must(rita.Running.Spaces.CreateWith(ctx, client.SpaceRequest{Name: "old"}, peer.AnyHosts))(t) // as the first releases did
 	for _, space := range []string{"tips", "old"} {
 		if put := must(rita.Put(ctx, testnet.Doc(space+":put.docx"), strings.NewReader(memo), unasked))(t); len(put.Removed) == 0 {
 			t.Errorf("the reporter is not told what was taken out for %s", space)

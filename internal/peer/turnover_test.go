@@ -43,7 +43,7 @@ func TestASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged(t *testing.T)
 	t.Parallel()
 	ctx, peers := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond)
 	rita := testnet.Device(t, "Rita", peers...)
-	invited := must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
+	invited := must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	source := testnet.New(t, peer.InitOptions{Source: true}, peers...)
 	source.Config.ReviewEvery = 600 * time.Millisecond
 	must(source.Start().JoinWith(ctx, client.JoinRequest{Link: invited.Link, Timeout: client.Duration(testnet.Patience)}))(t)

@@ -50,9 +50,10 @@ func (s *Service) farthest(g *authority.Graph) []identity.DeviceID {
 	for _, e := range repair.Ranking(s.Mesh.Directory(), g.Space(), g.Owners(), authority.Policy{}) {
 		ranked = append(ranked, mesh.Seed{Key: e.Key})
 	}
-	among, unwelcome := slices.Clone(g.Hosts()), g.Unwelcome()
-	for _, seed := range s.Circle().Farthest(ranked) {
-		if len(among) < len(g.Hosts())+sparePeers && !slices.Contains(unwelcome, seed.Key) {
+	among, unwelcome, circle := slices.Clone(g.Hosts()), g.Unwelcome(), s.Circle()
+	inside := func(key identity.DeviceID) bool { return circle[key] == mesh.Insider }
+	for _, seed := range circle.Farthest(ranked) {
+		if len(among) < len(g.Hosts())+sparePeers && !slices.Contains(unwelcome, seed.Key) && (!inside(seed.Key) || slices.ContainsFunc(g.Hosts(), inside)) {
 			among = append(among, seed.Key)
 		}
 	}

@@ -55,16 +55,17 @@ type Service struct {
 
 // Create makes a space. It works offline: hosts are then found later.
 func (s *Service) Create(ctx context.Context, req schema.SpaceRequest) (schema.Space, error) {
-	made, err := s.CreateWith(ctx, req, false)
+	made, err := s.CreateWith(ctx, req, nil)
 	if made.Space != "" {
 		err = describe.DoneHere(err)
 	}
 	return made, err
 }
 
-// CreateWith makes a space, which if discreet is for a source and must have hosts.
+// CreateWith makes a space. Given a check of its hosts, it is for a source, and must have hosts that pass.
 // If it was made but not finished, it is returned with the error.
-func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discreet bool) (schema.Space, error) {
+func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, checkHosts func([]identity.Card) error) (schema.Space, error) {
+	discreet := checkHosts != nil
 	if s.Role == mesh.RoleCommunity {
 		return schema.Space{}, schema.Errorf(schema.CodeForbidden, "a community peer only hosts spaces").
 			WithHint("create the space on a person's device, made with `harborline init` without --community")
@@ -95,6 +96,11 @@ func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, discr
 	if discreet && len(hosts) == 0 {
 		return schema.Space{}, schema.Errorf(schema.CodeUnavailable, "no community peer has agreed to host the space, and a source talks only to hosts").
 			WithHint("check that you are online, or name one with --host CARD")
+	}
+	if discreet {
+		if err := checkHosts(hosts); err != nil {
+			return schema.Space{}, err
+		}
 	}
 	if err := ctx.Err(); err != nil { // the search for hosts may have been cut short
 		return schema.Space{}, err

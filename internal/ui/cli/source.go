@@ -15,9 +15,11 @@ type sourceCmd struct {
 }
 
 type sourceInviteCmd struct {
-	Name string   `arg:"" optional:"" help:"The space's name, which the source sees too. Default: a random one."`
-	Host []string `placeholder:"CARD" sep:"none" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
-	From string   `placeholder:"SPACE" help:"Move a source from a space that an earlier release made under your everyday key."`
+	Name    string   `arg:"" optional:"" help:"The space's name, which the source sees too. Default: a random one."`
+	Host    []string `placeholder:"CARD" sep:"none" help:"A community peer to host it. Repeatable. Default: pick from the directory."`
+	From    string   `placeholder:"SPACE" help:"Move a source from a space that an earlier release made under your everyday key."`
+	Replace string   `placeholder:"SPACE" help:"Make a new link for the same source, who has not used the old one. Whoever uses it reads all that the space holds."`
+	Yes     bool     `short:"y" help:"Do not ask if the space's hosts could give away whose it is."`
 	linkFlags
 }
 
@@ -26,11 +28,24 @@ func (s sourceInviteCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 	if err != nil {
 		return err
 	}
+	req := client.SourceRequest{Name: s.Name, From: s.From, Replace: s.Replace, Confirmed: s.Yes, Hosts: hosts, Expires: client.Duration(s.Expires), QR: s.QRFile != ""}
+	invite := func() (client.Invitation, error) {
+		return during(e, "Finding hosts", func() (client.Invitation, error) { return c.InviteSource(ctx, req) })
+	}
 	return s.show(e, func() (client.Invitation, error) {
-		return during(e, "Finding hosts", func() (client.Invitation, error) {
-			return c.InviteSource(ctx, client.SourceRequest{Name: s.Name, From: s.From, Hosts: hosts, Expires: client.Duration(s.Expires), QR: s.QRFile != ""})
-		})
+		made, err := invite()
+		if client.CodeOf(err) != client.CodeHeld || !isTerminal(e.Stdin) {
+			return made, err
+		}
+		if err := e.confirm(ctx, "Warning: "+err.Error()+". Make it anyway?"); err != nil {
+			return made, err
+		}
+		req.Confirmed = true
+		return invite()
 	}, func(made client.Invitation) {
+		if s.Replace != "" {
+			e.note("The old link no longer works. Whoever uses this one reads all that is already in the space.")
+		}
 		e.note("Before %s, the source runs this, with Tor or another SOCKS5 proxy:", timestamp(made.Expires))
 		e.note("  harborline --home NEW-FOLDER source join LINK --proxy 127.0.0.1:9050 --send FILE")
 		e.note("This device lets them in when it is online. What they send appears in the space %s.", made.Scope)

@@ -16,7 +16,7 @@ func visitingSource(t *testing.T) (newsroom, *tab) {
 	n := newNewsroom(t)
 	b, _ := newMachine(t).start("Source")
 	b.click("I am a source")
-	b.set("link", must(n.reporter.InviteSource(t.Context(), client.SourceRequest{Name: "Tip line"}))(t).Link)
+	b.set("link", must(n.reporter.InviteSource(t.Context(), client.SourceRequest{Name: "Tip line", Confirmed: true}))(t).Link)
 	b.click("Directly")
 	b.click("Connect")
 	b.see("Nothing has been sent yet")

@@ -12,7 +12,7 @@ func TestAReporterWithSourcesRetiresADevice(t *testing.T) {
 	t.Parallel()
 	n, ctx := newNewsroom(t), t.Context()
 	for _, name := range []string{"Tip line", "Clerk"} {
-		must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: name}))(t)
+		must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: name, Confirmed: true}))(t)
 	}
 	b := open(t, n.reporter)
 	phone, _ := newMachine(t).start("Phone")

@@ -44,7 +44,7 @@ func TestAReporterIsThemselfInASourcesSpace(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
 	b := open(t, n.reporter)
-	must(n.reporter.InviteSource(t.Context(), client.SourceRequest{Name: "Tip line"}))(t)
+	must(n.reporter.InviteSource(t.Context(), client.SourceRequest{Name: "Tip line", Confirmed: true}))(t)
 	n.reporter.Write("Tip line:questions.md", "Who signed it?", client.Saved)
 	b.click("Tip line")
 	b.see("questions.md")

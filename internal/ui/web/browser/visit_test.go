@@ -49,7 +49,7 @@ func (b *tab) say(text string) {
 func TestASourceSendsAndTalksAndLeavesNothing(t *testing.T) {
 	t.Parallel()
 	n, m, ctx := newNewsroom(t), newMachine(t), t.Context()
-	lost := must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: "Tip line"}))(t).Link
+	lost := must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: "Tip line", Confirmed: true}))(t).Link
 	reporter := open(t, n.reporter)
 	reporter.click("Tip line")
 	reporter.click("Conversation")
@@ -125,7 +125,7 @@ func TestASourceSendsAndTalksAndLeavesNothing(t *testing.T) {
 func TestASourceGetsCleanFilesAndIsToldOfAWrongCodeAndOfTheEnd(t *testing.T) {
 	t.Parallel()
 	n, m, ctx := newNewsroom(t), newMachine(t), t.Context()
-	link := must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: "Tip line"}))(t).Link
+	link := must(n.reporter.InviteSource(ctx, client.SourceRequest{Name: "Tip line", Confirmed: true}))(t).Link
 	b, _ := m.start("Source")
 	connect := func(code string) {
 		b.click("I am a source")

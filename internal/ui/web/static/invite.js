@@ -3,7 +3,7 @@ import { call } from './api.js';
 import { fill, h, named } from './dom.js';
 import { aboutAccess, changed, live } from './store.js';
 import { button, copyBox, dialog, field, input, select } from './ui.js';
-import { levels, when } from './words.js';
+import { explain, levels, when } from './words.js';
 
 const states = {
   open: 'Not used yet',
@@ -39,7 +39,11 @@ export async function inviteSource() {
       field('Name of the space (optional)', input('name', { required: false }), 'The source sees it too. Do not use their name.'),
       expiry(),
     ],
-    submit: ({ name, expires }, closed) => call('source', { name, expires, qr: true }, closed),
+    submit: ({ name, expires }, closed) => call('source', { name, expires, qr: true }, closed).catch(async (/** @type {Error & {code?: string}} */ error) => {
+      if (error.code !== 'held') throw error;
+      const agreed = await dialog({ title: 'The hosts could give you away', action: 'Make it anyway', danger: true, body: [h('p', explain({ message: error.message })), h('p', 'A network with more community peers avoids this.')] });
+      return agreed ? call('source', { name, expires, qr: true, confirmed: true }, closed) : false;
+    }),
   });
   if (invitation) await showSourceLink(invitation);
 }

@@ -6,7 +6,7 @@ import { banner, fill, h } from './dom.js';
 import { download } from './files.js';
 import { expiry, showSourceLink } from './invite.js';
 import { scopeTabs } from './registry.js';
-import { aboutAccess, atLeast, isMe, live, scopeOf, store } from './store.js';
+import { aboutAccess, atLeast, isMe, live, store } from './store.js';
 import { button, dialog } from './ui.js';
 import { uploadFiles } from './uploads.js';
 import { explain } from './words.js';
@@ -39,14 +39,8 @@ async function replaceLink(space) {
   const invitation = await dialog({
     title: 'Replace the link',
     action: 'Create a new link',
-    body: [h('p', 'The old link stops working.'), expiry()],
-    submit: async ({ expires }) => {
-      const earlier = (await call('invitations')).filter((/** @type {{space?: string}} */ i) => i.space === space);
-      if (!earlier.length) throw new Error('only the device that made the link can replace it');
-      if (earlier.some((/** @type {{person?: string}} */ i) => i.person)) throw new Error('the link has been used, and a second source would read what the first had sent. Invite them to a new space');
-      for (const { id, state } of earlier) if (state === 'open') await call('invitation/withdraw', { id });
-      return call('source', { name: scopeOf(space).name, expires, qr: true });
-    },
+    body: [h('p', 'The old link stops working. Whoever uses the new one reads all that is already here, so give it only to the same source.'), expiry()],
+    submit: ({ expires }) => call('source', { replace: space, expires, qr: true }),
   });
   if (invitation) await showSourceLink(invitation);
 }
