@@ -355,7 +355,10 @@ func (q *sendQueue) fit(lane laneID, most int) (items []*outgoing, bytes int) {
 	queue := q.lanes[lane]
 	bytes = queue[0].size() - q.channel.link.writer.offsetOf(lane, queue[0])
 	count := 1
-	for ; count < len(queue) && queue[count].isItem() && !q.channel.pushBack.mayBeHeld(queue[count]) && bytes+queue[count].size() <= most; count++ {
+	held := func(o *outgoing) bool {
+		return q.channel.pushBack.mayBeHeld(o) || q.channel.space.outbox.awaitsWarning(lane, o.entry)
+	}
+	for ; count < len(queue) && queue[count].isItem() && !held(queue[count]) && bytes+queue[count].size() <= most; count++ {
 		bytes += queue[count].size()
 	}
 	return slices.Clone(queue[:count]), min(bytes, most)
