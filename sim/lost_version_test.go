@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -206,4 +208,67 @@ func TestADocumentWhoseVersionsHaveYetToComeIsNotTakenForErased(t *testing.T) {
 		d.w.within(10*time.Second, "the second erasure is confirmed", d.erase(d.admin, writes[1-erased], false).isConfirmed)
 		d.w.within(time.Minute, "nothing is left", func() bool { return newcomer.node.Eraser.WasErased(d.id, d.root, resource) })
 	}
+}
+
+// editOnALostParent has Ben edit a saved version offline, and then lose that version's entry.
+func editOnALostParent(t *testing.T) (newsroom, *write) {
+	w, n := newNewsroom(t, 3)
+	parent := n.save(n.ada, n.root, "story")
+	n.converge(5 * time.Second)
+	n.save(n.ben, n.root, "story")
+	n.converge(5 * time.Second)
+	w.net.split(n.ben)
+	w.run(time.Minute) // The connections end.
+	edit := n.write(n.ben, n.root, "story")
+	lose(parent, n.ben)
+	if unsaved := n.ben.node.Writes.Unsaved(n.id, n.root); !slices.Equal(unsaved, []item.ID{edit.entry.Version}) {
+		t.Errorf("the unsaved versions are %.6s", unsaved)
+	}
+	return n, edit
+}
+
+func TestAnOfflineEditIsSentOnceItsLostParentIsBack(t *testing.T) {
+	n, edit := editOnALostParent(t)
+	n.w.net.heal()
+	n.w.within(15*time.Second, "the edit arrives", edit.savedAndReaches(n.ada))
+	if !edit.currentOn(n.ben) || !edit.currentOn(n.ada) {
+		t.Error("it is not current")
+	}
+}
+
+func TestAnOfflineEditWhoseParentIsLostIsExportedWhenItsWriterIsRemoved(t *testing.T) {
+	n, edit := editOnALostParent(t)
+	n.w.must(n.remove(n.owner, n.ben, n.root))
+	n.w.run(5 * time.Second)
+	n.w.net.heal()
+	n.converge(time.Minute)
+	files, err := filepath.Glob(filepath.Join(n.w.exports, "ben-*", "*", "story"))
+	if n.w.must(err); len(files) != 1 {
+		t.Fatalf("it exported %q", files)
+	}
+	if kept, err := os.ReadFile(files[0]); !bytes.Equal(kept, edit.content) {
+		t.Errorf("it exported another text: %v", err)
+	}
+}
+
+func TestADamagedKeyHidesNoDocumentAndOpensOnceItIsBack(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	wr := n.save(n.ada, n.root, "story")
+	n.converge(5 * time.Second)
+	w.net.split(n.ben)
+	w.run(time.Minute) // The connections end.
+	n.ben.crash()
+	for name, content := range n.ben.disk.Files() {
+		if i := bytes.Index(content, w.items[w.items[wr.entry.Version].Epoch].Sealed); i >= 0 {
+			n.ben.disk.Rot(name, i)
+		}
+	}
+	if n.ben.start(); n.ben.vault.Locked(wr.entry.Scope) != 2 {
+		t.Error("the documents look absent")
+	}
+	w.net.heal()
+	w.within(15*time.Second, "the story is found", func() bool {
+		_, err := n.ben.vault.Lookup(wr.entry.Scope, "story")
+		return err == nil
+	})
 }

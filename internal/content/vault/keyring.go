@@ -129,10 +129,10 @@ func (s *scope) loadKeys() {
 	}
 }
 
-// keyItem reads an epoch or an envelope for the locked keyring. If that fails for now, the epoch is tried again at the keyring's next use.
+// keyItem reads an epoch or an envelope for the locked keyring. If the store fails, the epoch is tried again at the keyring's next use.
 func (s *scope) keyItem(kind item.Kind, id, epoch item.ID) (*item.Item, error) {
 	it, err := s.item(kind, id)
-	if k := &s.keys; isPassing(err) {
+	if k := &s.keys; isUnread(err) {
 		if k.unread == nil {
 			k.unread = map[item.ID]bool{}
 		}
@@ -164,7 +164,9 @@ func (s *scope) rereadKeys() {
 			s.followLinks(e, it)
 		}
 	}
-	s.later(func(o *owed) { o.announce = true })
+	if len(k.unread) < len(unread) {
+		s.later(func(o *owed) { o.announce = true })
+	}
 }
 
 // lock notes that an epoch's key must be asked for, unless the epoch is closed to this device.

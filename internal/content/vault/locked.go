@@ -32,6 +32,7 @@ func (v *Vault) Unnamed(in Scope) (failure error) {
 	if err != nil {
 		return err
 	}
+	failure = v.node.Reader.Unlisted(in.Space, in.ID)
 	s.withPaths(func(x *pathIndex) {
 		for resource, err := range x.unread {
 			if x.slots[resource] == nil {

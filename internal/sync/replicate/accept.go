@@ -161,23 +161,13 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		n.disk.wantSync()
 	} else {
 		e = s.insert(st)
-		for _, d := range e.giveSupport() {
-			d.announceChange()
-		}
-		if e.own() {
-			s.outbox.track(e)
-		} else if s.host && !e.signer.live {
-			s.evidence.reconsider()
-		}
+		s.welcome(e, from, m.Flags&protocol.Live != 0)
 		if e.kind == item.Version {
 			if s.writes++; s.writes == 1 && !s.host && len(n.order) > manySpaces {
 				s.reroute()
 			}
 		}
-		s.blobs.cameAnew(e, from)
-		s.previews.noteStored(e, m.Flags&protocol.Live != 0)
 		s.loader.unstrand(it)
-		s.parked.arrived(e.id)
 	}
 	e.early = event.Early
 	awaited := s.asking.stored(e, from)
@@ -187,5 +177,21 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	}
 	s.spread(e, m, from)
 	e.scope.noteForErasures(e)
+	s.placeStrandedOn(e.id)
 	return e, nil
+}
+
+// welcome follows an item's entry into the index.
+func (s *space) welcome(e *entry, from *channel, live bool) {
+	for _, d := range e.giveSupport() {
+		d.announceChange()
+	}
+	if e.own() {
+		s.outbox.track(e)
+	} else if s.host && !e.signer.live {
+		s.evidence.reconsider()
+	}
+	s.blobs.cameAnew(e, from)
+	s.previews.noteStored(e, live)
+	s.parked.arrived(e.id)
 }

@@ -105,6 +105,8 @@ func (lt *Latest) Item(space authority.SpaceID, id item.ID) (*item.Item, error) 
 		return it, err
 	} else if it := lt.previewedItem(space, id); it != nil {
 		return it, nil
+	} else if it, _, err := lt.node.strandedForExport(space, id); !errors.Is(err, ErrNotFound) {
+		return it, err
 	}
 	return lt.node.Reader.Item(space, id) // It may have been stored meanwhile.
 }
@@ -115,6 +117,11 @@ func (lt *Latest) Blob(space authority.SpaceID, resource item.ResourceID, blob i
 	data, err := held()
 	if !errors.Is(err, ErrNotFound) {
 		return data, err
+	}
+	if it, blobs, err := lt.node.strandedForExport(space, blob.Item); err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, err
+	} else if len(blobs) > 0 && it.Resource == resource && int(blob.Index) < len(it.Blobs) {
+		return blobs[it.BlobOffset(int(blob.Index)):][:it.Blobs[blob.Index].Size], nil
 	}
 	found, err := lt.fetch(space, resource, blob)
 	switch {

@@ -13,6 +13,8 @@ type stateMarks struct {
 	// summarised is where in the store the latest summary is. All own items before it that it does not except are replicated.
 	summarised store.Ref
 	excepted   map[item.ID]bool
+	// unplaced has what the marks say of items that were not in the index at the start, if any was stranded.
+	unplaced map[item.ID]copies
 }
 
 // markState stores that some of this node's writes are saved, or replicated.
@@ -70,15 +72,22 @@ func (o *outbox) restoreState(tag metaTag, ref store.Ref, list []item.ID) {
 		for _, id := range list {
 			put(&m.excepted, id, true)
 		}
+		for _, st := range o.space.allStranded() {
+			if st.ref < ref && !m.excepted[st.item.ID] {
+				put(&m.unplaced, st.item.ID, onEveryHost)
+			}
+		}
 		return
 	}
+	known := onAnother
+	if tag == tagReplicated {
+		known = onEveryHost
+	}
 	for _, id := range list {
-		e := o.space.items[id] // An archived one's record says as much.
-		if e == nil {
-			continue
-		}
-		if e.copies = max(e.copies, onAnother); tag == tagReplicated {
-			e.copies = onEveryHost
+		if e := o.space.items[id]; e != nil { // An archived one's record says as much.
+			e.copies = max(e.copies, known)
+		} else if len(o.space.stranded) > 0 {
+			put(&m.unplaced, id, max(m.unplaced[id], known))
 		}
 	}
 }

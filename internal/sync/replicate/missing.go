@@ -31,6 +31,8 @@ type orphans struct {
 	reviewAt time.Time
 	// strandedAt is when to look at the items that lack one which the store has lost.
 	strandedAt time.Time
+	// strandedReviewed is set once the other peers have had their turn to supply that.
+	strandedReviewed bool
 }
 
 func (m *orphans) noteDamage(d *document) {
@@ -139,15 +141,9 @@ func (d *document) declareMissing(order item.Order, whole item.ID, ref store.Ref
 	if err != nil {
 		return err
 	}
-	raw, err := sc.s.n.cfg.Store.ReadAt(ref, 0, int(rawSize))
+	listed, err := sc.s.n.readStoredItem(whole, ref, rawSize)
 	if err != nil {
 		return err
-	}
-	listed, err := item.Parse(raw)
-	if err != nil {
-		return err
-	} else if listed.ID != whole {
-		return ErrDamaged
 	}
 	for targets := range slices.Chunk(order.Targets, item.MaxTargets) {
 		part := item.Order{Extent: item.Missing, Nonce: listed.Nonce, Targets: targets}

@@ -165,5 +165,10 @@ func (sc *scope) unsaved() (list []item.ID) {
 			list = append(list, e.id)
 		}
 	}
+	for _, st := range sc.s.unsavedStranded() {
+		if st.item.Scope == sc.id {
+			list = append(list, st.item.ID)
+		}
+	}
 	return list
 }

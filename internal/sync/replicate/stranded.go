@@ -1,6 +1,8 @@
 package replicate
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -12,7 +14,8 @@ import (
 )
 
 // A disk can lose a whole entry, and with it the record of what that version built on. The later versions are then
-// stranded. If no peer supplies the lost one, a writer links past it, to the versions that its own store had by then.
+// stranded: they are on the disk, and enter the index when the lost one is back. If no peer supplies it, a writer
+// links past it, to the versions that its own store had by then.
 // The true parents are among those or their ancestors, and they take over again if the lost version turns up.
 
 // reviewStranded waits until the other peers have had their turn to supply what is lost.
@@ -26,7 +29,7 @@ func (m *orphans) reviewStranded(s *space) {
 	if !s.due(m.strandedAt) {
 		return
 	}
-	m.strandedAt = s.wakeIn(missingAfter)
+	m.strandedAt, m.strandedReviewed = s.wakeIn(missingAfter), true
 	var waiting batches[item.ResourceID, stored]
 	for _, st := range s.allStranded() {
 		if sc := s.byScope[st.item.Scope]; st.item.Kind.OfDocument() && sc != nil && sc.held && sc.vouchLevel() == authority.Write {
@@ -105,8 +108,108 @@ func (s *space) placeStranded() {
 	for _, st := range tried {
 		if e := s.items[st.item.ID]; e != nil && e.ref == st.ref {
 			if s.compareAll(e.set(), 0); e.own() {
+				e.copies = s.outbox.marks.unplaced[e.id]
 				s.outbox.track(e)
 			}
 		}
 	}
+}
+
+// placeStrandedOn follows the arrival of an item, and puts into the index all that lacked only that. This disk may have their only copy.
+func (s *space) placeStrandedOn(arrived item.ID) {
+	if len(s.stranded) == 0 {
+		return
+	}
+	for todo := []item.ID{arrived}; len(todo) > 0; todo = todo[1:] {
+		waiting := s.stranded[todo[0]]
+		delete(s.stranded, todo[0])
+		for _, st := range waiting {
+			if missing, _ := s.lacking(st.item); s.entryOf(st.item) != nil || s.scope(st.item.Scope).condemns(st.item) {
+				s.n.disk.discard(st.ref)
+			} else if len(missing) > 0 {
+				s.stranded[missing[0]] = append(s.stranded[missing[0]], st)
+				continue
+			} else {
+				s.place(st)
+			}
+			todo = append(todo, st.item.ID)
+		}
+	}
+}
+
+// place does for a stranded item what keep does for one that has just come.
+func (s *space) place(st stored) {
+	e := s.insert(st)
+	if it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize); err != nil {
+		e.setDamaged(true)
+	} else if e.scope.everReadable {
+		e.early = e.kind == item.Version && !s.n.Budget.light && (e.bare() || s.blobs.needsBare(it))
+		s.n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: e.early})
+	}
+	if e.own() {
+		e.copies = s.outbox.marks.unplaced[e.id]
+	}
+	s.welcome(e, nil, false)
+	s.compareAll(e.set(), 0)
+	e.scope.noteForErasures(e)
+}
+
+// readStoredItem reads an item without its blobs, and checks it against its ID. It needs no entry, and may be called under the lock.
+func (n *Node) readStoredItem(id item.ID, ref store.Ref, rawSize uint32) (*item.Item, error) {
+	raw, err := n.cfg.Store.ReadAt(ref, 0, int(rawSize))
+	if err != nil {
+		return nil, err
+	}
+	it, err := item.Parse(raw)
+	if err != nil || it.ID != id {
+		return nil, errors.Join(ErrDamaged, store.ErrCorrupt)
+	}
+	return it, nil
+}
+
+// unsavedStranded returns this device's stranded versions for which it has had no receipt.
+func (s *space) unsavedStranded() []stored {
+	return slices.DeleteFunc(s.allStranded(), func(st stored) bool {
+		return st.item.Kind != item.Version || st.item.Author != s.n.self || s.outbox.marks.unplaced[st.item.ID] >= onAnother
+	})
+}
+
+// strandedForExport reads a stranded item of a lost scope, with its blobs. What it lacks will not come, and it may be unsaved work.
+func (n *Node) strandedForExport(space authority.SpaceID, id item.ID) (*item.Item, []byte, error) {
+	var found stored
+	n.lock()
+	if s := n.spaces[space]; s != nil && len(s.outbox.duties.list) > 0 {
+		for _, st := range s.allStranded() {
+			if st.item.ID == id && s.scope(st.item.Scope).exporting > 0 {
+				found = st
+			}
+		}
+	}
+	n.unlock()
+	if found.item == nil {
+		return nil, nil, fmt.Errorf("item %w", ErrNotFound)
+	}
+	body, err := n.cfg.Store.Read(found.ref)
+	if err != nil {
+		return nil, nil, err
+	}
+	it, err := item.Parse(body[:found.rawSize])
+	return it, body[found.rawSize:], err
+}
+
+// Unlisted fails with ErrDamaged if a scope has a document that no listing shows, because all its versions wait for an entry that the disk has lost.
+func (rd *Reader) Unlisted(space authority.SpaceID, scope authority.ScopeID) error {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil {
+		return nil
+	}
+	for _, st := range sc.s.allStranded() {
+		if it := st.item; it.Kind == item.Version && it.Scope == scope && n.openDocument(space, it.Resource) == nil && !sc.condemns(it) && !sc.s.blobs.orphans.strandedReviewed {
+			return fmt.Errorf("the document %s cannot be read: %w", it.Resource, ErrDamaged)
+		}
+	}
+	return nil
 }

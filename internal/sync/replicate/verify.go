@@ -49,7 +49,7 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	defer cancel()
 	_ = n.wait(patience, func() (*broadcast, error) {
 		damaged = slices.DeleteFunc(damaged, func(e *entry) bool { return !e.damaged })
-		if report.Repaired = report.Damaged - lost - len(damaged); len(damaged) == 0 {
+		if report.Repaired = report.Damaged - lost - len(damaged); len(damaged) == 0 || n.cfg.NeverWait {
 			return nil, nil
 		}
 		return &n.progress, nil
