@@ -43,7 +43,7 @@ func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting
 	case out.Confirmed || w.NoWait:
 		return out, nil
 	}
-	short := "no other device has erased it"
+	short := "the space has no hosts, so every device of its owners must have seen it, and another device must have erased it"
 	if out.Hosts > 0 {
 		done := len(slices.DeleteFunc(slices.Clone(out.Done), func(h schema.Holder) bool { return !h.Host }))
 		short = fmt.Sprintf("%d of the space's %d hosts have erased it, and it needs more than half", done, out.Hosts)

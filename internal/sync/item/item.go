@@ -39,6 +39,8 @@ const (
 	Erased
 	// Refusal says that its author, who is a host or their signer, will never be the first to carry out some erasures.
 	Refusal
+	// Consent says that its author, an owner's device in a space without hosts, knows no reason against some erasures.
+	Consent
 )
 
 // Level returns the level that an author needs to write this kind of item.
@@ -46,7 +48,7 @@ func (k Kind) Level() authority.Level {
 	switch k {
 	case Version, Part, Erasure:
 		return authority.Write
-	case Vouch, Erased, Refusal, Salvage: // A salvage is by a host or a writer.
+	case Vouch, Erased, Refusal, Consent, Salvage: // A salvage is by a host or a writer.
 		return authority.Hold
 	default:
 		return authority.Read
@@ -67,7 +69,7 @@ func (k Kind) OfKeys() bool { return k == Epoch || k == Envelope || k == Note }
 func (k Kind) Essential() bool { return k == Vouch || k == Erasure || k.Answers() }
 
 // Answers reports whether items of this kind say what their author has done about some erasures.
-func (k Kind) Answers() bool { return k == Erased || k == Refusal }
+func (k Kind) Answers() bool { return k == Erased || k == Refusal || k == Consent }
 
 // ErrMalformed is wrapped by every refusal of an item's bytes.
 var ErrMalformed = errors.New("malformed item")
@@ -167,7 +169,7 @@ func (b *Body) check() error {
 	keyed := !public && (b.Kind == Version || b.Kind == Note || b.Kind == Envelope)
 	var problem string
 	switch {
-	case b.Kind < Version || b.Kind > Refusal:
+	case b.Kind < Version || b.Kind > Consent:
 		problem = "unknown kind"
 	case public && b.Kind.OfKeys():
 		problem = "the public scope has no keys or notes"

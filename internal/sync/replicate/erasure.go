@@ -18,7 +18,7 @@ import (
 //  1. a live host reports that it has carried it out; or
 //  2. this node is a host, a majority of the hosts have given it their records since the erasure came,
 //     and it is still backed: by its signer, or by an admin who reports it carried out; or
-//  3. the space has no hosts, and it is backed.
+//  3. the space has no hosts, it is backed, and the owners' devices agree, as consent.go says.
 //
 // Two majorities overlap, so under rule 2 an erasure that comes after its signer's cut was confirmed
 // does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved,
@@ -86,8 +86,8 @@ type erasures struct {
 	// reports are the Erased items in memory, by the erasures that they name, and reported has those.
 	reports  map[item.ID][]*entry
 	reported map[*entry][]item.ID
-	// refusals are the devices that have signed a Refusal of each erasure.
-	refusals map[item.ID][]identity.DeviceID
+	// refusals and consents are the devices that have signed one for each erasure.
+	refusals, consents map[item.ID][]identity.DeviceID
 	// whole are the orders for the whole scope that are hidden or in force.
 	whole []*order
 	// limbo has the items that have left the index, and are still on disk.
@@ -134,6 +134,10 @@ func (x *erasures) index(e *entry, it *item.Item) {
 			put(&x.refusals, id, append(x.refusals[id], it.Author))
 		}
 		sc.s.n.stepped.fire()
+	case item.Consent:
+		for _, id := range it.Needs {
+			put(&x.consents, id, append(x.consents[id], it.Author))
+		}
 	}
 	x.retry.start(sc.s, 0)
 }
@@ -265,7 +269,7 @@ func (o *order) inForce() bool {
 	}
 	voters := s.pending.voters()
 	if voters.Len() == 0 { // 3
-		return true
+		return o.agreedByOwners()
 	}
 	if !s.host || !s.witnessed || s.fresh.Paused() {
 		return false
@@ -292,6 +296,7 @@ func (o *order) passedOver() bool {
 	case len(o.Targets) == 0:
 	case s.n.reached(o.decidedBy):
 		return true
+	case s.hostless():
 	case s.standing.told.state != freshness.Current || !o.entry.saved() || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
 		o.decidedBy = time.Time{}
 	case o.decidedBy.IsZero():
@@ -323,7 +328,7 @@ func (o *order) advance() {
 		o.doc.announce(SalvageWanted, nil)
 	}
 	if o.stage < enacted && o.Extent != item.Missing {
-		switch wanted := o.entry.own() && !o.opposed() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
+		switch wanted := (o.entry.own() || o.hidesForOwners()) && !o.opposed() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
 		case o.inForce():
 			if o.mark(tagEnacted) {
 				o.take(enacted)
@@ -548,7 +553,7 @@ func (o *order) owesReport() bool {
 	if o.reportedBy(func(e *entry) bool { return e.own() && e.signerHas(authority.Hold, s.graph.Heads()) }) {
 		return false
 	}
-	if s.host || o.Extent != item.Thinned && s.reportsErasures() {
+	if s.judges() || o.Extent != item.Thinned && s.reportsErasures() {
 		return true
 	}
 	return s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin && !o.reportedBy(byLiveHost) && !o.signerLive() && !o.reportedBy(byLiveAdmin)
@@ -603,7 +608,8 @@ func (sc *scope) tickErasures() {
 		return
 	}
 	sc.advanceErasures()
-	sc.refuseOwed()
+	sc.answerOwed(item.Refusal, (*order).owesRefusal)
+	sc.answerOwed(item.Consent, (*order).owesConsent)
 	var done []item.ID
 	for _, o := range x.open {
 		if o.stage == destroyed && o.owesReport() {

@@ -243,7 +243,7 @@ func (s *space) insert(st stored) *entry {
 	case item.Vouch:
 		e.links = s.entries(it.Needs)
 		e.awaitVouched(it.Needs)
-	case item.Erasure, item.Erased, item.Refusal:
+	case item.Erasure, item.Erased, item.Refusal, item.Consent:
 		sc.erasures.index(e, it)
 	case item.Envelope:
 		key := address{s.items[it.Epoch], it.To}

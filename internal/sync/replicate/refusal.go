@@ -14,6 +14,7 @@ import (
 //  2. a host that finds that a writer's order overreaches;
 //  3. a host that holds the refusal of either.
 //
+// Where there are no hosts, the owners' devices sign in their place.
 // Any one host can bring an erasure into force, so it is refused only once every host since has signed. Until then it is pending.
 // Nobody waits for a thinning, and its targets are superseded whenever it is carried out, so it gets no refusals.
 
@@ -44,6 +45,9 @@ func (o *order) refused() bool {
 func (o *order) judges() []identity.DeviceID {
 	s := o.entry.scope.s
 	hosts := s.pending.voters().All()
+	if s.hostless() {
+		hosts = o.entry.scope.ownersDevices()
+	}
 	for _, t := range s.voting.past.terms {
 		if !s.graph.Covers(o.heads, t.EndedBy) {
 			hosts = append(hosts, t.Hosts...)
@@ -54,18 +58,18 @@ func (o *order) judges() []identity.DeviceID {
 
 func (o *order) owesRefusal() bool {
 	s := o.entry.scope.s
-	return o.Extent != item.Thinned && o.Extent != item.Missing && !o.refusedBy(s.n.self) && (o.entry.own() || s.host && o.opposed()) && o.dormant()
+	return o.Extent != item.Thinned && o.Extent != item.Missing && !o.refusedBy(s.n.self) && (o.entry.own() || s.judges() && o.opposed()) && o.dormant()
 }
 
-// refuseOwed signs the refusals that this node owes. Their orders stay open, so a failure is tried again.
-func (sc *scope) refuseOwed() {
+// answerOwed signs the refusals or the consents that this node owes. Their orders stay open, so a failure is tried again.
+func (sc *scope) answerOwed(kind item.Kind, owes func(*order) bool) {
 	var owed []item.ID
 	for _, o := range sc.erasures.open {
-		if o.owesRefusal() {
+		if owes(o) {
 			owed = append(owed, o.entry.id)
 		}
 	}
-	if len(owed) > 0 && sc.answer(item.Refusal, owed) == nil {
+	if len(owed) > 0 && sc.answer(kind, owed) == nil {
 		sc.s.n.disk.wantSync()
 	}
 }

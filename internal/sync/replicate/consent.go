@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// In a space without hosts, the owners' devices decide about an erasure. Any one of them may be alone in knowing that its signer
+// has been removed, so it is carried out only once each has agreed. From the first one's word until the last one's, it only hides.
+// Their word is an item, so they need never be online together. A thinning takes only superseded saves, and one device is enough.
+
+// ownersDevices returns those that hold the scope.
+func (sc *scope) ownersDevices() []identity.DeviceID {
+	s := sc.s
+	return slices.DeleteFunc(slices.Clone(s.graph.Members()), func(d identity.DeviceID) bool { return !s.graph.IsOwner(d) || !s.holds(d, sc) })
+}
+
+func (s *space) hostless() bool { return s.pending.voters().Len() == 0 }
+
+// judges reports whether other peers act on this node's word about an erasure, or about the work of a writer who was cut.
+func (s *space) judges() bool { return s.host || s.hostless() && s.graph.IsOwner(s.n.self) }
+
+func byOwner(report *entry) bool { return report.scope.s.graph.IsOwner(report.signer.device) }
+
+func (o *order) agreedBy(device identity.DeviceID) bool {
+	return device == o.entry.signer.device || slices.Contains(o.entry.scope.erasures.consents[o.entry.id], device)
+}
+
+// agreedByOwners reports whether all the owners' devices agree to an order that this node finds backed.
+func (o *order) agreedByOwners() bool {
+	sc := o.entry.scope
+	all := sc.ownersDevices()
+	silent := slices.DeleteFunc(slices.Clone(all), func(d identity.DeviceID) bool { return d == sc.s.n.self || o.agreedBy(d) })
+	return o.reportedBy(byOwner) || len(silent) == 0 || o.Extent == item.Thinned && len(silent) < len(all)
+}
+
+// hidesForOwners reports whether another device's order puts its targets out of sight here, while some owner's device has yet to agree.
+func (o *order) hidesForOwners() bool {
+	sc := o.entry.scope
+	return sc.s.hostless() && slices.ContainsFunc(sc.ownersDevices(), o.agreedBy)
+}
+
+func (o *order) owesConsent() bool {
+	s := o.entry.scope.s
+	return !s.host && s.judges() && o.stage < enacted && o.Extent != item.Thinned && o.Extent != item.Missing &&
+		!o.agreedBy(s.n.self) && o.backed() && !o.opposed()
+}
