@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/reach"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -55,14 +56,13 @@ func (a *Absentees) Seek(ctx context.Context) {
 
 func (s *Service) absenteesOf(space authority.SpaceID) (list []absentee) {
 	introduced, seen := s.Catalog.MembersOf(space), map[identity.PersonID]bool{s.Device.Person(): true, {}: true}
-	came := func(chain identity.Chain) bool { _, spoke := introduced[chain.Device()]; return spoke }
 	_ = s.Node.Graph(space, func(g *authority.Graph) {
 		if g.Membership(s.Device.ID()) != authority.Member {
 			return
 		}
 		for _, grant := range g.Grants() {
 			if person := grant.To.Person; grant.By == s.Device.Person() && grant.EndedBy == nil && grant.Level >= authority.Read && !seen[person] {
-				if seen[person] = true; !slices.ContainsFunc(g.Devices(person), came) {
+				if seen[person] = true; !catalog.HasCome(g, introduced, person) {
 					list = append(list, absentee{space, person})
 				}
 			}

@@ -109,6 +109,14 @@ func (c *Catalog) ScopeNames(space authority.SpaceID) map[authority.ScopeID]stri
 	return c.catalogEntry(space).names()
 }
 
+// HasCome reports whether any device of a person is among those that [Catalog.MembersOf] returned.
+func HasCome(g *authority.Graph, introduced map[identity.DeviceID]note.Member, person identity.PersonID) bool {
+	return slices.ContainsFunc(g.Devices(person), func(chain identity.Chain) bool {
+		_, spoke := introduced[chain.Device()]
+		return spoke
+	})
+}
+
 // MembersOf returns what the devices of a space have said of themselves.
 func (c *Catalog) MembersOf(space authority.SpaceID) map[identity.DeviceID]note.Member {
 	return c.catalogEntry(space).members()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -28,6 +29,11 @@ func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeou
 	if !leaves {
 		return nil
 	}
+	accepted := func() bool { return s.hasAnyCome(space, p.record.Owners()) }
+	if s.Life.Poll(ctx, min(cmp.Or(timeout, arrivalPatience), arrivalPatience), accepted); !accepted() {
+		return schema.Errorf(schema.CodeUnavailable, "nothing was changed: your successor has not accepted the space yet, so nobody might be left with it").
+			WithHint("have them accept its notice or join by its link, and try again")
+	}
 	bequests, err := s.Vault.Bequeath(space, p.record.Owners())
 	bounded, cancel := s.Life.Bound(ctx, cmp.Or(timeout, schema.DefaultTimeout))
 	defer cancel()
@@ -43,6 +49,17 @@ func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeou
 			WithHint("try again when `harborline status` shows the space in sync; in a space without hosts, your successor has to be online")
 	}
 	return nil
+}
+
+// arrivalPatience is how long a hand-over waits for a successor who has only just been let in.
+const arrivalPatience = 10 * time.Second
+
+func (s *Service) hasAnyCome(space authority.SpaceID, people []identity.PersonID) (some bool) {
+	introduced := s.Catalog.MembersOf(space)
+	_ = s.Node.Graph(space, func(g *authority.Graph) { // Without the space, nobody has.
+		some = slices.ContainsFunc(people, func(person identity.PersonID) bool { return catalog.HasCome(g, introduced, person) })
+	})
+	return some
 }
 
 // describeLosses fills in what nobody could open once some owners are out.
