@@ -221,6 +221,8 @@ func (g *Graph) describe(x *grant) Grant {
 	}
 	if c := g.endOf(x).first; c != nil {
 		described.EndedBy = new(c.describe())
+	} else if !x.live() && g.trial == nil {
+		described.EndedBy = &Cut{} // by its last day, in [Graph.On]
 	} else if !x.live() {
 		described.EndedBy = new(g.trial.cuts[0].describe()) // only a cut on trial kills unfiled
 	}

@@ -37,7 +37,11 @@ func (e Explanation) Text(n Names) string {
 	}
 	if len(e.Ended) > 0 {
 		last := e.Ended[len(e.Ended)-1]
-		text += fmt.Sprintf(" %s, but %s.", last.Text(n), last.EndedBy.Text(n))
+		end := "the last day has passed"
+		if last.EndedBy.ID != (RecordID{}) {
+			end = last.EndedBy.Text(n)
+		}
+		text += fmt.Sprintf(" %s, but %s.", last.Text(n), end)
 	}
 	return text
 }

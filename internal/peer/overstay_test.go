@@ -30,6 +30,12 @@ func TestWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay(t *testing.T
 	time.Sleep(time.Until(end.Add(time.Second)))
 	must(ben.Start().ImportRecords(ctx, &terms))(t)
 	ben.Write("desk:after", "too late", client.Local)
+	if answer := must(ben.Can(ctx, yan.Self.Card, client.Read, "desk"))(t); answer.Allowed {
+		t.Errorf("after the last day: %s", answer.Why)
+	}
+	if who := must(ben.Who(ctx, "desk"))(t); len(who) != 2 {
+		t.Errorf("after the last day: %+v", who)
+	}
 
 	// Ben still takes what Yan sends, which shows that the two have met.
 	yan.Start().Write("desk:draft", "from Yan", client.Local)

@@ -10,4 +10,4 @@
 
 **Test.** `TestWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay`.
 
-**Cost.** Until someone signs the revoke, such a person gets nothing from that device in any scope of the space, and `can` still says yes. The same holds for the members of a group whose grant is due (`TestAGroupsMembersOverstayItsLastDay`).
+**Cost.** Until someone signs the revoke, such a person gets nothing from that device in any scope of the space. `can`, `who` and `who --on` first went by the revoke, and now by the last day, through `Graph.On`. The same holds for the members of a group whose grant is due (`TestAGroupsMembersOverstayItsLastDay`).

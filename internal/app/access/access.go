@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
@@ -67,6 +68,8 @@ func answer[T any](ctx context.Context, s *Service, scope vault.Scope, ask func(
 	return out, s.Node.Seen(ctx)
 }
 
+func today() authority.EndDate { return authority.EndDate(time.Now().Unix()) }
+
 // Can says whether a person has a level on target, which is SCOPE or SCOPE:PATH, and why.
 func (s *Service) Can(ctx context.Context, who string, level schema.Level, target string) (schema.Answer, error) {
 	wanted, err := input.ParseLevel(level)
@@ -93,11 +96,15 @@ func (s *Service) Can(ctx context.Context, who string, level schema.Level, targe
 	names, certain := s.Names.In(scope.Space), false
 	out, err := answer(ctx, s, scope, func(g *authority.Graph) schema.Answer {
 		var why authority.Explanation
-		if view := s.Catalog.ViewOf(g); self {
-			why, certain = view.WhySelf(g, person, scope.ID, wanted), true
-		} else if !view.Closed(scope.ID) {
-			why, certain = view.Why(g, person, scope.ID, wanted)
+		view := s.Catalog.ViewOf(g)
+		explain := func() {
+			if self {
+				why, certain = view.WhySelf(g, person, scope.ID, wanted), true
+			} else if !view.Closed(scope.ID) {
+				why, certain = view.Why(g, person, scope.ID, wanted)
+			}
 		}
+		g.On(today(), explain)
 		return schema.Answer{
 			Allowed: why.Allowed, Why: why.Text(describe.Words(names)), Rules: g.Rules(), Heads: describe.IDs(g.Heads()), Level: describe.Level(why.Level), Freshness: fresh,
 		}
@@ -194,10 +201,14 @@ func askRoster[T any](ctx context.Context, s *Service, target string, ask func(r
 }
 
 func (r roster) access() []schema.Access {
-	who, level := r.view.Who(r.g, r.scope), r.view.Unlisted(r.g, r.scope)
-	if r.guestGroup != nil { // Whoever reads the original reads what is written in the copy.
-		who, level = r.view.WhoOfEither(r.g, r.scope, r.guestGroup.Team.ID)
-	}
+	var who []authority.Access
+	var level authority.Level
+	r.g.On(today(), func() {
+		who, level = r.view.Who(r.g, r.scope), r.view.Unlisted(r.g, r.scope)
+		if r.guestGroup != nil { // Whoever reads the original reads what is written in the copy.
+			who, level = r.view.WhoOfEither(r.g, r.scope, r.guestGroup.Team.ID)
+		}
+	})
 	out := describe.Access(who, r.names)
 	if r.guestGroup != nil && r.guestGroup.OtherGuests > 0 {
 		out = append(out, schema.Access{
@@ -214,7 +225,9 @@ func (r roster) access() []schema.Access {
 
 func (r roster) inGroups() []schema.Access {
 	out := []schema.Access{}
-	for _, guest := range r.view.Guests(r.g, r.scope) {
+	var guests []visible.Guest
+	r.g.On(today(), func() { guests = r.view.Guests(r.g, r.scope) })
+	for _, guest := range guests {
 		person := guest.Person.String()
 		access := schema.Access{Person: person, Name: r.names[person], Level: schema.None, Groups: describeHoldings(guest.Groups, r.names)}
 		var groups []string

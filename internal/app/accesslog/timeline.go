@@ -72,9 +72,11 @@ func (line timeline) readers(scopes []authority.ScopeID, from, until int64) (who
 	}
 	best := map[identity.PersonID]authority.Access{}
 	now := func() (readers []authority.Access) {
-		for _, scope := range scopes {
-			readers = append(readers, g.Who(scope)...)
-		}
+		g.On(authority.EndDate(max(from, 0)), func() {
+			for _, scope := range scopes {
+				readers = append(readers, g.Who(scope)...)
+			}
+		})
 		return readers
 	}
 	count := func(readers []authority.Access) {

@@ -68,6 +68,16 @@ func (s *story) wantReaders(from, until int64, wantCertain bool, want ...string)
 	}
 }
 
+func TestNobodyIsListedAfterTheirLastDay(t *testing.T) {
+	s, person := newStory(t), identity.NewRecovery().Person()
+	s.people[person] = "freelancer"
+	r, err := s.graph.Grant(s.owner, authority.Terms{To: authority.Audience{Person: person}, Scope: s.graph.Space().Root(), Level: authority.Read, Until: 20})
+	s.revoke(25, s.add(10, r, err)) // a host revokes it a little later
+	s.wantReaders(19, 20, true, "freelancer")
+	s.wantReaders(20, 22, true)
+	s.wantReaders(20, 40, true)
+}
+
 func TestEveryoneWhoCouldReadAtAnyMomentOfThePeriodIsListed(t *testing.T) {
 	s := newStory(t)
 	early := s.grant(10, "early")
