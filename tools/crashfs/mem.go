@@ -147,7 +147,10 @@ func (m *Mem) Rot(name string, off int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	node := m.names[filepath.Clean(name)]
-	if node == nil || off < 0 || off >= min(len(node.cache), len(node.disk)) {
+	if node == nil {
+		return false
+	}
+	if node.diverge(); off < 0 || off >= min(len(node.cache), len(node.disk)) {
 		return false
 	}
 	node.cache[off] ^= 0xff
@@ -173,8 +176,8 @@ func (m *Mem) Copy() *Mem {
 	backup := New(m.rng.Uint64())
 	backup.inodes = m.inodes
 	for _, name := range slices.Sorted(maps.Keys(m.names)) {
-		node, content := backup.newInode(), m.names[name].cache
-		node.cache, node.disk = slices.Clone(content), slices.Clone(content)
+		node := backup.newInode()
+		node.replace(m.names[name].cache)
 		backup.names[name], backup.durable[name] = node, node
 	}
 	return backup
@@ -205,7 +208,7 @@ func (m *Mem) Restore(backup *Mem) {
 			node = m.newInode()
 		}
 		node.replaced++
-		node.cache, node.disk = slices.Clone(files[name]), slices.Clone(files[name])
+		node.replace(files[name])
 		m.names[name], m.durable[name] = node, node
 	}
 }

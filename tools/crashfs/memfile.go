@@ -19,10 +19,24 @@ type inode struct {
 	replaced uint64
 	number   uint64
 	cache    []byte
+	// disk is nil while the file has only been appended to. The first synced bytes of cache then stand for it, which halves a simulation's memory.
 	disk     []byte
+	synced   int
 	dirty    map[int]bool // sectors of cache that are due to be written
 	failures int          // of Sync
 	locked   bool
+}
+
+// diverge gives the disk a copy of its own, before it and the cache come to differ.
+func (n *inode) diverge() {
+	if n.disk == nil {
+		n.disk = append([]byte{}, n.cache[:n.synced]...)
+	}
+}
+
+// replace gives the file other content, all of it synced.
+func (n *inode) replace(content []byte) {
+	n.cache, n.disk, n.synced = slices.Clone(content), nil, len(content)
 }
 
 func setLength(b []byte, n int) []byte {
@@ -33,6 +47,9 @@ func setLength(b []byte, n int) []byte {
 }
 
 func (n *inode) write(p []byte, off int) {
+	if off < n.synced {
+		n.diverge()
+	}
 	n.cache = setLength(n.cache, max(len(n.cache), off+len(p)))
 	copy(n.cache[off:], p)
 	n.soil(off, off+len(p))
@@ -57,12 +74,13 @@ func (n *inode) persist(length int, survives func() bool) {
 }
 
 func (n *inode) crash(rng *rand.Rand, survives func() bool) {
+	n.diverge()
 	length := len(n.cache)
 	if !survives() {
 		length = len(n.disk) + rng.IntN(max(length-len(n.disk), 0)+1)
 	}
 	n.persist(length, survives)
-	n.cache = slices.Clone(n.disk)
+	n.replace(n.disk)
 }
 
 type memFile struct {
@@ -129,6 +147,9 @@ func (f *memFile) Truncate(size int64) error {
 		if err := f.mem.strike(Truncate, f.name); err != nil {
 			return err
 		}
+		if int(size) < f.node.synced {
+			f.node.diverge()
+		}
 		f.node.soil(int(size), len(f.node.cache))
 		f.node.cache = setLength(f.node.cache, int(size))
 		return nil
@@ -141,9 +162,13 @@ func (f *memFile) Sync() error {
 		switch {
 		case err != nil:
 			f.node.failures++
+			f.node.diverge()
 			clear(f.node.dirty)
 		case f.failuresSeen != f.node.failures:
 			err = pathError(Sync, f.name, syscall.EIO)
+		case f.node.disk == nil:
+			f.node.synced = len(f.node.cache)
+			clear(f.node.dirty)
 		default:
 			f.node.persist(len(f.node.cache), func() bool { return true })
 		}
