@@ -130,6 +130,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Faults that load runs showed](faults-under-load.md) | Wrongly current answers in a simulated burst went from 7 of 40 seeds to 0 of 60 |
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
+| [Benchmarks of delivery in the simulation](delivery-benchmarks.md) | A slow start, burst, heal or flood of grants replays exactly, in under a minute on one core |
 
 ## Bugs
 
