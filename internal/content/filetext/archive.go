@@ -9,6 +9,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -21,11 +23,15 @@ func (e *extraction) readZIP(file []byte) error {
 		_, err := fs.Stat(archive, name)
 		return err == nil
 	}
+	roles := e.roles(archive)
+	hasA := func(role string) bool {
+		return has("_rels/.rels") && slices.Contains(slices.Collect(maps.Values(roles)), role)
+	}
 	switch {
-	case has("xl/workbook.xml"):
-		return errors.Join(e.readWorkbook(file), e.readOffice(archive))
-	case has("word/document.xml"), has("ppt/presentation.xml"), has("content.xml") && has("mimetype"):
-		return e.readOffice(archive)
+	case has("xl/workbook.xml"), hasA("worksheet"):
+		return errors.Join(e.readWorkbook(file), e.readOffice(archive, roles))
+	case hasA("officeDocument"), has("word/document.xml"), has("ppt/presentation.xml"), has("content.xml") && has("mimetype"):
+		return e.readOffice(archive, roles)
 	}
 	for _, member := range archive.File {
 		if !member.FileInfo().IsDir() && !strings.HasPrefix(member.Name, "__MACOSX/") {

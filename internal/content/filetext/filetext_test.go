@@ -60,7 +60,7 @@ var examples = map[string]struct {
 	file string
 	want Text
 }{
-	"Word":                           {word, Text{Words: "Dredging bids Check this A note"}},
+	"Word":                           {word, Text{Words: "Dredging bids Struck out: secret Check this A note"}},
 	"OpenDocument":                   {zipped("mimetype", "", "content.xml", "<o><h>Tide</h><p>tables<note><note-citation>1</note-citation><p>here</p></note></p></o>"), Text{Words: "Tide tables here"}},
 	"UTF-16":                         {"\xff\xfeA\x01\xf3\x00d\x00z\x01", Text{Words: "Łódź"}},
 	"UTF-16, big":                    {"\xfe\xff\x01A\x00\xf3\x00d\x01z", Text{Words: "Łódź"}},
@@ -79,7 +79,7 @@ var examples = map[string]struct {
 		Text{Words: "Tides Port board Confidential"},
 	},
 	"a web page": {"<!DOCTYPE html><script>hidden</script><p>Tide<br>t<i>able</i>s &amp; more", Text{Words: "Tide tables & more"}},
-	"mail":       {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Check this A note"}},
+	"mail":       {letter, Text{Words: "From: Łódź <a@example.org> мир bids.docx Dredging bids Struck out: secret Check this A note"}},
 	"a mailbox":  {posted + posted, Text{Words: strings.TrimSpace(strings.Repeat("Message-Id: <1@example.org> Subject: Tides Low ", 2))}},
 	"a memo":     {"Received: Monday\nFrom the clerk, by hand", Text{Words: "Received: Monday From the clerk, by hand"}},
 	"archives":   {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},

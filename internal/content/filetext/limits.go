@@ -19,6 +19,8 @@ const (
 	// A process begins no further file after batchTime, or once it has batchText to answer with.
 	batchTime = 10 * time.Second
 	batchText = 16 << 20
+	// maxStamp is the most characters on a scan that are taken for a stamp, and not for all its words.
+	maxStamp = 400
 	// maxFileTime bounds the reading of one file, and maxMemory the process.
 	maxFileTime = 45 * time.Second
 	maxMemory   = 2 << 30

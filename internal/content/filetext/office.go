@@ -21,6 +21,9 @@ var wordyParts = []*regexp.Regexp{
 	regexp.MustCompile(`^(word/(footnotes|endnotes|comments|header\d*|footer\d*)|ppt/(notesSlides|comments)/[^/]+|(word|ppt|xl)/(diagrams/data|charts/chart|drawings/drawing)\d+|styles|[^/]+/content)\.xml$`),
 }
 
+// wordyRoles are the same parts by their roles, whatever their names.
+var wordyRoles = [][]string{{"officeDocument", "slide"}, strings.Fields("footnotes endnotes comments threadedComment header footer notesSlide diagramData chart drawing glossaryDocument")}
+
 var (
 	// embeddedPart matches the whole files that an office file may hold.
 	embeddedPart = regexp.MustCompile(`(?i)^((word|ppt|xl)/embeddings/.|word/afchunk|Object \d+$)`)
@@ -33,28 +36,29 @@ var (
 	groupedNumber = regexp.MustCompile(`\d{1,3}(,\d{3})+`)
 )
 
-func (e *extraction) readOffice(archive *zip.Reader) error {
+func (e *extraction) readOffice(archive *zip.Reader, roles map[string]string) error {
 	parts := slices.SortedFunc(slices.Values(archive.File), func(a, b *zip.File) int { // slide9 before slide10
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	if slices.ContainsFunc(parts, e.listsEncryption) {
 		return gapError(Password)
 	}
-	for _, wanted := range wordyParts {
+	role := func(part *zip.File) string { return roles[strings.ToLower(part.Name)] }
+	for i, wanted := range wordyParts {
 		for _, part := range parts {
-			if wanted.MatchString(part.Name) {
-				e.zipped("", part, (*extraction).readParagraphs)
+			if wanted.MatchString(part.Name) || slices.Contains(wordyRoles[i], role(part)) && !strings.HasPrefix(part.Name, "xl/comments") { // Those come with their sheets.
+				e.zipped("", part, asXML((*extraction).readParagraphs))
 			}
 		}
 	}
 	for _, part := range parts {
 		switch {
-		case embeddedPart.MatchString(part.Name):
+		case embeddedPart.MatchString(part.Name), role(part) == "aFChunk", role(part) == "package", role(part) == "oleObject":
 			e.zipped(path.Base(part.Name), part, (*extraction).read)
-		case sheetPart.MatchString(part.Name):
-			e.zipped("", part, (*extraction).readMargins)
-		case backdropPart.MatchString(part.Name):
-			e.zipped("", part, (*extraction).readBackdrop)
+		case sheetPart.MatchString(part.Name), role(part) == "worksheet":
+			e.zipped("", part, asXML((*extraction).readMargins))
+		case backdropPart.MatchString(part.Name), role(part) == "slideMaster", role(part) == "slideLayout":
+			e.zipped("", part, asXML((*extraction).readBackdrop))
 		}
 	}
 	return nil
@@ -62,7 +66,7 @@ func (e *extraction) readOffice(archive *zip.Reader) error {
 
 // readBackdrop reads the shapes of a master or a layout, but for its placeholders, whose prompts no slide shows.
 func (e *extraction) readBackdrop(part []byte) error {
-	decoder := xml.NewDecoder(bytes.NewReader(part))
+	decoder := newDecoder(part)
 	for {
 		from := decoder.InputOffset()
 		token, err := decoder.Token()
@@ -108,36 +112,49 @@ func (e *extraction) listsEncryption(part *zip.File) (lists bool) {
 
 // readParagraphs reads one XML part. The formats use the same names for little, but none of them for different things.
 func (e *extraction) readParagraphs(part []byte) error {
-	decoder := xml.NewDecoder(bytes.NewReader(part))
-	for depth := 0; ; {
+	decoder := newDecoder(part)
+	// Words that a tracked change took out come last, so that they break none that stayed.
+	var struck strings.Builder
+	for depth, striking := 0, false; ; {
 		token, err := decoder.Token()
 		switch t := token.(type) {
 		case xml.StartElement:
 			switch t.Name.Local {
 			case "p", "h", "text", "v": // The last two are a comment on a slide and a label of a chart.
 				depth++
+			case "delText", "tracked-changes":
+				striking = true
 			case "noBreakHyphen":
 				err = e.write("-")
 			case "s", "tab", "ptab", "br", "cr", "sym", "line-break", "note", "annotation", "txbxContent":
 				err = e.write(" ")
-			// Field codes, deleted words, layout, second copies, and what OpenDocument puts before a note's words.
-			case "instrText", "delText", "moveFrom", "tracked-changes", "pPr", "positionH", "positionV", "Fallback", "note-citation", "creator", "creator-initials", "binary-data":
+			// Field codes, layout, second copies, and what OpenDocument puts before a note's words.
+			case "instrText", "moveFrom", "change-info", "pPr", "positionH", "positionV", "Fallback", "note-citation", "creator", "creator-initials", "binary-data":
 				err = decoder.Skip()
 			}
 		case xml.EndElement:
-			if name := t.Name.Local; name == "p" || name == "h" || name == "text" || name == "v" {
+			if name := t.Name.Local; name == "delText" || name == "tracked-changes" {
+				striking = false
+			} else if name == "del" || striking && name == "p" {
+				struck.WriteByte(' ')
+			} else if name == "p" || name == "h" || name == "text" || name == "v" {
 				if depth--; !strings.HasSuffix(e.words.String(), "\n\n") {
 					err = e.write("\n\n")
 				}
 			}
 		case xml.CharData:
-			if depth > 0 {
+			if striking {
+				struck.Write(t)
+			} else if depth > 0 {
 				err = e.write(string(t))
 			}
 		}
-		if errors.Is(err, io.EOF) {
+		switch ended := errors.Is(err, io.EOF); {
+		case ended && strings.TrimSpace(struck.String()) != "":
+			return e.write("Struck out: " + struck.String() + "\n\n")
+		case ended:
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 
@@ -30,6 +31,9 @@ func (e *extraction) readPage(file []byte) error {
 		case token.Type == html.TextToken && !hidden:
 			err = e.write(token.Data)
 		case token.Type == html.StartTagToken || token.Type == html.EndTagToken || token.Type == html.SelfClosingTagToken:
+			if token.Type == html.SelfClosingTagToken { // In XHTML, <title/> holds nothing.
+				page.NextIsNotRawText()
+			}
 			hidden = token.Type == html.StartTagToken && (token.Data == "script" || token.Data == "style")
 			if !slices.Contains(inlineTags, token.Data) {
 				err = e.write("\n")
@@ -52,6 +56,9 @@ func (e *extraction) readPDF(content []byte) error {
 		if strings.TrimSpace(text) != "" {
 			if err := e.write(text + "\n\n"); err != nil {
 				return err
+			}
+			if utf8.RuneCountInString(text) <= maxStamp && file.IsMostlyPicture(i) {
+				err = gapError(NoText)
 			}
 		} else if err == nil && !file.IsBlank(i) {
 			err = gapError(NoText)

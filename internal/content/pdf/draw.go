@@ -12,6 +12,7 @@ import (
 
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/responses"
 
 	"harborline/internal/base/sandbox"
 )
@@ -73,11 +74,15 @@ func draw(input []byte, out io.Writer) error {
 	return json.NewEncoder(out).Encode(drawAnswer{Drawing: drawing})
 }
 
-func (f *File) picture(index int) []byte {
-	drawn, err := f.engine.RenderPageInPixels(&requests.RenderPageInPixels{
+func (f *File) render(index int) (*responses.RenderPageInPixels, error) {
+	return f.engine.RenderPageInPixels(&requests.RenderPageInPixels{
 		Page: f.page(index), Width: pageWidth, Height: pageHeight,
 		RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT, RenderForm: true, Document: &f.document,
 	})
+}
+
+func (f *File) picture(index int) []byte {
+	drawn, err := f.render(index)
 	if err != nil {
 		return nil
 	}

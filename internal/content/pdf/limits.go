@@ -14,6 +14,9 @@ const (
 	// A page is drawn to fit pageWidth by pageHeight pixels.
 	pageWidth, pageHeight = 1400, 2800
 	pageQuality           = 88
+	// searchTime bounds the search for words that do not show. A letter shows if it is minLetter pixels long, and its shades differ by minContrast.
+	searchTime             = 40 * time.Second
+	minLetter, minContrast = 4, 32
 	// maxTime, maxMemory and maxDrawn bound that process and its answer.
 	maxTime   = time.Minute
 	maxMemory = 2 << 30
