@@ -70,3 +70,12 @@ an iPhone's HEIC in libheif. Of 35 office files drawn by LibreOffice before and 
 - `bytes.TrimLeft` with `"\xff"` trims every byte that is not UTF-8, which made any such bytes count as padding.
 - Calling every web page `unchecked` held back plain pages that had been published without a question. HTML is now read.
 - Colour profiles looked like part of the picture. A screenshot's profile names the monitor, so they are read too.
+
+## Words that are on a page and do not show
+
+A model tester published a Word file with a name in white text, under a black highlight, in a picture's description and in a link, and was not asked once.
+
+Asking about every office file and PDF was not chosen: a question that names nothing is soon answered unread. The words are named instead, unless the visible text has them too.
+
+An office file has no layout, so any white, black-backed or tiny text counts, also a table's white heading on a dark ground. A PDF can be drawn, so each letter's box is looked at, and a word is hidden if most of its boxes have no contrast.
+That finds covers, white text and text off the page by one rule, and passes the invisible words that lie over a scan. It costs the seconds that PDFium takes to start, so only publishing does it. Moving a thousand PDFs out of a source's space would otherwise take most of an hour.

@@ -174,13 +174,20 @@ func (p *Passed) examine(ctx context.Context, clean bool) error {
 		p.Warnings = []schema.Warning{{Kind: schema.WarnUnchecked, Field: "the file", Value: fmt.Sprintf("it is larger than %d MiB", maxExamined>>20)}}
 		return nil
 	}
+	var unseen []metadata.Finding
+	if p.Anyone && bytes.Contains(file[:min(len(file), 1024)], []byte("%PDF-")) { // Readers allow that much before it.
+		var err error
+		if unseen, err = metadata.UnseenInPDF(ctx, bytes.NewReader(file)); err != nil {
+			return err
+		}
+	}
 	if !clean {
 		found, err := metadata.Inspect(ctx, bytes.NewReader(file), int64(len(file)))
-		p.Warnings = warnings(found)
+		p.Warnings = warnings(append(unseen, found...))
 		return err
 	}
 	cleaned, err := metadata.Clean(ctx, bytes.NewReader(file), int64(len(file)))
-	p.Warnings = warnings(cleaned.Left)
+	p.Warnings = warnings(append(unseen, cleaned.Left...))
 	if cleaned.Copy != nil {
 		p.Content, p.Cleaned, p.Size = bytes.NewReader(cleaned.Copy), true, int64(len(cleaned.Copy))
 		p.Removed = schema.Staying(warnings(cleaned.Found), p.Warnings)

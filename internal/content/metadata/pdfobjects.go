@@ -54,6 +54,9 @@ func (d *pdf) copy(object types.Object, at pdfPlace) types.Object {
 			d.in("PDF").describe(at.key, text)
 			return nil
 		} else if slices.Contains([]string{"F", "UF", "URI", "Alt", "Title"}, at.key) {
+			if at.key == "Alt" || at.key == "URI" && webLink.MatchString(text) {
+				d.add(Hidden, "a link or a picture's description, which no page shows", text)
+			}
 			return d.fileName(object, text)
 		}
 	case types.Array:

@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"encoding/xml"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,13 +15,13 @@ import (
 
 var (
 	// typedAttributes hold whatever someone typed. Each is an attribute's name, or an element's and an attribute's.
-	typedAttributes = setOf(`string-value string-value-phonetic key1 key2 label current-value author hint prompt promptTitle error errorTitle tooltip
+	typedAttributes = setOf(`string-value string-value-phonetic key1 key2 label current-value author hint prompt promptTitle error errorTitle tooltip descr alt title
 		filter/val customFilter/val filter-condition/value filter-set-item/value listItem/value listItem/displayText listEntry/val label/value
 		default/val alias/val tag/val helpText/val statusText/val cfRule/text inputCells/val param/value data-pilot-member/name`)
 	// formulaHolders are the elements and attributes that hold a formula, in which only what is quoted is words.
 	formulaHolders = setOf(`f formula formula1 formula2 definedName calculatedColumnFormula totalsRowFormula condition expression condition/value`)
-	// layoutAttributes are codes, or name a style, font, bookmark, picture, sheet or link. So are those that match layoutAttribute.
-	layoutAttributes = setOf(`name id Id href anchor location descr alt title style path d fmla uri Ignorable Requires lang language country script
+	// layoutAttributes are codes, or name a style, font or sheet. So are those that match layoutAttribute.
+	layoutAttributes = setOf(`name id Id href anchor location style path d fmla uri Ignorable Requires lang language country script
 		ascii hAnsi cs eastAsia bidi typeface panose char font ref sqref r cell-range print-ranges buttons mods transform transformation
 		mime-type control-implementation appName codeName displayName begin end dur formatCode textlink macro spid spids
 		coordsize coordorigin adj eqn connectlocs textboxrect from to points type ProgID ShapeID ObjectID`)
@@ -32,9 +33,12 @@ var (
 	codeValue = regexp.MustCompile(`^([a-z][a-zA-Z0-9:-]*|([-+\d.,:;%#() ]|\d(in|cm|mm|pt|px|deg|E))*|[#{]?[0-9A-F-]{6,}}?|[#A-F0-9a-f]*\d[A-F0-9a-f]*|[-PTYMDHSZ\d:.]*\d[SZ]?|)$`)
 	quoted    = regexp.MustCompile(`"[^"]*"`)
 
-	// layoutFields are Word's fields whose code names only styles, bookmarks, formats and links.
-	layoutFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES TOC INDEX REF PAGEREF NOTEREF STYLEREF SEQ HYPERLINK SYMBOL
+	// layoutFields are Word's fields whose code names only styles, bookmarks and formats.
+	layoutFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES TOC INDEX REF PAGEREF NOTEREF STYLEREF SEQ SYMBOL
 		DATE TIME CREATEDATE SAVEDATE PRINTDATE`)
+	// linkStart matches what any link may begin with, and givenName a name that the program made up.
+	linkStart   = regexp.MustCompile(`(?i)\b(https?|mailto|tel):(//)?(www\.)?`)
+	givenName   = regexp.MustCompile(`^(_.*|[\pL :]+\d+(_\d+)?|)$`)
 	fieldSwitch = regexp.MustCompile(`\\\*\s*\w+|\\\w\b`)
 )
 
@@ -45,15 +49,18 @@ type wording struct {
 	// fields has the code so far of each of Word's fields that is open.
 	fields  []string
 	masters masters
+	faint   faintness
 }
 
 type keptValue struct{ member, place, value string }
 
 // reportUnshownWords looks through the cleaned members that make up the document.
 func (p part) reportUnshownWords(members []member, isBody func(name string) bool) {
-	w := wording{masters: mastersOf(members)}
+	w := wording{masters: mastersOf(members), faint: p.faintnessOf(members)}
 	for _, m := range members {
-		if isBody(m.Name) {
+		if path.Ext(m.Name) == ".rels" {
+			scan(m.content, func(e *element) { w.keepLink(m.Name, e.attr("Target")) })
+		} else if isBody(m.Name) {
 			scan(m.content, func(e *element) { w.read(m.Name, e) })
 			for len(w.fields) > 0 {
 				w.endField(m.Name)
@@ -65,7 +72,7 @@ func (p part) reportUnshownWords(members []member, isBody func(name string) bool
 		shown[word] = true
 	}
 	for _, k := range w.kept {
-		if slices.ContainsFunc(wordsOf(k.value), func(word string) bool { return !shown[word] }) {
+		if slices.ContainsFunc(wordsOf(linkStart.ReplaceAllString(k.value, "")), func(word string) bool { return !shown[word] }) {
 			p.in(k.member).add(Hidden, "words that no page shows, in "+k.place, k.value)
 		}
 	}
@@ -92,7 +99,7 @@ func (w *wording) read(member string, e *element) {
 	case e.is("p", "h", "si", "c", "v", "s", "tab", "br", "line-break"):
 		w.text.WriteByte(' ')
 	}
-	switch {
+	switch faint := w.faint.hides(e); {
 	case e.is("instrText"):
 		onText(func(code string) { w.fields[len(w.fields)-1] += code })
 	case formulaHolders[name]:
@@ -105,14 +112,22 @@ func (w *wording) read(member string, e *element) {
 		onText(func(text string) { w.kept = append(w.kept, keptValue{member, coveredCells, text}) })
 	case e.is("option"), e.is("p") && e.parent.is("help-message", "error-message"):
 		onText(func(text string) { w.kept = append(w.kept, keptValue{member, name, text}) })
-	case !e.is("binary-data"):
+	case e.is("desc", "title") && e.Name.Space == "svg":
+		onText(func(text string) { w.kept = append(w.kept, keptValue{member, "a description", text}) })
+	case e.is("binary-data"):
+	case faint:
+		onText(func(text string) { w.kept = append(w.kept, keptValue{member, "white, blacked-out or tiny text", text}) })
+	default:
 		onText(func(text string) { w.text.WriteString(text) })
 	}
 	for _, a := range e.Attr {
 		switch attr, place := a.Name.Local, name+"/"+a.Name.Local; {
 		case formulaHolders[attr], formulaHolders[place]:
 			w.keepQuoted(member, name, a.Value)
-		case typedAttributes[attr], typedAttributes[place], e.is("bibliography-mark") && attr != "bibliography-type", !setsLayout(e, a):
+		case attr == "href":
+			w.keepLink(member, a.Value)
+		case attr == "name" && e.is("docPr", "cNvPr", "frame", "bookmarkStart", "bookmark", "bookmark-start") && !givenName.MatchString(a.Value),
+			typedAttributes[attr], typedAttributes[place], e.is("bibliography-mark") && attr != "bibliography-type", !setsLayout(e, a):
 			w.kept = append(w.kept, keptValue{member, name + " " + attr, a.Value})
 		}
 	}
@@ -123,6 +138,12 @@ func setsLayout(e *element, a xml.Attr) bool {
 	return layoutAttributes[a.Name.Local] || layoutElements[e.Name.Local] || a.Name.Local == "xmlns" ||
 		slices.Contains([]string{"xmlns", "style", "fo", "svg", "number"}, a.Name.Space) ||
 		codeValue.MatchString(a.Value) || layoutAttribute.MatchString(a.Name.Local)
+}
+
+func (w *wording) keepLink(member, target string) {
+	if webLink.MatchString(target) {
+		w.kept = append(w.kept, keptValue{member, "a link", unescaped(target)})
+	}
 }
 
 func (w *wording) keepQuoted(member, place, formula string) {
