@@ -78,6 +78,8 @@ type Content struct {
 	Size     int64
 	// SetAside counts the versions that wait for review, if this is the current one.
 	SetAside int
+	// Clashes counts the texts that were written at the same time, and are not part of this one: concurrent versions and conflict copies.
+	Clashes int
 }
 
 // wholeBody explains a body that stops short: once it has begun, that is the peer's only way to fail.
@@ -104,7 +106,9 @@ func (c *Client) content(ctx context.Context, r request) (*Content, error) {
 		return nil, err
 	}
 	setAside, _ := strconv.Atoi(resp.Header.Get(HeaderSetAside)) // It is absent if there are none.
+	clashes, _ := strconv.Atoi(resp.Header.Get(HeaderClashes))
 	return &Content{
+		Clashes:    clashes,
 		SetAside:   setAside,
 		ReadCloser: wholeBody{resp.Body},
 		Resource:   resp.Header.Get(HeaderResource),
@@ -172,6 +176,7 @@ const (
 	HeaderResource = schema.HeaderResource
 	HeaderVersion  = schema.HeaderVersion
 	HeaderSetAside = schema.HeaderSetAside
+	HeaderClashes  = schema.HeaderClashes
 )
 
 // ParseDoc is [schema.ParseDoc].

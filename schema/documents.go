@@ -118,8 +118,10 @@ type Version struct {
 	Current    bool   `json:"current,omitempty"`
 	// SetAside marks a version that arrived after its author lost access.
 	SetAside bool `json:"set_aside,omitempty"`
-	// LeftBehind marks an edit that was made while the document was being moved away. It waits for review too.
+	// LeftBehind marks an edit that was made while the document was being deleted or moved away. It waits for review too.
 	LeftBehind bool `json:"left_behind,omitempty"`
+	// CrossedDeletion marks one that a deletion left behind. Accepting it brings the document back.
+	CrossedDeletion bool `json:"crossed_deletion,omitempty"`
 	// Locked marks a version whose key has not arrived. It has no path, size or time.
 	Locked bool `json:"locked,omitempty"`
 	// AfterGap marks a version whose own parent has been erased or thinned, so that Parents are the nearest ancestors left.
@@ -159,6 +161,8 @@ const (
 	HeaderVersion  = "Harborline-Version"
 	// HeaderSetAside comes with the current version, and counts the others that wait for review, if there are any.
 	HeaderSetAside = "Harborline-Set-Aside"
+	// HeaderClashes comes with the current version, and counts the texts that were written at the same time and are not part of it, if there are any.
+	HeaderClashes = "Harborline-Clashes"
 )
 
 // Chunk is a piece of a version's content, stored as one blob.

@@ -92,7 +92,7 @@ func TestWorkThatBuildsOnALostEntryIsSavedAndHidesNoColleaguesEdit(t *testing.T)
 	w.net.heal()
 	w.within(time.Minute, "the last version arrives", last.savedAndReaches(n.ada, n.cam))
 	for _, p := range []*peer{n.ada, n.ben, n.cam} {
-		if heads := last.heads(p); !slices.Equal(heads, []item.ID{last.entry.Version, theirs.entry.Version}) {
+		if heads := last.heads(p); !slices.Equal(heads, []item.ID{theirs.entry.Version, last.entry.Version}) {
 			t.Errorf("%s has the heads %v", p, heads)
 		}
 	}

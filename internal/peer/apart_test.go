@@ -504,7 +504,9 @@ func TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt(t *testing.T) {
 				c.ana.AwaitText("news:final.md", anasEdit)
 				must(c.ana.Erase(t.Context(), erasure))(t)
 				at := located(t, c.ana, "news:final.md")
-				must(0, c.ana.Running.Documents.Settler().Unrevive(t.Context(), at.Scope, at.Resource))(t) // as it does in the background
+				if crossed := c.ana.Running.Documents.Vault.Crossed(at.Scope, at.Resource); len(crossed) > 0 {
+					t.Error("the rename is taken for one that Ana had not seen")
+				}
 				c.ana.AwaitText("news:final.md", want)
 			} else {
 				c.apart(func() { must(c.ana.Erase(t.Context(), erasure))(t) }, rename)

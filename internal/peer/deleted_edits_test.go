@@ -1,126 +1,85 @@
 package peer_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
-// Ann changes a story and deletes it. An edit of the first text comes afterwards.
+// Ana changes the story, deletes it and lets Dan in. Ben's edit of the first text comes afterwards.
 func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
-	const (
-		named    = "We were told by Robin Example today.\n\nTwo.\n\nThree.\n"
-		cut      = "We were told today.\n\nTwo.\n\nThree.\n"
-		replaced = "We were told by a clerk today.\n\nTwo.\n\nThree.\n"
-		rest     = "Two.\n\nThree.\n"
-		edited   = named + "\nFour.\n"
-		extended = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
-		redated  = "We were told by Robin Example on Monday.\n\nTwo.\n\nThree.\n"
-	)
+	t.Parallel()
+	const extended = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
 	for name, c := range map[string]struct {
 		first, deleted, edit string
-		newcomer, guest      bool
-		// next is put on the edit as soon as that is there.
-		next, want, copied, alsoCopied string
+		erase                bool
+		// accepted is what is listed once Cat has accepted the edit.
+		accepted []string
 	}{
-		"cut":                                {first: named, deleted: cut, edit: edited, want: cut + "\nFour.\n"},
-		"cut, and put at once":               {first: named, deleted: cut, edit: edited, next: named + "\nFive.\n", want: cut + "\nFive.\n"},
-		"replaced":                           {first: named, deleted: replaced, edit: edited, want: replaced + "\nFour.\n"},
-		"in the edited sentence":             {first: named, deleted: cut, edit: extended, want: cut, copied: extended},
-		"cut by the edit":                    {first: named, deleted: redated, edit: cut, want: rest, copied: redated, alsoCopied: cut},
-		"cut, and reworded by the edit":      {first: named, deleted: cut, edit: redated, want: rest, copied: cut, alsoCopied: redated},
-		"replaced in a clash, with newcomer": {first: named, deleted: replaced, edit: extended, newcomer: true, want: rest, copied: extended},
-		"extended, with newcomer":            {first: named, deleted: extended, edit: cut, newcomer: true, want: cut},
-		"replaced, with newcomer":            {first: named, deleted: replaced, edit: edited, newcomer: true, want: "Two.\n\nThree.\n\nFour.\n", copied: edited},
-		"cut by the edit, with newcomer":     {first: named, deleted: redated, edit: cut, newcomer: true, want: rest, copied: cut},
-		"before a short sentence":            {first: "One. It was Robin. Two.\n", deleted: "One. Two.\n", edit: "One. It was Robin. Two. More.\n", want: "One. Two.\n", copied: "One. It was Robin. Two. More.\n"},
-		"corrected beside a clash":           {first: "Monday.\n\nGuilty.\n", deleted: "Tuesday.\n\nGuilty, or not.\n", edit: "Friday.\n\nGuilty.\n", want: "Friday.\n\nGuilty, or not.\n", copied: "Tuesday.\n\nGuilty, or not.\n"},
-		"cut beside a clash":                 {first: "Robin said so.\n\nMonday.\n", deleted: "Someone said so.\n\nMonday noon.\n", edit: "Robin said so.\n\nFriday.\n", want: "Someone said so.\n\nFriday.\n", copied: "Someone said so.\n\nMonday noon.\n"},
-		"added, with a guest since":          {first: cut, deleted: named, edit: cut + "\nFour.\n", guest: true, want: cut + "\nFour.\n"},
-		"no text":                            {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", want: "\x00Robin!", copied: "\x00"},
+		"unchanged":              {first: namedStory, edit: namedStory + lastWords, accepted: []string{namedStory + lastWords}},
+		"cut":                    {first: namedStory, deleted: cutStory, edit: namedStory + lastWords, accepted: []string{cutStory + lastWords}},
+		"in the edited sentence": {first: namedStory, deleted: cutStory, edit: extended, accepted: []string{cutStory, "copy: " + extended}},
+		"no text":                {first: "\x00Robin", deleted: "\x00", edit: "\x00Robin!", accepted: []string{"\x00", "copy: \x00Robin!"}},
+		"erased":                 {first: namedStory, deleted: cutStory, edit: namedStory + lastWords, erase: true, accepted: []string{cutStory, "copy: " + namedStory + lastWords}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ctx, hosts := t.Context(), testnet.Community(t, 1)
-			ann := testnet.Device(t, "ann", hosts...)
-			newSpace(t, ann, "paper")
-			first := must(item.ParseID(ann.Write(storyDoc, c.first, client.Saved).Version))(t)
-			at := located(t, ann, storyDoc)
-			ann.Write(storyDoc, c.deleted, client.Saved)
-			must(ann.Remove(ctx, testnet.Doc(storyDoc), client.WriteOptions{}))(t)
-			if c.newcomer {
-				ann.Share(testnet.Device(t, "cy", hosts...), "paper", client.Read)
-			}
-			v := ann.Running.Documents.Vault
-			if c.guest {
-				befriend(t, ann, testnet.Device(t, "gus", hosts...))
-			}
-			hosts[0].Stop() // Nothing is joined until it is back.
-			until(t, "Ann to be cut off", func() bool { return !ann.Running.Documents.Node.Freshness(at.Scope.Space, at.Scope.ID).State.Current() })
-			must(v.Put(ctx, at.Scope, vault.Write{Resource: at.Resource, Parents: []item.ID{first}}, strings.NewReader(c.edit)))(t)
-			if c.next != "" {
-				ann.Write(storyDoc, c.next, client.Local)
-			}
-			if c.guest {
-				must(ann.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Read}))(t)
-			}
-			hosts[0].Start()
-			until(t, "one head", func() bool { return len(ann.Running.Documents.Settler().Heads(at.Scope, at.Resource)) == 1 })
-			var got []string
-			for _, doc := range must(ann.List(ctx, "paper", client.ListOptions{}))(t) {
-				text := must(ann.ReadAll(ctx, testnet.Doc("paper:"+doc.Path), ""))(t)
-				got = append(got, fmt.Sprintf("copy %v: %s", strings.Contains(doc.Path, "conflict"), text))
-			}
-			want := []string{"copy false: " + c.want}
-			for _, copied := range []string{c.copied, c.alsoCopied} {
-				if copied != "" {
-					want = append(want, "copy true: "+copied)
+			n, ctx := newColleagues(t), t.Context()
+			dan, first := testnet.Device(t, "Dan", n.host), n.begin(c.first)
+			var edit client.Written
+			n.apart(func() {
+				if c.deleted != "" {
+					n.ana.Write("news:story.md", c.deleted, client.Saved)
 				}
+				if c.erase {
+					must(n.ana.Erase(ctx, eraseOf("news:story.md", first)))(t)
+				}
+				must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t)
+				n.ana.Share(dan, "news", client.Read)
+				dan.Stop()
+			}, func() { edit = n.ben.Write("news:story.md", c.edit, client.Local) })
+
+			for _, p := range []*testnet.Peer{n.ana, n.ben, n.cat} {
+				if waiting := n.awaitReview(p, 1)[0]; waiting.Version != edit.Version || !waiting.CrossedDeletion {
+					t.Errorf("%s is shown %+v for review", p.Self.Name, waiting)
+				}
+				if problems := must(p.Status(ctx))(t).Spaces[0].Problems; !slices.ContainsFunc(problems, func(text string) bool { return strings.Contains(text, "set-aside") }) {
+					t.Errorf("%s's status says %q", p.Self.Name, problems)
+				}
+				n.awaitTexts(p)
 			}
-			slices.Sort(want)
-			if slices.Sort(got); !slices.Equal(got, want) {
-				t.Errorf("there are %q, want %q", got, want)
-			}
+			n.wantUnread(dan.Start(), edit.Version)
+			n.awaitTexts(dan)
+
+			must(n.cat.Accept(ctx, client.Doc{Scope: "news", Resource: edit.Resource}, edit.Version, agreed))(t)
+			n.awaitTexts(n.ben, c.accepted...)
+			n.awaitReview(n.ben, 0)
 		})
 	}
 }
 
-// Ana takes a name out, erases the version that had it, and deletes the story. Ben has edited that version meanwhile.
-func TestAnEditThatCrossesADeletionBringsNoErasedNameBack(t *testing.T) {
-	const named, cut, edited = "Robin told us.\n\nTwo.\n", "A clerk told us.\n\nTwo.\n", "Robin told us.\n\nTwo.\n\nThree.\n"
-	for name, c := range map[string]struct {
-		start, want string
-		newcomer    bool
-	}{
-		"text":          {want: cut},
-		"no text":       {start: "\x00", want: "\x00" + cut},
-		"with newcomer": {newcomer: true, want: "Two.\n"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, ctx := newColleagues(t), t.Context()
-			first := n.ana.Write("news:story.md", c.start+named, client.Saved)
-			n.ben.AwaitText("news:story.md", c.start+named)
-			n.apart(func() {
-				n.ana.Write("news:story.md", c.start+cut, client.Saved)
-				must(n.ana.Erase(ctx, eraseOf("news:story.md", first.Version)))(t)
-				must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t)
-				if c.newcomer {
-					n.ana.Share(testnet.Device(t, "Dan", n.host), "news", client.Read)
-				}
-			}, func() { n.ben.Write("news:story.md", c.start+edited, client.Local) })
-			n.cat.AwaitText("news:story.md", c.want)
-			var docs []client.Document
-			until(t, "a conflict copy", func() bool {
-				docs, _ = n.cat.List(ctx, "news", client.ListOptions{})
-				return len(docs) == 2
-			})
-			n.cat.AwaitText("news:"+docs[0].Path, c.start+edited)
-		})
+func TestDecliningAnEditThatCrossedADeletionLeavesItDeleted(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.apart(func() { must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t) }, func() { n.ben.Write("news:story.md", bensEdit, client.Local) })
+	for range 2 { // The second has not seen the decision either.
+		edit := n.awaitReview(n.ana, 1)[0]
+		doc := client.Doc{Scope: "news", Resource: edit.Resource}
+		must(n.ana.Decline(ctx, doc, edit.Version, client.WriteOptions{}))(t)
+		n.awaitReview(n.ben, 0)
+		n.awaitTexts(n.ben)
+		must(n.ben.Put(ctx, doc, strings.NewReader(bothEdit), client.WriteOptions{Base: edit.Version, Fork: true}))(t)
 	}
+}
+
+func TestAnEditThatWinsOverAnEarlierReleasesDeletionKeepsTheCutBeforeIt(t *testing.T) {
+	n := newColleagues(t)
+	n.begin(namedStory)
+	n.apart(func() {
+		at, cut := located(t, n.ana, "news:story.md"), must(item.ParseID(n.ana.Write("news:story.md", cutStory, client.Saved).Version))(t)
+		must(n.ana.Running.Documents.Vault.TidyAway(t.Context(), at.Scope, at.Resource, []item.ID{cut}))(t)
+	}, func() { n.ben.Write("news:story.md", namedStory+lastWords, client.Local) })
+	n.awaitTexts(n.cat, cutStory+lastWords)
 }

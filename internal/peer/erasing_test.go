@@ -229,7 +229,7 @@ func TestErasingTheOnlyVersionHereTakesNothingElse(t *testing.T) {
 	c.host.Start()
 	c.ben.Start()
 	until(t, "the erasure to be confirmed", func() bool { return must(c.ana.Erasures(ctx, "news"))(t)[0].Confirmed })
-	c.ana.AwaitText("news:tip.md", "There is a source.")
+	c.awaitTexts(c.ana, draft, "copy: There is a source.")
 }
 
 func TestErasingTheVersionThatAMoveMadeLeavesTheEarlierHistory(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -67,8 +69,11 @@ func TestAGuestsEditOfAnErasedVersionBringsNothingBack(t *testing.T) {
 	s.gus.AwaitText(s.copy, cut)
 	s.reporter.AwaitText(storyDoc, cut)
 	for _, v := range must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t) {
-		if text, _ := s.editor.ReadAll(t.Context(), testnet.Doc(storyDoc), v.Version); strings.Contains(string(text), "Two") {
-			t.Errorf("the story's history has %q", text)
+		text, _ := s.editor.ReadAll(t.Context(), testnet.Doc(storyDoc), v.Version)
+		at := located(t, s.editor, storyDoc)
+		written := must(s.editor.Running.Documents.Vault.Stat(at.Scope, at.Resource, must(item.ParseID(v.Version))(t)))(t)
+		if strings.Contains(string(text), "Two") && !written.Marks.Has(document.Unbased) {
+			t.Errorf("a version that could be current has %q", text)
 		}
 	}
 }

@@ -48,16 +48,33 @@ func TestAnOldDraftThatIsEditedAfterTheShareIsHeld(t *testing.T) {
 	s := shareStory(t, client.Read)
 	s.reporter.Stop()
 	log := must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t)
+	tip := log[1].Version
+	commit := func(text string) { // A whole file on an old draft would not become current.
+		tip = must(s.editor.Commit(t.Context(), testnet.Doc(storyDoc), []client.Piece{client.NewChunk([]byte(text))}, client.WriteOptions{Base: tip, Fork: true}))(t).Version
+	}
+	commit("Ivo knows.\n")
+	commit("Ivo knows today.\n")
+	s.tend(t)
+	s.awaitHeld(t)
+	s.editor.Write(storyDoc, "Ivo knows today.\n\nMore follows.\n", client.Saved)
+	s.tend(t)
+	s.awaitHeld(t)
+	s.wantNeverSent(t, "Ivo")
+}
+
+func TestAnEditOfAnOldDraftDoesNotBringItsCutNameToTheGuest(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Read)
+	s.reporter.Stop()
+	log := must(s.editor.Log(t.Context(), testnet.Doc(storyDoc)))(t)
 	s.branch(t, log[1].Version, "Ines told us so.\n", "Ines told us so today.\n")
-	s.tend(t)
-	s.awaitHeld(t)
-	s.editor.Write(storyDoc, "Ines told us so today.\n\nMore follows.\n", client.Saved)
-	s.tend(t)
-	s.awaitHeld(t)
+	s.awaitConflictCopy(t, "Ines told us so today.\n")
+	s.editor.Write(storyDoc, sharedText+lastWords, client.Saved)
+	s.gus.AwaitText(s.copy, sharedText+lastWords)
 	s.wantNeverSent(t, "Ines")
 }
 
-func TestAGuestsEditWinsOverADeletionAndKeepsTheCutBeforeIt(t *testing.T) {
+func TestAGuestsEditThatCrossesADeletionWaitsForReview(t *testing.T) {
 	t.Parallel()
 	s := shareStory(t, client.Write)
 	s.editor.Stop()
@@ -65,6 +82,8 @@ func TestAGuestsEditWinsOverADeletionAndKeepsTheCutBeforeIt(t *testing.T) {
 	s.reporter.Write(storyDoc, "Two.\n\nThree.\n", client.Saved)
 	must(s.reporter.Remove(t.Context(), testnet.Doc(storyDoc), client.WriteOptions{}))(t)
 	s.editor.Start()
+	edit := (&colleagues{T: t}).awaitReview(s.reporter, 1)[0]
+	must(s.reporter.Accept(t.Context(), client.Doc{Scope: edit.Scope, Resource: edit.Resource}, edit.Version, agreed))(t)
 	s.reporter.AwaitText(storyDoc, "Two.\n\nThree.\n\nFour.\n")
 	s.awaitEnd(t)
 	until(t, "the copy to go", func() bool { return len(must(s.editor.List(t.Context(), s.group, client.ListOptions{}))(t)) == 0 })
@@ -186,27 +205,4 @@ func TestADeletionIsDoneOnlyOnceItsShareHasEnded(t *testing.T) {
 	must(s.reporter.Remove(t.Context(), testnet.Doc(storyDoc), client.WriteOptions{}))(t)
 	s.reporter.Stop()
 	until(t, "the guest to lose the copy", func() bool { return len(must(s.gus.Blobs(t.Context()))(t)) == 0 })
-}
-
-func TestAnEditThatWinsOverADeletionShowsANewcomerNothingThatWasAddedBeforeIt(t *testing.T) {
-	for name, c := range map[string]struct{ deleted, want string }{
-		"an addition": {"Ines knows.\n\n" + sharedText, sharedText + "\nFour.\n"},
-		"a cut":       {"Two.\n\nThree.\n", "Two.\n\nThree.\n\nFour.\n"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ctx, s := t.Context(), shareStory(t, client.Read)
-			at, shared := located(t, s.editor, storyDoc), must(s.editor.Stat(ctx, testnet.Doc(storyDoc)))(t).Version
-			s.editor.Write(storyDoc, c.deleted, client.Saved)
-			must(s.editor.Remove(ctx, testnet.Doc(storyDoc), client.WriteOptions{}))(t)
-			s.editor.Share(testnet.Device(t, "cy", s.hosts...), "paper", client.Read)
-			settler := s.editor.Running.Documents.Settler()
-			edit := vault.Write{Resource: at.Resource, Parents: []item.ID{must(item.ParseID(shared))(t)}}
-			must(settler.Vault.Put(ctx, at.Scope, edit, strings.NewReader(sharedText+"\nFour.\n")))(t)
-			must(0, settler.Merge(ctx, at.Scope, at.Resource))(t)
-			if text := string(must(s.editor.ReadAll(ctx, testnet.Doc(storyDoc), ""))(t)); text != c.want {
-				t.Errorf("it has become %q", text)
-			}
-		})
-	}
 }

@@ -71,8 +71,7 @@ func TestAMergeDoesNotReleaseADraftThatWasRestoredApart(t *testing.T) {
 	s.wantNeverSent(t, "Omar")
 }
 
-// This shows a known issue that the README lists. It is expected to find its fault, and fails once that is gone.
-func TestKnownIssueErasingARestoredDraftReleasesItsEdits(t *testing.T) {
+func TestErasingARestoredDraftDoesNotReleaseItsEdits(t *testing.T) {
 	t.Parallel()
 	s := shareStory(t, client.Read)
 	s.reporter.Stop()
@@ -83,7 +82,9 @@ func TestKnownIssueErasingARestoredDraftReleasesItsEdits(t *testing.T) {
 	s.awaitHeld(t)
 	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, restored.Version)))(t)
 	s.editor.Write(storyDoc, "Ines told us so today.\n", client.Saved)
-	s.gus.AwaitText(s.copy, "Ines told us so today.\n")
+	s.tend(t)
+	s.awaitHeld(t)
+	s.wantNeverSent(t, "Ines")
 }
 
 func TestAClashTakesNothingElseFromAGuest(t *testing.T) {

@@ -300,7 +300,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	*p.Status = status.Reporter{
 		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,
-		Store: p.store, Vault: p.vault,
+		Settling: p.settling, Store: p.store, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
 		Names: p.Names, Access: p.Access, Devices: p.Devices, Monitor: p.Monitor, FolderProblems: p.folderProblems, Free: p.freeBytes,
 	}

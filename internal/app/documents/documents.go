@@ -171,8 +171,17 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 	if err != nil {
 		return nil, locate.About(doc, err)
 	}
+	current := r.Entry
+	if safest := s.Settler().Safest(s.Life.Ctx, current); safest != current.Version {
+		if r, err = s.Vault.Open(at.Scope, at.Resource, safest); err != nil {
+			return nil, locate.About(doc, err)
+		}
+	}
 	s.Disclosure.Handed.Note(r)
-	return &locate.Content{ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size, SetAside: r.Entry.SetAside}, nil
+	return &locate.Content{
+		ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size,
+		SetAside: current.SetAside, Clashes: s.Settler().Clashes(s.Life.Ctx, current),
+	}, nil
 }
 
 // Chunks lists the chunks of a version, or of the current one if version is empty.

@@ -69,6 +69,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 			State: describe.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version && !current.Locked, SetAside: r.SetAside, Locked: r.Locked,
 			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap,
+			CrossedDeletion: slices.Contains(current.LeftBehind, r.Version) && current.Action != document.MovedAway,
 		})
 	}
 	return versions
@@ -85,7 +86,7 @@ func (s *Service) SetAside(scope string) ([]schema.Version, error) {
 		tops = append(tops, top)
 	} else {
 		for _, status := range s.Node.Status() {
-			if status.SetAside > 0 || s.Settling.LeftBehindIn(status.Space) {
+			if status.SetAside > 0 || s.Settling.LeftBehindIn(status.Space) > 0 {
 				tops = append(tops, catalog.RootOf(status.Space))
 			}
 		}
@@ -123,8 +124,8 @@ func (s *Service) toReview(in vault.Scope, doc replicate.Document, names schema.
 	if err := s.Finder.AwaitHistory(locate.Document{Scope: in, Resource: doc.Resource}); err != nil {
 		return nil, err
 	}
-	mayCarry := false
-	if len(shown.LeftBehind) > 0 {
+	mayCarry := shown.Action != document.MovedAway
+	if !mayCarry {
 		if there, found := s.Vault.Successor(shown); found {
 			level, _ := s.Catalog.LevelIn(there.Scope) // on failure it is none
 			mayCarry = level >= authority.Write

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"harborline/internal/app/describe"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/typing"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -38,8 +40,21 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 			return vault.Entry{}, err
 		}
 		w.Edits, w.Action = ready.Edits, ready.Action
-		return s.Vault.Put(ctx, in, w, bytes.NewReader(ready.Content))
+		saved, err := s.Vault.Put(ctx, in, w, bytes.NewReader(ready.Content))
+		if err == nil && save.Revive {
+			err = s.revive(ctx, saved)
+		}
+		return saved, err
 	})
+}
+
+// revive accepts a save that a deletion has left behind, since its author has asked to bring the document back.
+func (s *Service) revive(ctx context.Context, saved vault.Entry) error {
+	now, err := s.Vault.Stat(saved.Scope, saved.Resource, item.ID{})
+	if slices.Contains(now.LeftBehind, saved.Version) && now.Action != document.MovedAway {
+		_, err = s.Settler().Accept(ctx, saved.Scope, saved.Resource, saved.Version)
+	}
+	return err
 }
 
 // Typed returns the edits that an editor lacks.

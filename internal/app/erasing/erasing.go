@@ -193,6 +193,9 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	}
 	// The public copy goes first, so that a crash cannot leave it up.
 	err := j.erasePublic(at, only, whole)
+	if err == nil {
+		err = j.eraseConflictCopies(at, history)
+	}
 	if err == nil && whole && !j.dryRun {
 		err = j.Moves.EndInto(j.ctx, at.Resource)
 	}
@@ -227,17 +230,34 @@ func (j *job) destroy(at locate.Document) error {
 	return j.note(at.Scope, erasures, err)
 }
 
-func (j *job) noteConflictCopies(at locate.Document, versions []replicate.Revision) {
+// eraseConflictCopies erases those that show one of some versions, and tells of the others that were made of them.
+func (j *job) eraseConflictCopies(at locate.Document, versions []replicate.Revision) error {
 	for _, r := range versions {
-		if made, err := (settle.Settler{Vault: j.Vault}).ConflictCopy(at.Scope, r.ID); err == nil {
+		made, err := (settle.Settler{Vault: j.Vault}).ConflictCopy(at.Scope, r.ID)
+		if slices.ContainsFunc(versions, func(doomed replicate.Revision) bool { return doomed.ID == made.Shows.Version }) {
+			if err := j.eraseConflictCopy(locate.Document{Scope: at.Scope, Resource: made.Resource}); err != nil {
+				return err
+			}
+		} else if err == nil {
 			j.stays("the conflict copy %q", made.Path)
 		}
 	}
+	return nil
+}
+
+// eraseConflictCopy destroys what a conflict copy has of its own: its name, comments and public copies. Its text goes with the version that it shows.
+func (j *job) eraseConflictCopy(at locate.Document) error {
+	if j.Vault.MayErase(j.ctx, at.Scope, at.Resource, nil) != nil || j.mayEraseMargin(at) != nil {
+		j.stays("the name of a conflict copy and any comments on it, which are no longer listed")
+		return nil
+	} else if err := j.erasePublic(at, nil, true); err != nil {
+		return err
+	}
+	return j.destroy(at)
 }
 
 // noteCopies tells of the other documents that were made from some versions.
 func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
-	j.noteConflictCopies(at, versions)
 	current, err := j.Vault.Stat(at.Scope, at.Resource, item.ID{})
 	if err != nil {
 		return

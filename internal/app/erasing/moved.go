@@ -165,7 +165,9 @@ func (j *job) eraseOld(was, moved locate.Document) error {
 		return err
 	}
 	history := j.Node.Reader.History(was.Scope.Space, was.Resource)
-	j.noteConflictCopies(was, history)
+	if err := j.eraseConflictCopies(was, history); err != nil {
+		return err
+	}
 	j.out.Versions, j.out.MovedFrom = j.out.Versions+len(history), append(j.out.MovedFrom, j.Catalog.ScopePath(was.Scope))
 	if err := j.destroy(was); err != nil {
 		return err

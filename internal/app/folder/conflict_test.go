@@ -14,6 +14,7 @@ import (
 
 	"harborline/client"
 	"harborline/tools/slow"
+	"harborline/tools/testnet"
 )
 
 func TestEditsToSeparatePartsMerge(t *testing.T) {
@@ -112,7 +113,22 @@ func TestEditsSurviveDeletionsAndFollowRenames(t *testing.T) {
 			d.remove("both")
 		},
 	})
+	settle(files{"new name": "two"}, ann, bob)
+	ann.acceptLeftBehind()
 	settle(files{"deleted": "one", "new name": "two"}, ann, bob)
+}
+
+// acceptLeftBehind waits for the one edit that a deletion has left behind, and accepts it.
+func (d *desk) acceptLeftBehind() {
+	d.t.Helper()
+	var waiting []client.Version
+	testnet.Eventually(d.t, "an edit to wait for review", func() (err error) {
+		if waiting, err = d.SetAside(d.t.Context(), "news"); len(waiting) != 1 || !waiting[0].CrossedDeletion {
+			return fmt.Errorf("there are %+v: %w", waiting, err)
+		}
+		return nil
+	})
+	must(d.Accept(d.t.Context(), client.Doc{Scope: "news", Resource: waiting[0].Resource}, waiting[0].Version, client.WriteOptions{Consent: client.Consent{Confirmed: true}}))
 }
 
 func TestFilesMadeApartUnderOneName(t *testing.T) {

@@ -155,6 +155,9 @@ func (op operation) crash(t *testing.T, step int, typesOn bool, crashed *bool) {
 		}
 	}
 	bob.Start()
+	if slices.ContainsFunc(op.deleted, func(name string) bool { return added[name] != "" }) {
+		bob.acceptLeftBehind()
+	}
 	converge(func(got files) bool { return op.hasAll(got, added) && op.hasNoMore(got, added) }, bob, ann)
 }
 

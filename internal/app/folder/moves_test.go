@@ -91,6 +91,7 @@ func TestAnEditFollowsItsFileThroughAnyShuffle(t *testing.T) {
 			n, ann, bob := pair(t, files{"1.md": form("Ida"), "2.md": form("Joe")})
 			n.apart(map[*desk]func(*desk){ann: c.shuffle, bob: saving(files{"1.md": agreed("Ida")})})
 			if _, clashes := c.want[""]; clashes { // two documents then have one name
+				bob.acceptLeftBehind()
 				converge(having(slices.Collect(maps.Values(c.want))...), ann, bob)
 			} else {
 				settle(c.want, ann, bob)
@@ -131,6 +132,7 @@ func TestAnEditFollowsARenamedDirectory(t *testing.T) {
 			d.save(files{"kim/notes.md": form("Kim")})
 		},
 	})
+	ann.acceptLeftBehind()
 	settle(files{"new/story.md": "First.\n\nSecond.\n", "ida/notes.md": agreed("Ida"), "kim/notes.md": form("Kim")}, ann, bob)
 }
 

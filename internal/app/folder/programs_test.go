@@ -58,6 +58,7 @@ func TestAFileThatIsOpenForWritingIsNeitherReplacedNorRemoved(t *testing.T) {
 		must(file.WriteString("\nLate line.\n"))
 		check(t, file.Close())
 	}
+	bob.acceptLeftBehind()
 	settle(files{
 		"edited.txt": "Headline\n\nFirst line.\n\nLate line.\n", "deleted.txt": start + "2\nLate line.\n", "new.txt": start + "3\nLate line.\n",
 	}, ann, bob)

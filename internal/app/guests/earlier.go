@@ -38,7 +38,7 @@ type draft struct {
 //  3. it was made of a version that does. If it is just one of its parents again, only that counts.
 //
 // A merge with no conflict keeps each side's cuts. So once it is vetted, a side does not count if the others have cut what made it earlier.
-// What cannot be read counts as earlier.
+// What cannot be read counts as earlier, and so does an erased version that is not the shared one.
 func (r *round) isEarlier(id item.ID) (bool, error) {
 	return (&drafts{r, r.pastOf(r.link), map[draft]bool{}}).isEarlier(draft{id: id})
 }
@@ -75,6 +75,9 @@ func (ds *drafts) judge(d draft) (bool, error) {
 		if written, err := ds.Vault.Stat(ds.team, ds.Resource, d.id); err != nil || slices.Contains(written.Parents, ds.Version) { // That is the erased parent.
 			return false, err
 		}
+	}
+	if version.AfterGap && ds.Node.Eraser.FollowsErased(ds.team.Space, ds.team.ID, ds.Resource, d.id) {
+		return true, nil
 	}
 	sources := version.Parents // 3
 	if !slices.Contains([]document.Action{document.Joined, document.Conflicted, document.Renamed, document.Mirrored}, version.Action) {

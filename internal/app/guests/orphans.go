@@ -55,10 +55,6 @@ func (r *round) orphans(settled map[item.ID]bool) (orphans []item.ID, _ error) {
 			orphans = append(orphans, v.Version)
 		}
 	}
-	if len(orphans) > 0 {
-		kept := r.keptBeside()
-		orphans = slices.DeleteFunc(orphans, func(version item.ID) bool { return kept[version] })
-	}
 	return orphans, nil
 }
 
@@ -70,7 +66,7 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 	// While the next text is held, the copy goes on as a deletion, or an older text would be current, or nothing would be left to follow.
 	heads := idsOf(r.heads())
 	if _, held := r.held.Load(r.group); held && slices.ContainsFunc(heads, func(head item.ID) bool { return slices.Contains(orphans, head) }) {
-		if _, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), heads); err != nil {
+		if _, err := r.Vault.TidyAway(r.ctx, r.group, r.copyID(), heads); err != nil {
 			return err
 		}
 	}

@@ -16,8 +16,8 @@ import (
 // twins if they have the same bytes, so a round that is repeated, here or on another device, writes nothing.
 //
 //  1. Each version that was written in the copy goes into the original, on the twins of its parents.
-//     If the team has gone on meanwhile, the two are joined like any concurrent versions, so an edit wins over a deletion.
-//     Without those twins it becomes a conflict copy.
+//     If the team has gone on meanwhile, the two are joined like any concurrent versions.
+//     Without those twins it is never current: it becomes a conflict copy, or is left behind for review.
 //  2. The original's current text goes into the copy, unless it has metadata or is an earlier draft, and nobody has agreed to that.
 //     The copy of an ended share is deleted instead.
 //  3. A version of the copy whose twin is gone has been erased by the team, and is erased too, with any conflict copy that was made of it.
@@ -189,7 +189,7 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 		}
 		if took = true; v.Deleted { // A guest cannot delete the team's document.
 			continue
-		} else if taken, err := r.take(v); !taken {
+		} else if err := r.take(v); err != nil {
 			return err
 		}
 	}
@@ -202,26 +202,23 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 	return r.markTaken(r.link, idsOf(r.heads()))
 }
 
-// take gives the team one version of the copy, and reports whether there is a place for it.
-func (r *round) take(v vault.Revision) (bool, error) {
+// take gives the team one version of the copy.
+func (r *round) take(v vault.Revision) error {
+	var parents []item.ID
 	lacks, err := r.lacksBase(v)
-	if err != nil {
-		return false, err
+	if err == nil && !lacks {
+		parents, err = r.twinsOf(v.Parents)
 	}
-	parents, err := r.twinsOf(v.Parents)
 	if err != nil {
-		return false, err
-	} else if lacks || len(parents) == 0 {
-		return r.keepBeside(v)
+		return err
 	}
-	err = r.writeOn(parents, v)
-	return err == nil, err
+	return r.writeOn(parents, v)
 }
 
 // writeOn writes a version of the copy into the original, unless it is there. It keeps its date, by which the later of two edits wins.
 func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	_, found, err := r.twin(v, func(ours vault.Revision) bool {
-		return !ours.SetAside && (slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents))
+		return !ours.SetAside && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents))
 	})
 	if found || err != nil {
 		return err
@@ -230,9 +227,9 @@ func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	if err != nil {
 		return err
 	}
-	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Time: v.Time, Action: document.Mirrored}, content)
+	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Unbased: len(parents) == 0, Time: v.Time, Action: document.Mirrored}, content)
 	if err == nil {
-		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: parents, Size: made.Size, Time: made.Time, Action: made.Action})
+		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: made.Parents, Size: made.Size, Time: made.Time, Action: made.Action})
 	}
 	return err
 }
@@ -259,6 +256,6 @@ func (r *round) removeCopy(settled map[item.ID]bool) error {
 	} else if original.Deleted && slices.ContainsFunc(heads, func(head vault.Revision) bool { return !settled[head.Version] }) {
 		return nil // It has the guest's last edit, which is nowhere else.
 	}
-	_, err := r.Vault.RemoveSeen(r.ctx, r.group, r.copyID(), idsOf(heads))
+	_, err := r.Vault.TidyAway(r.ctx, r.group, r.copyID(), idsOf(heads))
 	return err
 }

@@ -41,45 +41,9 @@ func (r *round) lacksBase(v vault.Revision) (bool, error) {
 	return false, nil
 }
 
-// keepBeside makes a conflict copy of a version that lacks its base, unless a later one of the guest's has its words.
-// That goes where the original is now, if nobody new would read it there. It reports false if there is no such place.
-func (r *round) keepBeside(v vault.Revision) (kept bool, _ error) {
-	if r.goesOn(v) {
-		return true, nil
-	}
-	trail := r.Vault.Trail(r.original())
-	if there := trail.Last().Scope; trail.Fate != vault.FateListed || there != r.team && r.settler().Widens(r.team, there) {
-		return false, nil
-	}
-	version, err := r.Vault.Stat(r.group, r.copyID(), v.Version)
-	if err == nil {
-		_, err = r.settler().SaveCopy(r.ctx, version, trail.Current.Scope, trail.Current.Path)
-	}
-	return err == nil, err
-}
-
 // goesOn reports whether a later version of the guest's has the words of one of the copy's. One that ends a conflict may not.
 func (r *round) goesOn(v vault.Revision) bool {
 	return slices.ContainsFunc(r.theirs, func(later vault.Revision) bool {
 		return slices.Contains(later.Parents, v.Version) && !later.Deleted && !later.SetAside && later.Action != document.Mirrored && later.Action != document.Conflicted
 	})
-}
-
-// keptBeside returns the guest's versions whose words the team has in a conflict copy.
-func (r *round) keptBeside() map[item.ID]bool {
-	kept, places := map[item.ID]bool{}, r.Vault.Trail(r.original()).Docs
-	for _, v := range slices.Backward(r.theirs) {
-		if v.Action == document.Mirrored {
-			delete(kept, v.Version)
-		} else if kept[v.Version] || slices.ContainsFunc(places, func(place vault.Doc) bool {
-			_, err := r.settler().ConflictCopy(place.Scope, v.Version)
-			return err == nil
-		}) {
-			kept[v.Version] = true
-			for _, parent := range v.Parents {
-				kept[parent] = true
-			}
-		}
-	}
-	return kept
 }

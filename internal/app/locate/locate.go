@@ -292,13 +292,14 @@ func (f *Finder) CanBuildOn(in vault.Scope, w vault.Write) bool {
 
 // DescribeDocument describes a version. authorOf gives the person behind a device.
 func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.DeviceID) string) schema.Document {
+	writer, passedOn := f.Vault.WriterOf(entry)
 	doc := schema.Document{
 		Path: entry.Path, Resource: entry.Resource.String(), Version: entry.Version.String(), Size: entry.Size,
-		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(entry.Author),
+		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(writer),
 		State: describe.State(f.Node.Writes.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
 		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
-		PassedOn: entry.Action == document.Mirrored,
+		PassedOn: passedOn,
 	}
 	if entry.Previewed {
 		doc.State = describe.State(replicate.Saved) // A host has it.
@@ -316,7 +317,7 @@ type Content struct {
 	io.ReadSeeker
 	Resource, Version string
 	Size              int64
-	SetAside          int
+	SetAside, Clashes int
 }
 
 // Current returns the current version of the document that a write is for.

@@ -46,7 +46,7 @@ func (s Service) dropCopies(ctx context.Context, m Move) error {
 		seen[m.To] = true
 		err := leftovers.Note(v, m.To, leftovers.Copy)
 		if err == nil && unedited {
-			_, err = v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy})
+			_, err = v.TidyAway(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy})
 		}
 		if err != nil && !errors.Is(err, vault.ErrMoved) && !isFinal(err) {
 			return err

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -17,17 +18,20 @@ import (
 // If anyone there could not read them here, or this device may not write there, they stay for review.
 func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.ResourceID, which func(edit vault.Entry) bool) error {
 	moved, err := s.Vault.Stat(in, resource, item.ID{})
-	if err != nil || len(moved.LeftBehind) == 0 {
+	if err != nil || len(moved.LeftBehind) == 0 || moved.Action != document.MovedAway {
 		return err
 	}
 	if there, found := s.Vault.Successor(moved); !found || s.Widens(in, there.Scope) || s.widensToGuests(in, there) {
 		return nil
 	}
 	for _, version := range moved.LeftBehind {
-		if edit, err := s.Vault.Stat(in, resource, version); err != nil || !which(edit) {
+		edit, err := s.Vault.Stat(in, resource, version)
+		if err != nil || !which(edit) {
 			continue
 		}
-		if _, err := s.Accept(ctx, in, resource, version); err != nil && !errors.Is(err, ErrOutOfReach) {
+		if moved, err = s.Vault.Stat(in, resource, item.ID{}); err != nil {
+			return err
+		} else if _, err := s.joiner(ctx, in, resource).carry(moved, &draft{Entry: edit}, false); err != nil && !errors.Is(err, ErrOutOfReach) {
 			return err
 		}
 	}
@@ -45,6 +49,15 @@ func (s Settler) Widens(from, to vault.Scope) bool {
 		})
 	}
 	return wider
+}
+
+// hidesHistory reports whether someone reads a scope without its earlier versions. In doubt someone does.
+func (s Settler) hidesHistory(in vault.Scope) bool {
+	hides := true
+	_ = s.Node.Graph(in.Space, func(g *authority.Graph) {
+		hides = slices.ContainsFunc(g.Readers(in.ID), func(reader identity.Chain) bool { return !g.MayOpen(reader.Device(), in.ID, g.Heads(), true) })
+	})
+	return hides
 }
 
 // widensToGuests reports whether a document has a guest who may not read from. In doubt it has.

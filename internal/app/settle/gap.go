@@ -82,6 +82,19 @@ func (j *joiner) standIn(a, b []item.ID) *draft {
 	return nil
 }
 
+// renamesErased reports whether a head has crossed an erasure, and only renames lead to it from the erased version.
+func (j *joiner) renamesErased(head item.ID) bool {
+	if !slices.Contains(j.crossed(), head) {
+		return false
+	}
+	for d, err := j.load(head); err == nil && j.Vault.IsRename(d.Entry); d, err = j.load(d.Parents[0]) {
+		if j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, d.Version) {
+			return true
+		}
+	}
+	return false
+}
+
 // renames reports whether some of the versions that a side has and the other lacks are renames, and whether all are.
 func (j *joiner) renames(side, other []item.ID) (some, only bool) {
 	only = true
@@ -94,15 +107,23 @@ func (j *joiner) renames(side, other []item.ID) (some, only bool) {
 	return some, some && only
 }
 
-// removerFirst lets the side that removed the base, or that declined an edit which the other has merged, keep the name.
-// The other may still have the words that had to go.
+// removerFirst lets the side that overrules the others keep the name.
 func (j *joiner) removerFirst(live []*draft) {
 	for i := 1; i < len(live); i++ {
-		first, other := []item.ID{live[0].Version}, []item.ID{live[i].Version}
-		if _, removed := j.lostBase(first, other); removed || j.declines(other, first) && !j.declines(first, other) {
+		if j.overrules([]item.ID{live[i].Version}, []item.ID{live[0].Version}) {
 			live[0], live[i] = live[i], live[0]
 		}
 	}
+}
+
+// overrules reports whether the other side has crossed an erasure, or a side has removed their base,
+// or declined an edit which the other has merged. The other may still have the words that had to go.
+func (j *joiner) overrules(side, other []item.ID) bool {
+	if crossed := slices.Contains(j.crossed(), other[0]); crossed != slices.Contains(j.crossed(), side[0]) {
+		return crossed
+	}
+	_, removed := j.lostBase(other, side)
+	return removed || j.declines(side, other) && !j.declines(other, side)
 }
 
 // declines reports whether a side has declined a version that the other builds on.

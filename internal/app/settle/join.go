@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/base/codec"
@@ -16,6 +17,7 @@ import (
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
+	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -44,12 +46,18 @@ type joiner struct {
 	resource item.ResourceID
 	history  *ancestry.History
 	sums     map[item.ID]sum
+	counts   map[item.ID]wordindex.Counts
+	// crossed returns [vault.Entry.Crossed].
+	crossed func() []item.ID
 }
 
 type sum [sha256.Size]byte
 
 func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.ResourceID) *joiner {
-	return &joiner{Settler: s, ctx: ctx, scope: in, resource: resource, history: ancestry.Of(&s.Node.Reader, in.Space, resource), sums: map[item.ID]sum{}}
+	return &joiner{
+		Settler: s, ctx: ctx, scope: in, resource: resource, history: ancestry.Of(&s.Node.Reader, in.Space, resource),
+		sums: map[item.ID]sum{}, counts: map[item.ID]wordindex.Counts{}, crossed: sync.OnceValue(func() []item.ID { return s.Vault.Crossed(in, resource) }),
+	}
 }
 
 func (j *joiner) load(version item.ID) (*draft, error) {
@@ -59,12 +67,11 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 
 // join returns what versions come to, and those whose content is not part of it.
 //
-//  1. An edit survives a deletion, with the changes that were made before that, as deleted.go says.
-//  2. Each side's change of name or mode is kept. If both changed it, the later save's is.
-//  3. Texts merge if [merge.Files] can merge them.
-//  4. Otherwise the later save wins, and the other is a loser. A loser that was
+//  1. Each side's change of name or mode is kept. If both changed it, the later save's is.
+//  2. Texts merge if [merge.Files] can merge them.
+//  3. Otherwise one wins as [claim.beats] says, or else the later save, and the other is a loser. A loser that was
 //     typed may be hours of work, and a guest is shown no conflict copy, so their changes to other sentences are kept too.
-//  5. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
+//  4. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
 	if err != nil {
@@ -72,41 +79,72 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 	} else if len(live) == 0 {
 		return deletions[0], nil, nil
 	}
+	undone, err := j.undoneByRevival(live, deletions)
+	if err != nil {
+		return nil, nil, err
+	}
+	live = append(live, undone...)
 	slices.SortFunc(live, byRecency)
 	j.removerFirst(live)
-	joined, done := new(*live[0]), []item.ID{live[0].Version}
+	joined, taken := new(*live[0]), []*draft{live[0]}
 	for _, next := range live[1:] {
-		base, err := j.base(done, next.Version, depth)
+		lost, err := j.add(joined, taken, next, depth)
 		if err != nil {
 			return nil, nil, err
 		}
-		partly, err := j.isTakenInPart(next.Version, done)
-		if err != nil {
+		if losers, err = j.addDistinct(losers, lost); err != nil {
 			return nil, nil, err
 		}
-		kept, err := j.take(joined, base, next, partly)
-		for _, other := range losers {
-			if !kept && err == nil {
-				kept, err = j.same(other, next)
-			}
-		}
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case kept:
-			done = append(done, next.Version)
-		default: // 4
-			losers = append(losers, next)
-		}
+		taken = slices.DeleteFunc(append(slices.Clone(taken), next), func(d *draft) bool { return slices.Contains(lost, d) })
 	}
-	outdated, err := j.takeDeleted(joined, done, deletions, depth)
-	return joined, append(losers, outdated...), err
+	return joined, losers, nil
 }
 
-// isTakenInPart reports whether a version's words, as far as the others lack them, were typed, accepted or passed on through a share.
+// add applies the rules to one more version, and returns those that have lost by it: none, that one, or the ones taken so far.
+func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (lost []*draft, _ error) {
+	done := versionsOf(taken)
+	base, err := j.base(done, next.Version, depth)
+	if err != nil {
+		return nil, err
+	}
+	partly, err := j.isTakenInPart([]item.ID{next.Version}, done)
+	if err != nil {
+		return nil, err
+	}
+	before := *joined
+	switch kept, err := j.take(joined, base, next, partly); {
+	case kept || err != nil:
+		return nil, err
+	case j.overrules(done, []item.ID{next.Version}):
+		return []*draft{next}, nil
+	}
+	joined.adopt(&before)
+	if replaced, err := j.clash(joined, base, next, done); replaced || err != nil {
+		return taken, err
+	}
+	return []*draft{next}, nil
+}
+
+// addDistinct adds to some versions those of more whose content none of them has.
+func (j *joiner) addDistinct(versions, more []*draft) ([]*draft, error) {
+next:
+	for _, d := range more {
+		for _, other := range versions {
+			if same, err := j.same(other, d); err != nil {
+				return nil, err
+			} else if same {
+				continue next
+			}
+		}
+		versions = append(versions, d)
+	}
+	return versions, nil
+}
+
+// isTakenInPart reports whether some versions' words, as far as the others lack them, were typed, accepted or passed on through a share.
 // A rename or a join has no words of its own, so its parents count.
-func (j *joiner) isTakenInPart(version item.ID, others []item.ID) (is bool, err error) {
-	j.history.Walk([]item.ID{version}, others, func(r replicate.Revision) ancestry.Next {
+func (j *joiner) isTakenInPart(versions, others []item.ID) (is bool, err error) {
+	j.history.Walk(versions, others, func(r replicate.Revision) ancestry.Next {
 		d, failure := j.load(r.ID)
 		switch {
 		case errors.Is(failure, document.ErrInvalid), errors.Is(failure, vault.ErrWithheld):
@@ -125,7 +163,7 @@ func (j *joiner) isTakenInPart(version item.ID, others []item.ID) (is bool, err 
 	return is, err
 }
 
-// split applies rule 1. A resolution, or the start of a conflict copy, is no
+// split parts edits from deletions. A resolution, or the start of a conflict copy, is no
 // edit if it only repeats what was deleted: two devices dealt with one conflict.
 func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 	for _, id := range versions {
@@ -166,12 +204,17 @@ func (j *joiner) split(versions []item.ID) (live, deletions []*draft, _ error) {
 func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	if base := j.standIn(done, []item.ID{next}); base != nil {
 		return base, nil
+	} else if j.renamesErased(next) { // It gives nothing but its name.
+		base, errBase := j.load(next)
+		other, errOther := j.load(done[0])
+		base.Path = other.Path
+		return base, cmp.Or(errBase, errOther)
 	}
 	bases := codec.SortIDs(j.history.Bases(done, []item.ID{next}))
 	// A wrong base could undo a change. None at all gives a conflict copy.
 	none := &draft{Entry: vault.Entry{Deleted: true}}
 	switch lost, _ := j.lostBase(done, []item.ID{next}); {
-	case lost:
+	case lost, slices.Contains(j.crossed(), next):
 		return none, nil
 	case len(bases) == 0:
 		first, _ := j.history.Find(j.history.Oldest())
@@ -191,7 +234,7 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	return base, err
 }
 
-// take adds next's changes to joined (rules 2 and 3), and reports whether it could add them all.
+// take adds next's changes to joined (rules 1 and 2), and reports whether it could add them all.
 // If it cannot, it adds none to the text, or with partly those that conflict with nothing.
 func (j *joiner) take(joined, base, next *draft, partly bool) (bool, error) {
 	if joined.Path == base.Path {

@@ -44,15 +44,23 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 	case current.Locked:
 		return out, vault.ErrNoKey
 	case current.Action == document.MovedAway:
-		return j.carry(current, accepted)
+		return j.carry(current, accepted, true)
 	}
-	joined := &draft{Entry: current}
-	base, err := j.base([]item.ID{current.Version}, version, 0)
+	joined, follows := &draft{Entry: current}, []item.ID{current.Version}
+	if current.Deleted { // What was changed before the deletion stays changed.
+		texts, err := j.deletedTexts(follows, []item.ID{version})
+		if follows = current.Heads[:min(len(current.Heads), MaxHeads)]; err != nil {
+			return out, err
+		} else if len(texts) > 0 && !accepted.Deleted {
+			joined = texts[0]
+		}
+	}
+	base, err := j.base([]item.ID{joined.Version}, version, 0)
 	if err != nil {
 		return out, err
 	}
 	switch {
-	case current.Deleted:
+	case joined.Deleted:
 		joined = accepted
 	case accepted.Deleted:
 		if same, err := j.same(base, joined); err != nil {
@@ -72,7 +80,7 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 			out.Copy = &made
 		}
 	}
-	out.Entry, err = j.write(joined, []item.ID{current.Version, version}, document.Accepted)
+	out.Entry, err = j.write(joined, append(slices.Clip(follows), version), document.Accepted)
 	return out, err
 }
 
@@ -90,7 +98,8 @@ func (s Settler) dismiss(ctx context.Context, moved vault.Entry, version item.ID
 }
 
 // carry takes an edit that a move left behind to where the document is now. It can be repeated after a crash.
-func (j *joiner) carry(moved vault.Entry, edit *draft) (out Outcome, err error) {
+// Unless a person has asked, one that does not merge stays if its conflict copy there could show what has been taken away from someone.
+func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome, err error) {
 	there, found := j.Vault.Successor(moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) {
 		return out, ErrOutOfReach
@@ -107,7 +116,9 @@ func (j *joiner) carry(moved vault.Entry, edit *draft) (out Outcome, err error) 
 			return out, err
 		}
 	}
-	if out.Entry = there; !kept {
+	if out.Entry = there; !kept && !asked && (there.Deleted || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
+		return out, nil
+	} else if !kept {
 		made, err := j.saveCopy(edit, there.Scope, there.Path)
 		if err != nil {
 			return out, err

@@ -2,8 +2,8 @@
 // as new versions: concurrent versions of one document, an edit that was set aside,
 // an edit that a move left behind, and two documents that were put at one path.
 //
-// What does not merge is never dropped: it becomes a conflict copy, a document
-// of its own beside the first.
+// What does not merge is never dropped: it becomes a conflict copy, which
+// shows the version that lost beside its document.
 package settle
 
 import (
@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,7 +33,17 @@ type Settler struct {
 // Heads returns the concurrent versions of a document that one [Settler.Join] takes.
 func (s Settler) Heads(in vault.Scope, resource item.ResourceID) []item.ID {
 	found, _ := s.Node.Reader.Document(in.Space, resource)
+	if len(found.Heads) == 1 && s.crossesErasure(in, resource) { // An earlier version is current.
+		if shown, err := s.Vault.Stat(in, resource, item.ID{}); err == nil {
+			found.Heads = shown.Heads
+		}
+	}
 	return found.Heads[:min(len(found.Heads), MaxHeads)]
+}
+
+// crossesErasure reports whether a document has a head that was written without knowing of an erasure.
+func (s Settler) crossesErasure(in vault.Scope, resource item.ResourceID) bool {
+	return s.Node.Eraser.Any(in.Space, in.ID) && len(s.Vault.Crossed(in, resource)) > 0
 }
 
 // Delay returns how long heads should have been as they are before this device
@@ -72,24 +83,48 @@ func (s Settler) Merge(ctx context.Context, in vault.Scope, resource item.Resour
 }
 
 func (s Settler) join(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID, copies bool) error {
-	shown, err := s.Vault.Stat(in, resource, item.ID{})
-	if err != nil || shown.Deleted || in.ID == in.Space.Public() { // Only a person publishes a text.
-		return err
-	} else if shown.Locked {
-		return vault.ErrNoKey
-	}
 	j := s.joiner(ctx, in, resource)
+	shown, err := s.Vault.Stat(in, resource, item.ID{})
+	switch {
+	case errors.Is(err, vault.ErrNotFound) && copies && len(j.crossed()) > 0:
+		return j.endErased()
+	case err != nil || shown.Deleted || in.ID == in.Space.Public(): // Only a person publishes a text.
+		return err
+	case shown.Locked:
+		return vault.ErrNoKey
+	case len(shown.Crossed) > 0 && !slices.Contains(heads, shown.Version):
+		heads = shown.Heads[:min(len(shown.Heads), MaxHeads)]
+	}
 	joined, losers, err := j.join(heads, 0)
 	if err != nil || len(losers) > 0 && !copies {
 		return err
 	}
-	if len(losers) == 0 && j.leftToAnother(heads) {
+	if len(losers) == 0 && len(shown.Crossed) == 0 && j.leftToAnother(heads) {
 		// If everyone joined heads that need no joining, their versions would be new heads for ever.
 		if same, err := j.sameState(joined, &draft{Entry: shown}); same || err != nil {
 			return err
 		}
 	}
 	return j.conclude(joined, losers, heads)
+}
+
+// endErased deletes a document of which its eraser left no version. What was written meanwhile becomes conflict copies.
+func (j *joiner) endErased() error {
+	heads := j.crossed()[:min(len(j.crossed()), MaxHeads)]
+	if first, _ := j.history.Find(j.history.Oldest()); !first.AfterGap || !j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, first.ID) {
+		return vault.ErrWithheld // One is left, for those who may read it.
+	}
+	for _, head := range heads {
+		d, err := j.load(head)
+		if err == nil && !j.renamesErased(head) {
+			_, err = j.saveCopy(d, j.scope, d.Path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := j.Vault.TidyAway(j.ctx, j.scope, j.resource, heads)
+	return err
 }
 
 // conclude saves the losers as conflict copies, and then makes a draft the successor of some versions.
@@ -162,7 +197,7 @@ func (s Settler) SaveCopy(ctx context.Context, version vault.Entry, in vault.Sco
 	return s.joiner(ctx, version.Scope, version.Resource).saveCopy(&draft{Entry: version}, in, beside)
 }
 
-// saveCopy makes a losing version a document of its own, beside a path.
+// saveCopy shows a losing version beside a path. Only in another scope does that take a copy of its content.
 func (j *joiner) saveCopy(loser *draft, in vault.Scope, beside string) (vault.Entry, error) {
 	origin, err := j.origin(loser)
 	if err != nil {
@@ -171,14 +206,18 @@ func (j *joiner) saveCopy(loser *draft, in vault.Scope, beside string) (vault.En
 	if made, err := j.ConflictCopy(in, origin); err == nil {
 		return made, nil
 	}
+	w := vault.Write{
+		New: true, Seed: copySeed(origin), Path: vault.ConflictName(beside, hex.EncodeToString(origin[:4])),
+		Mode: loser.Mode, Time: loser.Time, Action: document.Conflicted,
+	}
+	if in == loser.Scope {
+		return j.Vault.PutCopy(j.ctx, w, loser.Entry)
+	}
 	content, err := j.Vault.Open(loser.Scope, loser.Resource, loser.Version)
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	return j.Vault.Put(j.ctx, in, vault.Write{
-		New: true, Seed: copySeed(origin), Path: vault.ConflictName(beside, hex.EncodeToString(origin[:4])),
-		Mode: loser.Mode, Time: loser.Time, Action: document.Conflicted,
-	}, content)
+	return j.Vault.Put(j.ctx, in, w, content)
 }
 
 // Copy is a version that did not merge, and the conflict copy that has its text.
@@ -199,4 +238,18 @@ func (s Settler) Copies(ctx context.Context, version vault.Entry) (copies []Copy
 		}
 	}
 	return copies
+}
+
+// Clashes counts the texts that were written at the same time as a document's current one, and that it lacks:
+// its other heads, and the conflict copies that were made with it.
+func (s Settler) Clashes(ctx context.Context, current vault.Entry) (n int) {
+	for _, head := range current.Heads[min(1, len(current.Heads)):min(len(current.Heads), MaxHeads)] {
+		if other, err := s.Vault.Stat(current.Scope, current.Resource, head); err != nil || !other.Deleted {
+			n++
+		}
+	}
+	if len(current.Heads) > 0 && current.Action == document.Conflicted {
+		n += len(s.Copies(ctx, current))
+	}
+	return n + max(0, len(current.Heads)-MaxHeads)
 }

@@ -67,7 +67,7 @@ func (s Settler) DropTwin(ctx context.Context, earlier, later vault.Entry) error
 			return err
 		}
 	}
-	_, err := s.Vault.RemoveSeen(ctx, in, drop.Resource, []item.ID{drop.Version})
+	_, err := s.Vault.TidyAway(ctx, in, drop.Resource, []item.ID{drop.Version})
 	return err
 }
 

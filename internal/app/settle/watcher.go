@@ -15,9 +15,9 @@ import (
 )
 
 // Watcher settles in the background what no person is there to: typed versions
-// that no open editor has joined, an edit that crossed a rename, or a change and a deletion, versions whose base was erased,
-// this device's edits that a move left behind, and its puts of a file that turned out to be there already. Other concurrent versions
-// may be an application's own to merge, so it leaves them.
+// that no open editor has joined, an edit that crossed a rename or the removal of words, versions whose base was erased,
+// this device's edits that a move left behind, and its puts of a file that turned out to be there already. It merges other whole files
+// if all of them merges. Chunks that an application cut are its own to merge.
 type Watcher struct {
 	Settler
 	// current reports whether a scope has all that its peers have.
@@ -29,8 +29,8 @@ type Watcher struct {
 	waiting map[subject]*watched
 	// searched are the scopes that have been searched since the start.
 	searched map[vault.Scope]bool
-	// leftBehind are the spaces in which a move has been seen to leave an edit behind.
-	leftBehind sync.Map
+	// leftBehind are the documents whose deletion or move has left an edit behind.
+	leftBehind map[subject]bool
 }
 
 // subject is a document or, with no resource, all of a scope.
@@ -46,7 +46,7 @@ type watched struct {
 
 // NewWatcher returns a watcher. Pass it every event of the vault through Handle, and call Run.
 func NewWatcher(s Settler, current func(vault.Scope) bool, failed func(error)) *Watcher {
-	return &Watcher{Settler: s, current: current, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{}}
+	return &Watcher{Settler: s, current: current, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{}, leftBehind: map[subject]bool{}}
 }
 
 // Handle takes one event of the vault. It never waits.
@@ -58,7 +58,7 @@ func (w *Watcher) Handle(e vault.Event) {
 	case e.Kind == vault.Compared && !w.searched[e.Scope]:
 		w.searched[e.Scope] = true
 	case e.Kind == vault.Contested:
-	case e.Kind != vault.Readable && e.Kind != vault.Changed:
+	case e.Kind != vault.Readable && e.Kind != vault.Changed && e.Kind != vault.Erased:
 		return
 	case len(w.waiting) >= maxWatched && w.waiting[about] == nil:
 		about.resource = item.ResourceID{}
@@ -77,10 +77,24 @@ func (w *Watcher) add(about subject, state watched) {
 	w.waiting[about] = &state
 }
 
-// LeftBehindIn reports whether a space may have edits that a move left behind.
-func (w *Watcher) LeftBehindIn(space authority.SpaceID) bool {
-	_, seen := w.leftBehind.Load(space)
-	return seen
+// LeftBehindIn counts the documents of a space that have been seen to have an edit which a deletion or a move left behind.
+func (w *Watcher) LeftBehindIn(space authority.SpaceID) (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for about := range w.leftBehind {
+		if about.scope.Space == space {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *Watcher) noteLeftBehind(about subject, some bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if delete(w.leftBehind, about); some {
+		w.leftBehind[about] = true
+	}
 }
 
 // Run works until ctx ends.
@@ -118,7 +132,7 @@ func (w *Watcher) takeDue() (due map[subject]*watched, more bool) {
 func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	if about.resource == (item.ResourceID{}) {
 		for _, doc := range w.Node.Reader.Documents(about.scope.Space, about.scope.ID) {
-			if _, _, revived := w.revived(about.scope, doc.Resource); revived || len(doc.Heads) > 1 {
+			if len(doc.Heads) > 1 || w.crossesErasure(about.scope, doc.Resource) {
 				w.visit(ctx, subject{about.scope, doc.Resource}, state)
 			}
 		}
@@ -145,28 +159,27 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wait time.Duration, _ error) {
 	in, resource := about.scope, about.resource
 	heads := w.Heads(in, resource)
-	_, _, revived := w.revived(in, resource)
-	if len(heads) < 2 && !state.contested && !revived || !w.mayWrite(w.Device, in) {
+	crossed := w.crossesErasure(in, resource)
+	if len(heads) < 2 && !state.contested && !crossed || !w.mayWrite(w.Device, in) {
+		w.noteLeftBehind(about, false)
 		return 0, nil
 	}
 	shown, err := w.Vault.Stat(in, resource, item.ID{})
-	if len(shown.LeftBehind) > 0 {
-		w.leftBehind.Store(in.Space, true)
-	}
-	joins := len(heads) > 1 && (w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads, shown.Version) || w.joiner(ctx, in, resource).missesDeletedText(heads))
-	switch {
-	case err != nil:
+	w.noteLeftBehind(about, len(shown.LeftBehind) > 0)
+	joins := crossed || len(shown.Crossed) > 0
+	if err != nil && !crossed || shown.Deleted && shown.Action != document.MovedAway {
 		return 0, err
-	case len(heads) > 1 && shown.Action != document.MovedAway && !joins && !w.renamed(about, heads):
+	} else if !joins && len(heads) > 1 && !shown.Deleted {
+		if joins, err = w.needsJoin(ctx, about, heads, shown.Version); err != nil {
+			return 0, err
+		}
+	}
+	switch {
+	case len(heads) > 1 && shown.Action != document.MovedAway && !joins && !w.mayMerge(about, heads):
 		return 0, nil
 	case !w.current(in):
 		return turn, nil
-	case revived:
-		if wait := w.Delay(in, resource, heads) - time.Since(state.changed); wait > 0 {
-			return wait, nil
-		}
-		return 0, w.Unrevive(ctx, in, resource)
-	case len(heads) < 2:
+	case len(heads) < 2 && !joins:
 		return 0, w.Fold(ctx, in, resource)
 	case shown.Action == document.MovedAway:
 		if there, found := w.Vault.Successor(shown); found && !w.current(there.Scope) {
@@ -182,15 +195,25 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	return 0, w.Join(ctx, in, resource, heads)
 }
 
-// renamed reports whether some heads have different paths.
-func (w *Watcher) renamed(about subject, heads []item.ID) bool {
-	paths := map[string]bool{}
+// needsJoin reports whether some heads are joined unasked, even if that takes a conflict copy.
+func (w *Watcher) needsJoin(ctx context.Context, about subject, heads []item.ID, current item.ID) (bool, error) {
+	if w.fromEditor(about, heads) || w.baseIsGone(ctx, about, heads, current) {
+		return true, nil
+	}
+	return w.joiner(ctx, about.scope, about.resource).crossesCut(heads)
+}
+
+// mayMerge reports whether some heads are merged unasked, if that takes no conflict copy: they are all whole files, or have different paths.
+func (w *Watcher) mayMerge(about subject, heads []item.ID) bool {
+	paths, files := map[string]bool{}, 0
 	for _, head := range heads {
 		if entry, err := w.Vault.Stat(about.scope, about.resource, head); err == nil && !entry.Deleted {
-			paths[entry.Path] = true
+			if paths[entry.Path] = true; entry.Marks.Has(document.Mergeable) {
+				files++
+			}
 		}
 	}
-	return len(paths) > 1
+	return len(paths) > 1 || files == len(heads)
 }
 
 // baseIsGone reports whether the version from which some heads went apart has been removed. Nobody can merge

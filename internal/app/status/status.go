@@ -23,6 +23,7 @@ import (
 	"harborline/internal/app/naming"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/self"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -43,6 +44,7 @@ type Reporter struct {
 	Counters *metrics.Counters
 	Node     *replicate.Node
 	Role     mesh.Role
+	Settling *settle.Watcher
 	Store    *store.Store
 	Vault    *vault.Vault
 
@@ -197,6 +199,9 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	}
 	if status.SetAside > 0 && r.Role != mesh.RoleCommunity {
 		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
+	}
+	if n := r.Settling.LeftBehindIn(space); n > 0 {
+		problem("%d documents were edited while they were being deleted or moved, and those edits are set aside for review; see `harborline set-aside`", n)
 	}
 	if lateCuts > 0 {
 		problem("%d cuts were signed by someone who has been removed; see `harborline late list %.12s`", lateCuts, space)

@@ -50,6 +50,10 @@ func (s *Story) Settle(ctx context.Context) (*Story, error) {
 
 func (s *Story) movedAway() bool { return s.Current.Action == document.MovedAway }
 
+func (s *Story) crossedErasure(head *version) bool {
+	return slices.Contains(s.Current.Crossed, head.ID)
+}
+
 // isBeingTyped reports whether an editor on another device has just saved a head.
 func (s *Story) isBeingTyped(head *version) bool {
 	return s.open(head) == nil && head.record != nil && head.entry.Author != s.settler.Device && s.now.Sub(head.entry.Written) < typingPause
@@ -86,9 +90,9 @@ func (s *Story) othersToSettle() bool {
 
 // company returns the versions that an editor goes on from: all the heads, or while
 // those wait to be settled, its own and whichever it may join with that. Nothing is built
-// on a move, so after one it stays with what it has.
+// on a move, or on a deletion that has left work behind, so after one it stays with what it has.
 func (s *Story) company(base []*version) ([]*version, verdict) {
-	if s.movedAway() && len(base) > 0 {
+	if (s.movedAway() || len(s.Current.LeftBehind) > 0) && len(base) > 0 {
 		return base, join
 	}
 	heads := s.heads()
@@ -158,7 +162,7 @@ func (s *Story) heads() []*version {
 func (s *Story) judge(heads []*version) verdict {
 	if len(heads) == 1 {
 		return join
-	} else if len(heads) > settle.MaxHeads || !s.shareOrigin(heads) {
+	} else if len(heads) > settle.MaxHeads || slices.ContainsFunc(heads, s.crossedErasure) || !s.shareOrigin(heads) {
 		return toSettle
 	}
 	heads = slices.DeleteFunc(slices.Clone(heads), func(v *version) bool { return v.entry.Deleted })

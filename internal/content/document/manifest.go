@@ -31,6 +31,7 @@ const (
 	flagDeleted = 1 << 0
 	flagPublic  = 1 << 1
 	flagRuns    = 1 << 2
+	flagShows   = 1 << 3
 )
 
 // Meta is what a version says about itself.
@@ -95,6 +96,8 @@ func (m *Manifest) append(b []byte) []byte {
 	format := byte(provenanceFormat)
 	if m.public {
 		format, flags = plainFormat, flags|flagPublic
+	} else if flags |= byte(m.Marks); !m.Shows.IsZero() {
+		flags |= flagShows
 	}
 	b = append(b, format, flags, byte(m.depth))
 	b = binary.BigEndian.AppendUint16(b, uint16(m.Mode.Perm()))
@@ -104,6 +107,9 @@ func (m *Manifest) append(b []byte) []byte {
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(m.Path))), m.Path...)
 	if format == provenanceFormat {
 		b = m.Provenance.append(b)
+	}
+	if flags&flagShows != 0 {
+		b = m.Shows.append(b)
 	}
 	if len(m.runs) > 0 {
 		return appendRuns(b, m.root, m.runs)
@@ -141,6 +147,12 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	m.Path = string(r.Take(int(r.Uint16())))
 	if m.Written = m.Time; format == provenanceFormat {
 		m.Provenance = parseProvenance(&r)
+		m.Marks, flags = Marks(flags)&allMarks, flags&^byte(allMarks)
+		if flags&flagShows != 0 {
+			if m.Shows = parseShown(&r); !m.Shows.IsZero() {
+				flags &^= flagShows
+			}
+		}
 	}
 	var err error
 	if flags&flagRuns != 0 && m.layout == (layout{}) {
@@ -154,7 +166,8 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	}
 	size, chunks := total(m.root)
 	if flags > flagDeleted|flagPublic || m.public != public || m.Mode != m.Mode.Perm() || nanos >= 1e9 ||
-		m.depth > maxDepth || size > MaxSize || chunks > MaxChunks || (m.Deleted && size > 0) || (m.Action == MovedAway && !m.Deleted) {
+		m.depth > maxDepth || size > MaxSize || chunks > MaxChunks || (m.Deleted && size > 0) || (m.Action == MovedAway && !m.Deleted) ||
+		!m.Shows.IsZero() && (m.Deleted || size > 0 || m.Shows.Size < 0 || m.Shows.Size > MaxSize) {
 		return nil, fmt.Errorf("%w: a field of its manifest is out of range", ErrInvalid)
 	}
 	if err := m.Check(); err != nil {

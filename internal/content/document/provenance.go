@@ -50,6 +50,47 @@ type Provenance struct {
 	Origin item.ResourceID
 	// Edits is an editor's own record of what was typed. It means nothing here.
 	Edits []byte
+	Marks Marks
+	// Shows, unless zero, is the version of another document whose content stands for this one's. It then has none of its own.
+	Shows Shown
+}
+
+// Marks say how a version fares against those that are concurrent with it. Releases up to 0.5.0 set none.
+type Marks uint8
+
+// The marks. Their values are among a manifest's flags.
+const (
+	// Final is a deletion that wins over every edit which had not seen it.
+	Final Marks = 1 << (iota + 4)
+	// Mergeable is a whole file, which a peer may merge unasked. Chunks that an application cut are its own to merge.
+	Mergeable
+	// Apart was written out of touch with the other peers, or on a version that was no longer current.
+	Apart
+	// Unbased was made from a text that its document does not have. Its parents only give it a place in the history.
+	Unbased
+
+	allMarks = Final | Mergeable | Apart | Unbased
+)
+
+// Has reports whether a mark is set.
+func (m Marks) Has(mark Marks) bool { return m&mark != 0 }
+
+// Shown is the version that a conflict copy shows. It is in the same scope.
+type Shown struct {
+	Resource item.ResourceID
+	Version  item.ID
+	Size     int64
+}
+
+// IsZero reports whether there is none.
+func (s Shown) IsZero() bool { return s == Shown{} }
+
+func (s Shown) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(flat.AppendKey(flat.AppendKey(b, s.Resource), s.Version), uint64(s.Size))
+}
+
+func parseShown(r *flat.Reader) Shown {
+	return Shown{Resource: r.Key(), Version: r.Key(), Size: int64(r.Uint64())}
 }
 
 // movedHereFrom is how [MovedHere] is stored if it has an origin.

@@ -45,6 +45,10 @@ const (
 	Belated
 	// Onward withholds nothing. It stands beside a [Departure], and its subject is the document that the move made.
 	Onward
+	// Overruled is an edit that a concurrent version wins over, though that has the shorter history.
+	Overruled
+	// FinalDeletion ends its document, whatever was written meanwhile.
+	FinalDeletion
 )
 
 // Subject is the start of a resource's ID.

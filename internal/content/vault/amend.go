@@ -14,15 +14,26 @@ func (v *Vault) Amend(ctx context.Context, in Scope, w Write) (Entry, error) {
 		if w.Action == document.Saved && e.meta.Path != e.base.Path {
 			e.meta.Action = document.Renamed
 		}
-		return document.Written{Content: e.base.Content}, e.listed()
+		if err := e.listed(); err != nil {
+			return document.Written{}, err
+		}
+		return e.repeat(e.base)
 	})
 }
 
-// RemoveSeen writes a deletion that follows only the given versions, so that
-// an edit which the caller has not seen survives it.
+// RemoveSeen writes a deletion that follows only the given versions. An edit which the caller has not seen is left behind for review.
 func (v *Vault) RemoveSeen(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID) (Entry, error) {
+	return v.removeSeen(ctx, in, resource, seen, false)
+}
+
+// TidyAway is RemoveSeen for a deletion that no person has asked for. An edit which the caller has not seen wins over it.
+func (v *Vault) TidyAway(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID) (Entry, error) {
+	return v.removeSeen(ctx, in, resource, seen, true)
+}
+
+func (v *Vault) removeSeen(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, yields bool) (Entry, error) {
 	return v.rewriteParents(ctx, in, Write{Resource: resource, Parents: seen}, func(e *edit) (document.Written, error) {
-		e.meta.Deleted = true
+		e.meta.Deleted, e.yields = true, yields
 		return document.Written{Content: e.base.Emptied()}, nil
 	})
 }

@@ -182,10 +182,9 @@ func TestConcurrentWorkIsAllKept(t *testing.T) {
 			m.put(r.root, "edited", text)
 			m.put(r.root, "new.md", text)
 		}
-		o.put(r.root, "removed", "a deeper branch")
-		ok(o.Remove(t.Context(), r.root, removed.Resource))
+		ok(o.TidyAway(t.Context(), r.root, removed.Resource, o.put(r.root, "removed", "a deeper branch").Heads))
 		other.put(r.root, "removed", "still needed")
-		ok(o.Remove(t.Context(), r.root, unchanged.Resource))
+		ok(o.TidyAway(t.Context(), r.root, unchanged.Resource, unchanged.Heads))
 		other.put(r.root, "unchanged", "still needed")
 		other.setOffline(false)
 		r.settle()

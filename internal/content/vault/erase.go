@@ -397,6 +397,7 @@ func (s *scope) fullStamp() (item.Stamp, error) {
 
 func (s *scope) publishOrder(order item.Order, salvage []item.ID) (item.ID, error) {
 	order.Heritable = order.Extent == item.Listed || order.Extent == item.WholeDocument
+	order.Final = order.Extent == item.Listed || order.Extent == item.WholeScope
 	it, err := s.publish(item.Erasure, nil, false, func(body *item.Body) (err error) {
 		if body.Stamp, err = s.fullStamp(); err != nil {
 			return err

@@ -67,7 +67,7 @@ func (x *exporter) exportAll(unsaved []item.ID) {
 		case err != nil:
 			x.note(err)
 			continue
-		case !followed[id] && !ver.Deleted:
+		case !followed[id] && !ver.Deleted && !ver.isCopy():
 			err = x.add(id, ver.Path, func() io.Reader { return ver.NewReader(x.runs(ver)) })
 		}
 		if x.note(err); err == nil || !isFinal(err) {

@@ -36,6 +36,8 @@ func markOfEnd(deletion *version) seal.Listing {
 	why := seal.Deletion
 	if deletion.movedAway() {
 		why = seal.Departure
+	} else if deletion.rank() == final {
+		why = seal.FinalDeletion
 	}
 	return seal.Withhold(deletion.item.ID, deletion.item.Resource, why)
 }
@@ -137,7 +139,7 @@ func (t *stocktake) awaited(doc replicate.Document) (sh share, lags bool) {
 		fate, _ := t.v.node.Eraser.Fate(t.Space, t.ID, doc.Resource, l.Item)
 		switch {
 		case fate != replicate.Untouched || why != seal.Departure && t.editedSince(doc, l.page, why):
-		case why == seal.Departure || why == seal.Deletion:
+		case why == seal.Departure || why == seal.Deletion || why == seal.FinalDeletion:
 			return holdBack(doc), true
 		case why == seal.Coming:
 			lags = true

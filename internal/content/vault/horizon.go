@@ -39,7 +39,7 @@ func (v *Vault) NeedsHorizon(in Scope, history bool) bool {
 	t := newStocktake(s, latest)
 	return unread || slices.ContainsFunc(gone, func(resource item.ResourceID) bool {
 		doc, _ := v.node.Reader.Document(in.Space, resource)
-		return !t.hides(doc) && (len(doc.Heads) == 0 || !s.shareOf(doc).history)
+		return !t.hides(doc) && (len(doc.Heads) == 0 || !s.shareOf(doc, nil).history)
 	})
 }
 
@@ -210,6 +210,12 @@ func (t *stocktake) hasKey(id item.ID) bool {
 	return slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.opens() && t.forHistory[l.page] })
 }
 
+// everyoneHas reports whether the readers without history can open a version already.
+func (t *stocktake) everyoneHas(id item.ID) bool {
+	_, behind := t.itemBehind(id)
+	return !behind || slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.opens() && t.forAll[l.page] })
+}
+
 // itemBehind returns an item if it is behind a horizon, and can be read.
 func (t *stocktake) itemBehind(id item.ID) (*item.Item, bool) {
 	it, err := t.anyItem(id)
@@ -231,7 +237,7 @@ func (t *stocktake) disclose(list *[]seal.Listing, on map[*page]bool, id item.ID
 func (t *stocktake) document(doc replicate.Document, withHistory bool) {
 	sh, lags := t.awaited(doc)
 	if !lags {
-		sh = t.shareOf(doc)
+		sh = t.shareOf(doc, t.everyoneHas)
 	}
 	for _, l := range sh.withheld {
 		if _, behind := t.itemBehind(l.Item); behind && !t.listed(l, t.forAll) {

@@ -84,7 +84,7 @@ func (v *Vault) importFile(ctx context.Context, in Scope, file File) (Entry, err
 		}
 		var over item.ResourceID
 		if e.base != nil {
-			if written.Content.Same(e.base.Content) && e.listed() == nil && e.meta.Mode == e.base.Mode {
+			if written.Content.Same(e.base.Content) && !e.base.isCopy() && e.listed() == nil && e.meta.Mode == e.base.Mode {
 				return written, errUnchanged
 			}
 			over = e.base.item.Resource

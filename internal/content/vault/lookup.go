@@ -241,7 +241,7 @@ func (v *Vault) ListUnder(in Scope, prefix string) (Listing, error) {
 
 // describes reports whether the slot is of the version that show would pick.
 func (sl *slot) describes(doc *replicate.Document) bool {
-	return sl != nil && !doc.Damaged && len(doc.Heads) == 1 && doc.Heads[0] == sl.version
+	return sl != nil && !sl.isCopy && !doc.Damaged && len(doc.Unseen) == 0 && len(doc.Heads) == 1 && doc.Heads[0] == sl.version
 }
 
 // list describes documents. indexed, unless nil, has the slot of each or nil.
@@ -252,7 +252,7 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) (Listing, error
 			if sl := indexed[i]; sl.live {
 				entries[i] = Entry{
 					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
-					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since,
+					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since, Marks: sl.marks,
 					Heads: doc.Heads, SetAside: doc.SetAside, Partial: doc.Partial, Pinned: doc.Pinned, Previewed: doc.Previewed,
 				}
 			}

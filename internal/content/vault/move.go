@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
@@ -23,7 +22,10 @@ func (v *Vault) Rename(ctx context.Context, in Scope, resource item.ResourceID, 
 	defer target.end()
 	return target.rewrite(Write{Resource: resource, Path: path, Action: document.Renamed}, func(e *edit) (document.Written, error) {
 		e.meta.Time = e.base.Time
-		return document.Written{Content: e.base.Content}, e.current()
+		if err := e.current(); err != nil {
+			return document.Written{}, err
+		}
+		return e.repeat(e.base)
 	})
 }
 
@@ -43,11 +45,7 @@ func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, 
 		if !target.s.public {
 			w.Mode, w.Time = e.base.Mode, e.base.Time
 		}
-		copied, err = target.write(w, func(target *edit) (document.Written, error) {
-			d := target.draft()
-			d.Bulk = true // It may be one of a folder's thousands.
-			return d.Write(sized{e.base.NewReader(e.s.runs(e.base)), e.base.Size()})
-		})
+		copied, err = target.write(w, func(target *edit) (document.Written, error) { return target.copyFrom(e.s, e.base) })
 		seen = e.parents
 		return document.Written{}, cmp.Or(err, errUnchanged)
 	})
@@ -81,14 +79,6 @@ func (e *edit) current() error {
 	}
 	return e.listed()
 }
-
-// sized tells the chunker how much to expect.
-type sized struct {
-	io.Reader
-	size int64
-}
-
-func (s sized) Len() int { return int(min(s.size, 1<<30)) }
 
 // leaveFor makes the edit the end of its document, which goes on as another.
 func (e *edit) leaveFor(successor item.ResourceID) document.Written {

@@ -64,10 +64,10 @@ func (s *scope) beginFetch(ver *version) error {
 
 // AvailableOffline reports whether all the content of a listed version is on this device.
 func (v *Vault) AvailableOffline(entry Entry) bool {
-	if !entry.Partial || entry.Previewed {
+	if !entry.Partial && !IsConflictName(entry.Path) || entry.Previewed {
 		return !entry.Partial
 	}
-	s, ver, _, err := v.pick(entry.Scope, entry.Resource, entry.Version)
+	s, ver, _, err := v.pickContent(entry.Scope, entry.Resource, entry.Version)
 	return err == nil && s.firstAbsent(ver) == item.ID{} && s.holdsSalvaged(ver)
 }
 

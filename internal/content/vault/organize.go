@@ -48,7 +48,7 @@ func (v *Vault) overAllHeads(ctx context.Context, in Scope, resource item.Resour
 			e.others = last.Heads[1:]
 			e.followAll()
 			e.meta.Deleted, e.meta.Action = e.base.Deleted, e.base.Action
-			return document.Written{Content: e.base.Content}, nil
+			return e.repeat(e.base)
 		})
 	}
 	return entry, err
@@ -79,7 +79,7 @@ func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID,
 		}
 		e.followAll()
 		e.needs, e.meta.Mode, e.meta.Deleted, e.meta.Action = []item.ID{id}, old.Mode, old.Deleted, document.Restored
-		return document.Written{Content: old.Content}, nil
+		return e.repeat(old)
 	})
 	if s, _ := v.scope(in); err == nil && s != nil && !entry.Deleted {
 		s.withPaths(func(x *pathIndex) { // Another document may have taken its path meanwhile.
@@ -103,17 +103,17 @@ func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID,
 		if _, err := e.s.item(item.Version, id); err != nil {
 			return document.Written{}, err
 		}
-		content := e.base.Content
-		if e.listed() != nil {
-			e.meta.Deleted, content = true, content.Emptied()
-		}
+		e.meta.Deleted, e.yields = e.listed() != nil, e.base.rank() != final
 		e.meta.Time, e.meta.Action = e.base.Time, document.Declined
 		if !slices.Contains(e.parents, id) {
 			e.parents = append(e.parents, id)
 		}
 		merges := mergesWithin(v.node.Reader.History(in.Space, resource), e.parents)
 		e.parents = append(e.parents, merges[:min(len(merges), item.MaxLinks-len(e.parents))]...)
-		return document.Written{Content: content}, nil
+		if e.meta.Deleted {
+			return document.Written{Content: e.base.Emptied()}, nil
+		}
+		return e.repeat(e.base)
 	})
 }
 

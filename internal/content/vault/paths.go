@@ -59,11 +59,13 @@ type slot struct {
 	time, written time.Time
 	action        document.Action
 	author        identity.DeviceID
+	marks         document.Marks
+	isCopy        bool
 }
 
 func newSlot(ver *version, live bool) *slot {
 	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
-	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author}
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy()}
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
@@ -81,6 +83,11 @@ type change struct {
 func (s *scope) touch(resource item.ResourceID) { s.mark(resource, change{}) }
 
 func (s *scope) mark(resource item.ResourceID, c change) {
+	s.markStale(resource, c)
+	s.touchCopies(resource, c.version)
+}
+
+func (s *scope) markStale(resource item.ResourceID, c change) {
 	x := &s.paths
 	x.staleMu.Lock()
 	if x.stale != nil {
@@ -187,7 +194,7 @@ func (x *pathIndex) failure() error {
 // wrote tells the index of this device's own write. A new document then costs no read.
 func (s *scope) wrote(ver *version) {
 	c := change{version: ver.item.ID}
-	if len(ver.item.Parents) == 0 {
+	if len(ver.item.Parents) == 0 && !ver.isCopy() {
 		c.created = newSlot(ver, !ver.Deleted)
 		if ver.Action == document.Placed {
 			s.paths.placed.Store(true)

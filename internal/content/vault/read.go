@@ -41,6 +41,37 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	return s, shown.version, entry, nil
 }
 
+// pickContent is pick, but returns the version that has the content.
+func (v *Vault) pickContent(in Scope, resource item.ResourceID, id item.ID) (*scope, *version, Entry, error) {
+	s, ver, entry, err := v.pick(in, resource, id)
+	if err == nil {
+		ver, err = s.bearer(ver)
+	}
+	return s, ver, entry, err
+}
+
+// WriterOf returns the device whose text a version has. That is not its author, if that only ended a conflict or a review.
+func (v *Vault) WriterOf(e Entry) (writer identity.DeviceID, passedOn bool) {
+	for range maxVersionsTried {
+		if e.Action != document.Conflicted && e.Action != document.Joined && e.Action != document.Declined {
+			break
+		}
+		s, ver, _, err := v.pickContent(e.Scope, e.Resource, e.Version)
+		if err == nil && ver.item.ID != e.Version {
+			e = ver.entry()
+			continue
+		} else if err != nil || len(ver.item.Parents) == 0 {
+			break
+		}
+		kept, err := s.version(e.Resource, ver.item.Parents[0])
+		if err != nil || e.Action == document.Joined && !kept.Same(ver.Content) {
+			break
+		}
+		e = kept.entry()
+	}
+	return e.Author, e.Action == document.Mirrored
+}
+
 // Stat describes a version, or the current one if version is zero. It may be a deletion.
 func (v *Vault) Stat(in Scope, resource item.ResourceID, version item.ID) (Entry, error) {
 	_, _, entry, err := v.pick(in, resource, version)
@@ -83,6 +114,9 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 	case ver.Deleted:
 		return nil, errDeleted
 	}
+	if ver, err = s.bearer(ver); err != nil {
+		return nil, err
+	}
 	if err := s.checkWhole(ver); err != nil {
 		return nil, err
 	}
@@ -95,14 +129,14 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 // Chunks calls fn with each chunk of a version, or with only those that the
 // version added. The data is valid only during the call.
 func (v *Vault) Chunks(in Scope, resource item.ResourceID, version item.ID, onlyAdded bool, fn func(index int, data []byte) error) error {
-	s, ver, _, err := v.pick(in, resource, version)
+	s, ver, entry, err := v.pickContent(in, resource, version)
 	if err == nil {
 		err = s.checkWhole(ver)
 	}
 	if err != nil {
 		return err
 	}
-	if !onlyAdded {
+	if !onlyAdded || !entry.Shows.IsZero() {
 		return ver.EachChunk(s.runs(ver), nil, fn)
 	}
 	parts, err := s.partsOf(ver.item)
@@ -121,7 +155,7 @@ type ChunkInfo struct {
 
 // Layout lists the chunks of a version without reading them.
 func (v *Vault) Layout(in Scope, resource item.ResourceID, version item.ID) ([]ChunkInfo, error) {
-	s, ver, _, err := v.pick(in, resource, version)
+	s, ver, _, err := v.pickContent(in, resource, version)
 	if err != nil {
 		return nil, err
 	}

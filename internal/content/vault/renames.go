@@ -105,15 +105,6 @@ func (s *scope) pastOf(resource item.ResourceID, versions []item.ID) (past map[i
 	return past, afterGaps
 }
 
-// repeatsErased reports whether a document's current version has only renamed a text that was erased without knowing of that.
-func (s *scope) repeatsErased(shown *version) bool {
-	if shown.Action != document.Renamed || !s.v.node.Eraser.Any(s.Space, s.ID) {
-		return false
-	}
-	stale, err := s.belated(shown.item.Resource, []*version{shown}, nil)
-	return err != nil || len(stale) > 0
-}
-
 // IsRename reports whether a version has only given its parent's text another path. Release 0.4.0 did not say so,
 // but such a version of its own took its path as it was written, and brought no bytes.
 func (v *Vault) IsRename(e Entry) bool {

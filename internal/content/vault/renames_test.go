@@ -56,7 +56,7 @@ func TestARenameOpensNoTextThatHadGoneBeforeAGrant(t *testing.T) {
 	}
 }
 
-func TestADeletionWinsOverRenamesButNotOverAnEditAmongThem(t *testing.T) {
+func TestADeletionLeavesBehindAnEditAmongRenamesButNoMereRename(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		o, ctx := r.owner, t.Context()
 		doc, edited := o.put(r.root, "story", "the clerk"), o.put(r.root, "notes", "one")
@@ -68,8 +68,10 @@ func TestADeletionWinsOverRenamesButNotOverAnEditAmongThem(t *testing.T) {
 		writer.setOffline(false)
 		r.settle()
 		for _, d := range []*member{o, writer} {
-			d.lists("new notes")
-			d.expect(r.root, "new notes", "two")
+			d.lists()
+			if renamed, changed := ok(d.Stat(r.root, doc.Resource, item.ID{})), ok(d.Stat(r.root, edited.Resource, item.ID{})); len(renamed.LeftBehind) != 0 || len(changed.LeftBehind) != 1 {
+				t.Errorf("a rename leaves %d behind, and an edit %d", len(renamed.LeftBehind), len(changed.LeftBehind))
+			}
 		}
 	})
 }

@@ -28,9 +28,10 @@ type share struct {
 //  2. Of any other, everyone gets the current version. Readers with history get the rest, such as edits that lost.
 //  3. A document that was folded into another is that one's history, and so are the remarks on a document.
 //  4. If this device cannot tell what is current, it gives nothing and withholds nothing. It is asked again.
-//  5. A rename that has brought an erased text back is held back, until a writer's device has replaced it.
-func (s *scope) shareOf(doc replicate.Document) (sh share) {
-	shown, err := s.show(doc)
+//  5. Work that has crossed an erasure is held back, until a writer's device has settled it.
+//  6. Whoever has a head keeps it, in place of a concurrent file that may have what it took out. given, if set, says which they have.
+func (s *scope) shareOf(doc replicate.Document, given func(item.ID) bool) (sh share) {
+	shown, err := s.showOwn(doc)
 	switch {
 	case errors.Is(err, errMargin):
 		subject, _ := s.subjectOf(doc.Resource) // the zero resource is not found
@@ -38,16 +39,16 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 		return share{history: err == nil && shown.certain() && !shown.ended()} // 3
 	case !shown.certain(): // 4
 		return share{}
-	case err == nil && s.repeatsErased(shown.version): // 5
+	case len(shown.crossed) > 0 && len(shown.crossed) == len(doc.Heads): // 5
 		return holdBack(doc)
 	case err == nil && !shown.ended(): // 2
 		if sh.history = true; !shown.setAside {
-			sh.current = append(sh.current, shown.item.ID)
+			sh.current = append(sh.current, shown.forNewcomers(given)) // 6
 		}
 	case err == nil: // 1, 3
 		sh.history = s.isFolded(shown)
 	}
-	for _, head := range doc.Heads {
+	for i, head := range doc.Heads {
 		if slices.Contains(sh.current, head) {
 			continue
 		}
@@ -57,12 +58,16 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 		case known && ver.movedAway():
 			why = seal.Departure
 			sh.withheld = append(sh.withheld, seal.Withhold(head, ver.Successor, seal.Onward))
+		case known && ver.rank() == final:
+			why = seal.FinalDeletion
 		case known && ver.Deleted:
 			why = seal.Deletion
 		case slices.Contains(shown.belated, head):
 			why = seal.Belated
 		case errors.Is(err, document.ErrInvalid): // Its key opens nothing, and shows that there is nothing to wait for.
 			sh.current = append(sh.current, head)
+		case known && len(sh.current) > 0 && slices.Contains(doc.Heads[i:], sh.current[0]):
+			why = seal.Overruled
 		case !known:
 			if why, known = s.whyWithheld(head); why == seal.Departure {
 				sh.withheld = append(sh.withheld, s.onwardOf(head)...)
@@ -73,6 +78,15 @@ func (s *scope) shareOf(doc replicate.Document) (sh share) {
 		}
 	}
 	return sh
+}
+
+func (w *view) forNewcomers(given func(item.ID) bool) item.ID {
+	if rivals := without(without(w.edited, w.belated), w.crossed); given != nil && len(rivals) > 1 && w.Marks.Has(document.Mergeable) && !given(w.item.ID) {
+		if i := slices.IndexFunc(rivals, given); i >= 0 {
+			return rivals[i]
+		}
+	}
+	return w.item.ID
 }
 
 // earlierVersions returns a document's history, but for old saves from the middle of a spell of typing.

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/blame"
+	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -50,7 +51,7 @@ type Retention struct {
 // Where people typed together, what one took out of another's typing stays too.
 func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, policy Retention) (thinned int, more bool, _ error) {
 	doc, _ := v.node.Reader.Document(in.Space, resource)
-	if len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged {
+	if len(doc.Heads) != 1 || doc.SetAside > 0 || doc.Damaged || len(doc.Unseen) > 0 && len(v.Crossed(in, resource)) > 0 {
 		return 0, true, nil // A merge or a review may need any of them.
 	}
 	if v.node.Writes.State(in.Space, doc.Heads[0]) < replicate.Saved {
@@ -184,8 +185,11 @@ func (h *authorship) supersededSaves(now time.Time, read func(Revision) ([]byte,
 		alone--
 	}
 	saves, spells := h.saves(), Spells(h.log)
-	typedOn, typedIn := h.typedOn(saves, spells), map[item.ID]bool{}
+	typedOn, typedIn, disputed := h.typedOn(saves, spells), map[item.ID]bool{}, map[item.ID]bool{}
 	for i, r := range h.log {
+		for _, parent := range r.Parents {
+			disputed[parent] = disputed[parent] || r.Action == document.Conflicted || r.Action == document.Accepted
+		}
 		typedIn[spells[i]] = typedIn[spells[i]] || r.Author == h.me
 	}
 	inOpenSpell := make([]bool, len(h.log))
@@ -197,6 +201,7 @@ func (h *authorship) supersededSaves(now time.Time, read func(Revision) ([]byte,
 		switch {
 		case !h.iAmAdmin && (i < alone || h.person[i] != h.myPerson): // Hosts refuse a writer's erasure of what a colleague's version may use.
 		case !r.Typed || !typedOn[i] || spells[i] == r.Version:
+		case disputed[r.Version]: // A conflict copy may show it.
 		case now.Sub(h.savedAt(i)) < wait:
 			more = true
 		default:

@@ -114,6 +114,7 @@ type scope struct {
 	paths       pathIndex
 	notes       noteIndex
 	inventory   inventory
+	copies      copyIndex
 	// stocktaking is held while pages of the inventory are written.
 	// It guards stockedAt, the horizons for which this device last listed everything before a grant.
 	stocktaking sync.Mutex

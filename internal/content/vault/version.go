@@ -33,15 +33,20 @@ type Entry struct {
 	Since int64
 	// Successor is the resource that a document became when it moved away.
 	Successor item.ResourceID
+	Marks     document.Marks
+	// Shows is set for a conflict copy that nobody has edited.
+	Shows document.Shown
 	// Serial is set for a public version.
 	Serial document.Serial
 	// Edits is set by Stat and Open. It must not be modified.
 	Edits []byte
 	// Heads are the document's concurrent versions, the current one first.
-	// They and the next four are set only if no version was asked for.
+	// They and the next five are set only if no version was asked for.
 	Heads []item.ID
-	// LeftBehind are the edits that were made without knowing that the document had moved away. They are not among Heads.
+	// LeftBehind are the edits that were made without knowing that the document had been deleted or moved away. They are not among Heads.
 	LeftBehind []item.ID
+	// Crossed are those of Heads that were made from a version without knowing of its erasure. None is ever current.
+	Crossed []item.ID
 	// Locked means that a later version waits for its key, so this one is out of date.
 	Locked   bool
 	SetAside int
@@ -69,6 +74,7 @@ func (ver *version) entry() Entry {
 		Parents: ver.item.Parents, Author: ver.item.Author,
 		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
 		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor, Serial: ver.serial,
+		Marks: ver.Marks, Shows: ver.Shows,
 	}
 }
 
@@ -112,6 +118,10 @@ type view struct {
 	withheld []item.ID
 	// belated are the heads that only rename a text which is gone (renames.go).
 	belated []item.ID
+	// crossed and leftBehind are the heads that had not seen an erasure, or the document's end (crossing.go).
+	crossed, leftBehind []item.ID
+	// uncovered are the versions that stand for the heads, if all of those have crossed an erasure.
+	uncovered []item.ID
 	// unread is why a version that might be the one to show could not be read from the store.
 	unread error
 }
@@ -126,18 +136,25 @@ func (s *scope) prefers(ver, to *version) bool {
 	if s.public {
 		return document.Publication{Manifest: ver.Manifest, Serial: ver.serial}.Prevails(document.Publication{Manifest: to.Manifest, Serial: to.serial})
 	}
-	return !to.movedAway() && (ver.movedAway() || to.Deleted && !ver.Deleted)
+	return ver.rank() > to.rank()
 }
 
 // show picks the version of a document to show. Every device that has the same
 // items and keys picks the same one. For a private document that is:
 //
-//  1. a head that moved the document away, so that no edit brings it back;
-//  2. the first head that is not a deletion, so that a concurrent edit survives one;
-//  3. a head that is a deletion;
-//  4. a head that is belated, which the rules above pass over;
-//  5. the latest version that opens, so that a bad one hides nothing.
+//  1. the first head of the highest [rank], leaving out those that are belated or have crossed an erasure;
+//  2. a head that is belated, or the version that the eraser left;
+//  3. the latest version that opens, so that a bad one hides nothing.
 func (s *scope) show(doc replicate.Document) (view, error) {
+	shown, err := s.showOwn(doc)
+	if err == nil && shown.isCopy() {
+		return s.showCopy(shown)
+	}
+	return shown, err
+}
+
+// showOwn is show, as far as the document's own versions say.
+func (s *scope) showOwn(doc replicate.Document) (view, error) {
 	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
 	failure := ErrNotFound
 	var hidden withheldHeads
@@ -172,9 +189,20 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 			shown.edited = append(shown.edited, head)
 		}
 	}
-	if len(doc.Heads) > 1 && doc.Previewed && slices.ContainsFunc(open, func(ver *version) bool { return ver.Action == document.Renamed }) {
-		s.v.node.Latest.Doubt(s.Space, doc.Resource) // Only its history tells whether that is belated.
+	if doc.Previewed && slices.ContainsFunc(open, func(ver *version) bool {
+		return len(doc.Heads) > 1 && ver.Action == document.Renamed || ver.Marks.Has(document.Unbased)
+	}) {
+		s.v.node.Latest.Doubt(s.Space, doc.Resource) // Only its history tells what stands in place of that.
 		return view{doc: doc, locked: true}, ErrNoKey
+	}
+	if crossed, before, err := s.crossings(doc, open); err != nil {
+		shown.unread = err
+	} else if shown.crossed = crossed; len(crossed) == len(doc.Heads) {
+		for _, id := range before[:min(len(before), maxVersionsTried)] {
+			if ver := try(id); ver != nil {
+				open, shown.uncovered = append(open, ver), append(shown.uncovered, id)
+			}
+		}
 	}
 	s.pick(&shown, open, hidden.deletions)
 	switch {
@@ -184,6 +212,8 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 		return s.showBeside(shown, hidden)
 	case shown.version != nil:
 		return shown, nil
+	case len(shown.crossed) > 0:
+		return shown, failure
 	case doc.Previewed: // What is here of its history is older than what is on its way.
 		if !shown.locked {
 			s.v.node.Latest.Doubt(s.Space, doc.Resource)
@@ -203,7 +233,11 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 }
 
 // pick applies the rules of show to the heads that open. Deletions are those that are withheld as such.
-func (s *scope) pick(shown *view, open []*version, deletions []item.ID) {
+func (s *scope) pick(shown *view, heads []*version, deletions []item.ID) {
+	open := heads
+	if len(shown.crossed) > 0 {
+		open = slices.DeleteFunc(slices.Clone(heads), func(ver *version) bool { return slices.Contains(shown.crossed, ver.item.ID) })
+	}
 	if len(open)+len(deletions) > 1 && !shown.doc.Previewed {
 		var err error
 		if shown.belated, err = s.belated(shown.doc.Resource, open, deletions); err != nil {
@@ -217,6 +251,15 @@ func (s *scope) pick(shown *view, open []*version, deletions []item.ID) {
 		} else if shown.version == nil || s.prefers(ver, shown.version) {
 			shown.version = ver
 		}
+	}
+	if shown.version == nil || len(shown.edited) == 0 || !shown.Deleted {
+		return
+	} else if shown.movedAway() {
+		shown.leftBehind = shown.edited
+	} else if edits, err := s.leftBehind(shown, heads); err != nil {
+		shown.unread = err
+	} else if !s.public {
+		shown.leftBehind = edits
 	}
 }
 
@@ -233,13 +276,13 @@ func (w *view) live() bool { return !w.Deleted && !w.setAside }
 
 func (w *view) entry() Entry {
 	e := w.version.entry()
-	e.Heads, e.SetAside, e.Damaged, e.Locked = w.doc.Heads, w.doc.SetAside, w.doc.Damaged, w.locked
-	if len(w.withheld) > 0 {
-		e.Heads = slices.DeleteFunc(slices.Clone(e.Heads), func(head item.ID) bool { return slices.Contains(w.withheld, head) })
+	e.Heads, e.SetAside, e.Damaged, e.Locked = without(without(w.doc.Heads, w.withheld), w.leftBehind), w.doc.SetAside, w.doc.Damaged, w.locked
+	if e.LeftBehind, e.Crossed = w.leftBehind, w.crossed; len(w.uncovered) > 0 {
+		e.Heads = slices.Concat(w.uncovered, e.Heads)
 	}
 	e.Partial, e.Pinned, e.Previewed = w.doc.Partial, w.doc.Pinned, w.doc.Previewed
 	if w.movedAway() && !w.setAside {
-		e.Heads, e.LeftBehind = []item.ID{e.Version}, w.edited
+		e.Heads = []item.ID{e.Version}
 	} else if i := slices.Index(e.Heads, e.Version); i > 0 {
 		e.Heads = slices.Concat(e.Heads[i:i+1], e.Heads[:i], e.Heads[i+1:])
 	}

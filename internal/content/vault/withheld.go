@@ -12,8 +12,10 @@ type withheldHeads struct {
 	heads []item.ID
 	// deletions and belated are some of those, by their reasons.
 	deletions, belated []item.ID
-	// departed is set if one moved the document away, and unexplained if one may have.
+	// departed is set if one ended the document for good, and unexplained if one may have.
 	departed, unexplained bool
+	// overruled is set if one is an edit that any other wins over.
+	overruled bool
 	// leads is set if one is an edit that lost to a version which is no longer ahead of it.
 	leads bool
 }
@@ -25,6 +27,8 @@ func (h *withheldHeads) add(head item.ID, why seal.Reason, afterAnEdit bool) {
 		h.unexplained = true
 	case seal.Outranked:
 		h.leads = h.leads || !afterAnEdit
+	case seal.Overruled:
+		h.overruled = true
 	case seal.Deletion:
 		h.deletions = append(h.deletions, head)
 	case seal.Belated:
@@ -44,7 +48,7 @@ func (s *scope) showBeside(shown view, hidden withheldHeads) (view, error) {
 	switch moved := shown.version != nil && shown.movedAway(); {
 	case hidden.departed:
 		return view{doc: shown.doc}, ErrWithheld
-	case !moved && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || shown.locked && len(shown.edited) == 0:
+	case !moved && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || (shown.locked || hidden.overruled && shown.version == nil) && len(shown.edited) == 0:
 		return view{doc: shown.doc, locked: true}, ErrNoKey
 	case len(hidden.belated) == len(shown.doc.Heads): // What replaced their text has been erased.
 		return view{doc: shown.doc, locked: true}, ErrNoKey

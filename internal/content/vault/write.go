@@ -32,6 +32,8 @@ type Write struct {
 	// of the write. Nil means the current version only: a concurrent edit stays
 	// a head until a write names it.
 	Parents []item.ID
+	// Unbased, with Resource, writes a version that is [document.Unbased].
+	Unbased bool
 	// Check, if set, can refuse the write once its content has been read. This device makes no other write to the document meanwhile.
 	Check func() error
 	// Mode defaults to the parent's, and Time to now.
@@ -62,6 +64,12 @@ func (v *Vault) Commit(ctx context.Context, in Scope, w Write, chunks []Chunk) (
 	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
 		if len(e.parents) == 0 && slices.ContainsFunc(chunks, func(c Chunk) bool { return c.Keep }) {
 			return document.Written{}, ErrNoBase
+		}
+		if e.ownChunks = true; e.base != nil && e.base.isCopy() {
+			var err error
+			if chunks, err = e.spellOut(chunks); err != nil {
+				return document.Written{}, err
+			}
 		}
 		return e.draft().Commit(chunks)
 	})
@@ -94,6 +102,10 @@ type edit struct {
 	parents []item.ID
 	// unlisted is set if all the document's versions are set aside, so it has no claim to its path.
 	unlisted bool
+	// outdated is set if the current version is not among the parents, and unbased for a version that is [document.Unbased].
+	outdated, unbased bool
+	// ownChunks is set if the caller cut the content, and yields for a deletion that is not [document.Final].
+	ownChunks, yields bool
 	// others are the heads that the write leaves concurrent.
 	others    []item.ID
 	nonce     [32]byte
@@ -222,7 +234,11 @@ func (e *edit) locate(w *Write) (err error) {
 	if err != nil {
 		return err
 	}
-	if e.base, e.locked = shown.version, shown.locked; !shown.setAside {
+	if e.base, e.locked = shown.version, shown.locked; w.Unbased {
+		history := revisionIDs(e.s.v.node.Reader.History(e.s.Space, w.Resource))
+		e.parents, e.outdated, e.unbased = history[:min(1, len(history))], true, true
+		return nil
+	} else if !shown.setAside {
 		e.parents = append(e.parents, shown.item.ID)
 	}
 	for i, head := range shown.doc.Heads {
@@ -262,11 +278,18 @@ func (e *edit) stillHere(w Write) error {
 		ver, err := e.s.version(w.Resource, parent)
 		return err != nil || ver.Action == document.MovedAway
 	}
-	if e.base == nil || w.Action == document.MovedAway || (len(w.Edits) > 0 || w.Action == document.Mirrored) && len(w.Parents) > 0 && !slices.ContainsFunc(w.Parents, isMove) {
+	if e.base == nil || w.Action == document.MovedAway || w.Unbased {
+		return nil
+	}
+	goesOn := (len(w.Edits) > 0 || w.Action == document.Mirrored) && len(w.Parents) > 0 && !slices.ContainsFunc(w.Parents, isMove)
+	if goesOn && len(w.Edits) > 0 && !e.base.Marks.Has(document.Apart) { // People who type together cross all the time.
 		return nil
 	}
 	shown, err := e.s.view(e.base.item.Resource)
-	if e.unlisted = err == nil && shown.setAside; err == nil && !shown.setAside && shown.movedAway() {
+	listed := err == nil && !shown.setAside
+	e.unlisted, e.outdated = err == nil && shown.setAside && !goesOn, listed && !slices.Contains(e.parents, shown.item.ID)
+	e.unbased = e.outdated && e.base.Marks.Has(document.Unbased) && slices.Contains(shown.doc.Heads, e.base.item.ID)
+	if listed && shown.movedAway() && !goesOn {
 		return ErrMoved
 	}
 	return nil
@@ -298,7 +321,7 @@ func (e *edit) describe(w Write) (err error) {
 
 func (e *edit) draft() document.Draft {
 	d := document.Draft{Public: e.s.public, Bulk: e.bulk, Typing: len(e.meta.Edits) > 0, Sink: e.part}
-	if e.base != nil && len(e.parents) > 0 {
+	if e.base != nil && len(e.parents) > 0 && !e.unbased {
 		d.Base, d.Source = e.base.Content, blobs{e.s, e.base.item.Resource}
 	}
 	return d
@@ -339,7 +362,7 @@ func (e *edit) publish(kind item.Kind, batch document.Batch, seal func(*item.Bod
 // finish publishes the version. Only now are the keys of its blobs sealed, so a
 // cut that came during a long write keeps all of it from the people it removed.
 func (e *edit) finish(written document.Written) (Entry, error) {
-	if e.s.public {
+	if e.meta.Marks = e.marks(); e.s.public {
 		e.meta.Provenance = document.Provenance{Written: e.meta.Time.Local()}
 	} else if since, had := e.hadPath(); had && !e.unlisted {
 		e.meta.Since = since
@@ -354,7 +377,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 			return nil
 		}
 		body.Merged = len(e.parents) > 1 && (e.meta.Action == document.Joined || e.meta.Action == document.Conflicted)
-		key, err := e.s.writeKey(body.Heads)
+		key, err := e.key(body.Heads)
 		if err == nil {
 			body.Epoch, body.Sealed = key.id, ver.Seal(key.secret, e.nonce)
 		}
@@ -366,7 +389,9 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	if !e.bulk {
 		e.s.v.recent.put(ver.item, written.Last.Payload)
 	}
-	e.s.wrote(ver)
+	if e.s.wrote(ver); e.outdated && e.s.hasHorizon() {
+		e.s.later(func(o *owed) { o.topUp = true })
+	}
 	entry := ver.entry()
 	entry.Blobs = e.blobs
 	return entry, nil

@@ -41,6 +41,9 @@ type Order struct {
 	// Heritable lets the order outlast new terms that leave its signer the right. Release 0.4.0 called an order
 	// refused in that case and signed nothing to say so. Its orders lack this, and so stay refused.
 	Heritable bool
+	// Final makes the order win over work that had not seen it. Releases up to 0.5.0 let such work stand,
+	// and it may have been in use ever since. Their orders lack this.
+	Final bool
 }
 
 // Target is all that stays of an erased item: enough to place the versions that build on it.
@@ -58,11 +61,17 @@ const hasKept = 0x80
 // heritable is added to the extent of an order that is so.
 const heritable = 0x40
 
+// final is added likewise.
+const final = 0x20
+
 // Encode returns the sealed part of an Erasure. A run of saves costs 34 bytes for each.
 func (o *Order) Encode() []byte {
 	b := flat.AppendKeys(flat.AppendKey([]byte{byte(o.Extent)}, o.Nonce), o.Spared)
 	if o.Heritable {
 		b[0] |= heritable
+	}
+	if o.Final {
+		b[0] |= final
 	}
 	if len(o.Kept) > 0 {
 		b[0] |= hasKept
@@ -85,7 +94,7 @@ var errBadOrder = fmt.Errorf("%w: an erasure's order cannot be read", ErrMalform
 func ParseOrder(sealed []byte) (Order, error) {
 	r := flat.NewReader(sealed)
 	o := Order{Extent: Extent(r.Uint8()), Nonce: r.Key(), Spared: flat.Keys[ID](&r)}
-	o.Extent, o.Heritable = o.Extent&^heritable, o.Extent&heritable != 0
+	o.Extent, o.Heritable, o.Final = o.Extent&^(heritable|final), o.Extent&heritable != 0, o.Extent&final != 0
 	if o.Extent&hasKept != 0 {
 		if o.Extent, o.Kept = o.Extent&^hasKept, flat.Keys[ID](&r); len(o.Kept) == 0 || o.Extent != Listed && o.Extent != Thinned {
 			return Order{}, errBadOrder

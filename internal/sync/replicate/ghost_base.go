@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
@@ -70,16 +71,30 @@ func (er *Eraser) Unspared(space authority.SpaceID, scope authority.ScopeID, res
 	d := sc.s.documents[resource]
 	return slices.ContainsFunc(versions, func(id item.ID) bool {
 		e := d.find(id)
-		return e != nil && slices.ContainsFunc(d.parentsOf(e), func(parent item.ID) bool {
-			erased, spared := false, false
-			if d.isGhost(parent) {
-				for _, o := range d.ghost(parent).by {
-					erased, spared = erased || o.Extent == item.Listed, spared || slices.Contains(o.Spared, id)
-				}
-			}
-			return erased && !spared
-		})
+		return e != nil && d.unspared(e, func(o *order) bool { return o.Extent == item.Listed })
 	})
+}
+
+// unspared reports whether a version has a parent that some kind of order has erased, and no eraser of that had seen the version.
+func (d *document) unspared(e *entry, kind func(*order) bool) bool {
+	spares := func(o *order) bool { return slices.Contains(o.Spared, e.id) }
+	return slices.ContainsFunc(d.parentsOf(e), func(parent item.ID) bool {
+		return d.isGhost(parent) && slices.ContainsFunc(d.ghost(parent).by, kind) && !slices.ContainsFunc(d.ghost(parent).by, spares)
+	})
+}
+
+// unseen returns the supported versions that have crossed a final erasure.
+func (d *document) unseen() (versions []item.ID) {
+	isFinal := func(o *order) bool { return o.Final && o.stage != linking }
+	if !slices.ContainsFunc(d.orders, isFinal) {
+		return nil
+	}
+	for id := range d.signedParents {
+		if e := d.scope.s.items[id]; e != nil && e.supported && d.unspared(e, isFinal) {
+			versions = append(versions, id)
+		}
+	}
+	return codec.SortIDs(versions)
 }
 
 // Spared reports whether all of some versions had been seen by a device that erased or thinned their parents.
@@ -110,6 +125,15 @@ func (er *Eraser) Spared(space authority.SpaceID, scope authority.ScopeID, resou
 
 // RootErased reports whether a version leads back, through erased and thinned ones alone, to a first version that was erased.
 func (er *Eraser) RootErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) bool {
+	return er.passesErased(space, scope, resource, version, func(g *ghost) bool { return len(g.parents) == 0 })
+}
+
+// FollowsErased reports whether an erased version lies between a version and its nearest ancestors that are left.
+func (er *Eraser) FollowsErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID) bool {
+	return er.passesErased(space, scope, resource, version, func(*ghost) bool { return true })
+}
+
+func (er *Eraser) passesErased(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, version item.ID, counts func(*ghost) bool) bool {
 	n := er.node
 	n.lock()
 	defer n.unlock()
@@ -124,7 +148,7 @@ func (er *Eraser) RootErased(space authority.SpaceID, scope authority.ScopeID, r
 	}
 	_, passed, _ := d.lineage(d.parentsOf(e))
 	for id := range passed {
-		if d.isGhost(id) && len(d.ghost(id).parents) == 0 && slices.ContainsFunc(d.ghost(id).by, func(o *order) bool { return o.Extent == item.Listed }) {
+		if d.isGhost(id) && counts(d.ghost(id)) && slices.ContainsFunc(d.ghost(id).by, func(o *order) bool { return o.Extent == item.Listed }) {
 			return true
 		}
 	}
@@ -138,4 +162,13 @@ func (er *Eraser) Any(space authority.SpaceID, scope authority.ScopeID) bool {
 	defer n.unlock()
 	sc := n.openScope(space, scope)
 	return sc != nil && sc.hasOrders()
+}
+
+// DeletedForGood reports whether a scope's deletion takes the groups that were made in it meanwhile. It does once it is in force, or if it is this device's own.
+func (er *Eraser) DeletedForGood(space authority.SpaceID, scope authority.ScopeID) bool {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	return sc != nil && slices.ContainsFunc(sc.erasures.whole, func(o *order) bool { return o.Final && (o.stage >= enacted || o.entry.own()) })
 }

@@ -43,6 +43,8 @@ type Document struct {
 	// Heads are the concurrent latest versions, the current one first. There are
 	// none if every version is set aside.
 	Heads []item.ID
+	// Unseen are the versions that were made from an erased one, and that its eraser had not seen.
+	Unseen []item.ID
 	// Versions counts them all, and SetAside those that are.
 	Versions, SetAside int
 	// Damaged is set while some of it is being fetched again.
@@ -55,7 +57,7 @@ type Document struct {
 
 func (d *document) describe() Document {
 	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.soundFirst()), Versions: len(d.versions) + d.archivedVersions(), SetAside: d.setAside, Damaged: d.damaged > 0,
-		Partial: d.blobs.absent > 0, Pinned: d.pinned()}
+		Unseen: d.unseen(), Partial: d.blobs.absent > 0, Pinned: d.pinned()}
 }
 
 // Documents lists the resources of a scope that have a version.

@@ -105,6 +105,9 @@ func (c *call) sendContent(content *locate.Content) {
 	if content.SetAside > 0 {
 		header.Set(client.HeaderSetAside, strconv.Itoa(content.SetAside))
 	}
+	if content.Clashes > 0 {
+		header.Set(client.HeaderClashes, strconv.Itoa(content.Clashes))
+	}
 	if whole, ok := content.ReadSeeker.(io.WriterTo); ok && content.Size > largeContent && wantsAll(c.r) {
 		// ServeContent would have it decrypted on one core, 32 KB at a time.
 		header.Set("Accept-Ranges", "bytes")

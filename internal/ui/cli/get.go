@@ -59,6 +59,9 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if content.SetAside > 0 {
 		e.note("This leaves out %s set aside for review. See `harborline set-aside`.", count(content.SetAside, "version"))
 	}
+	if content.Clashes > 0 {
+		e.note("Writes have clashed, and this leaves out %s. `harborline log` lists each, and `harborline ls` any conflict copy.", count(content.Clashes, "concurrent version"))
+	}
 	if toStdout {
 		return cutShort(e.stream(content))
 	}

@@ -116,7 +116,8 @@ func versionRow(v client.Version) []string {
 		strings.ReplaceAll(string(v.Action), "_", " "),
 		when(v.Deleted && v.Action != client.MovedAway, "deleted"),
 		when(v.SetAside, "set aside"),
-		when(v.LeftBehind, "left behind by a move"),
+		when(v.LeftBehind && !v.CrossedDeletion, "left behind by a move"),
+		when(v.CrossedDeletion, "left behind by a deletion"),
 		when(v.Locked, "no key yet"),
 		when(!v.State.Reached(client.Saved), "on this device only"),
 	)}

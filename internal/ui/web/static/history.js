@@ -134,7 +134,8 @@ function showChange(el, v, current, rivals, entries) {
       !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, v.versions)), action()])),
     rivalChoice(v, entries, compare),
     v.set_aside && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
-    v.left_behind && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
+    v.crossed_deletion && banner('warn', 'This was written while the document was being deleted. Accepting it brings the document back, with these changes.'),
+    v.left_behind && !v.crossed_deletion && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
     body);
   compare(v.from);
 }

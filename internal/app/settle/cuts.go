@@ -1,0 +1,156 @@
+package settle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/filetext"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/vault"
+	"harborline/internal/content/wordindex"
+	"harborline/internal/sync/item"
+)
+
+// Any word that someone takes out may be a source's name. This file finds the versions that would bring one back.
+
+// words returns those of a text, an office file or a PDF, and nil for a file that has none to read.
+func (j *joiner) words(d *draft) (wordindex.Counts, error) {
+	if counts, known := j.counts[d.Version]; d.Deleted || known && !d.merged {
+		return counts, nil
+	}
+	var content io.Reader = bytes.NewReader(d.text)
+	var err error
+	if !d.merged {
+		if content, err = j.Vault.Open(d.Scope, d.Resource, d.Version); err != nil {
+			return nil, unlessUnmergeable(err)
+		}
+	}
+	file, gap, err := filetext.Load(content, d.Size)
+	if err != nil || gap != "" {
+		return nil, unlessUnmergeable(err)
+	}
+	texts := []filetext.Text{{Words: string(file)}}
+	if !merge.Mergeable(file) {
+		if texts, err = filetext.Extract(j.ctx, file); err != nil || texts[0].Words == "" {
+			return nil, err
+		}
+	}
+	counts := wordindex.Count(texts[0].Words)
+	if !d.merged {
+		j.counts[d.Version] = counts
+	}
+	return counts, nil
+}
+
+// bringsBack counts the words of a draft that cutter took out of base. It reports false if there are none to compare.
+func (j *joiner) bringsBack(d, base, cutter *draft) (words int, known bool, err error) {
+	var counts [3]wordindex.Counts
+	for i, of := range []*draft{base, cutter, d} {
+		if counts[i], err = j.words(of); counts[i] == nil {
+			return 0, false, err
+		}
+	}
+	return counts[2].BringsBack(counts[0], counts[1]), true, nil
+}
+
+// anyUndoes reports whether one of some versions has words that a concurrent one took out.
+func (j *joiner) anyUndoes(versions []*draft, cutter *draft) (bool, error) {
+	for _, d := range versions {
+		if d == cutter {
+			continue
+		}
+		base, err := j.base([]item.ID{cutter.Version}, d.Version, 0)
+		if err != nil {
+			return false, err
+		} else if words, _, err := j.bringsBack(d, base, cutter); words > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// crossesCut reports whether a file among some heads has words that were taken out on the way to another.
+func (j *joiner) crossesCut(heads []item.ID) (bool, error) {
+	edits, deletions, err := j.split(heads)
+	if len(edits) == 0 {
+		return false, err
+	}
+	files := slices.DeleteFunc(slices.Clone(edits), func(d *draft) bool { return !d.Marks.Has(document.Mergeable) })
+	for _, cutter := range edits {
+		if undoes, err := j.anyUndoes(files, cutter); undoes || err != nil {
+			return undoes, err
+		}
+	}
+	undone, err := j.undoneByRevival(edits, deletions)
+	return len(undone) > 0, err
+}
+
+// Safest returns the version to read until a document's heads have been joined:
+// the first that has no word which another took out, or else the current one.
+func (s Settler) Safest(ctx context.Context, current vault.Entry) item.ID {
+	if len(current.Heads) < 2 || !current.Marks.Has(document.Mergeable) {
+		return current.Version
+	}
+	j := s.joiner(ctx, current.Scope, current.Resource)
+	edits, _, _ := j.split(current.Heads[:min(len(current.Heads), MaxHeads)]) // A read goes on answering.
+	for _, d := range edits {
+		if !slices.Contains(current.Crossed, d.Version) && !slices.ContainsFunc(edits, func(cutter *draft) bool {
+			undoes, _ := j.anyUndoes([]*draft{d}, cutter)
+			return undoes
+		}) {
+			return d.Version
+		}
+	}
+	return current.Version
+}
+
+// claim is what a clash comes to if one side keeps the name.
+type claim struct {
+	draft
+	// words counts those of it that the other side took out. It is harmless if there are known to be none.
+	words           int
+	harmless, apart bool
+}
+
+// claim gives a side the other's changes that clash with nothing, if it would undo them or partly is set.
+func (j *joiner) claim(side, base, other *draft, partly bool) (c claim, err error) {
+	c = claim{draft: *side, apart: side.Marks.Has(document.Apart)}
+	var known bool
+	if c.words, known, err = j.bringsBack(side, base, other); err == nil && (partly || c.words > 0) {
+		if _, err = j.takeContent(&c.draft, base, other, true); err == nil {
+			c.words, known, err = j.bringsBack(&c.draft, base, other)
+		}
+	}
+	c.harmless = known && c.words == 0
+	return c, err
+}
+
+// beats prefers the claim that brings nothing back, then the one that was not written apart, then the one that brings back less.
+func (c claim) beats(other claim) bool {
+	switch {
+	case c.harmless || other.harmless:
+		return !other.harmless
+	case c.apart != other.apart:
+		return other.apart
+	}
+	return c.words < other.words
+}
+
+// clash decides between joined and a version that does not merge with it, and reports whether that one has taken its place.
+func (j *joiner) clash(joined, base, next *draft, done []item.ID) (replaced bool, _ error) {
+	nextInPart, errNext := j.isTakenInPart([]item.ID{next.Version}, done)
+	doneInPart, errDone := j.isTakenInPart(done, []item.ID{next.Version})
+	ours, errOurs := j.claim(joined, base, next, nextInPart)
+	theirs, errTheirs := j.claim(next, base, joined, doneInPart)
+	if err := cmp.Or(errNext, errDone, errOurs, errTheirs); err != nil {
+		return false, err
+	} else if replaced = theirs.beats(ours); replaced {
+		ours = theirs
+	}
+	joined.adopt(&ours.draft)
+	return replaced, nil
+}

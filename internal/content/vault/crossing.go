@@ -1,0 +1,172 @@
+package vault
+
+import (
+	"errors"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// Work that had not seen a removal never undoes it. This file ranks a document's heads by what
+// their manifests and their history show. Package settle then compares their words.
+
+// rank orders the heads of a private document. Of those with the highest, the first is current.
+type rank uint8
+
+const (
+	// yielding is a deletion that is not [document.Final].
+	yielding rank = iota
+	// apart is an edit whose author may have missed what the others did, and inTouch any other.
+	apart
+	inTouch
+	final
+	departed
+)
+
+func (ver *version) rank() rank {
+	switch {
+	case ver.movedAway():
+		return departed
+	case ver.Deleted && ver.Marks.Has(document.Final):
+		return final
+	case ver.Deleted:
+		return yielding
+	case ver.Marks.Has(document.Apart):
+		return apart
+	}
+	return inTouch
+}
+
+// unseen adds to a document's unseen versions those that only a manifest shows to be: a head that is
+// [document.Unbased], and a rename which has made a text current again that an earlier release erased.
+func (s *scope) unseen(doc replicate.Document, heads []*version) ([]item.ID, error) {
+	unseen := slices.Clip(doc.Unseen)
+	for _, head := range heads {
+		if head.Marks.Has(document.Unbased) {
+			unseen = append(unseen, head.item.ID)
+		} else if eraser := &s.v.node.Eraser; head.Action == document.Renamed && len(doc.Heads) == 1 && !doc.Previewed && eraser.Any(s.Space, s.ID) {
+			of, err := s.sourcesOf(head)
+			if err != nil {
+				return nil, err
+			} else if len(of.written) == 0 && eraser.Unspared(s.Space, s.ID, doc.Resource, of.orphans...) {
+				unseen = append(unseen, of.orphans...)
+			}
+		}
+	}
+	return unseen, nil
+}
+
+// crossings returns the heads that have crossed an erasure, and the latest versions behind them that have not.
+// A version has if it is unseen, or all its parents have. One that deletes or restores, or that an eraser has spared, has not.
+func (s *scope) crossings(doc replicate.Document, open []*version) (heads, before []item.ID, _ error) {
+	unseen, err := s.unseen(doc, open)
+	if len(unseen) == 0 || s.public {
+		return nil, before, err
+	}
+	history, crossed := s.v.node.Reader.History(s.Space, doc.Resource), map[item.ID]bool{}
+	for _, r := range history {
+		if !slices.Contains(unseen, r.ID) && (r.AfterGap || len(r.Parents) == 0 || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return !crossed[id] })) {
+			continue
+		}
+		ver, err := s.version(doc.Resource, r.ID)
+		if isPassing(err) {
+			return nil, before, err
+		}
+		crossed[r.ID] = !errors.Is(err, ErrWithheld) && (err != nil || !ver.Deleted && ver.Action != document.Restored)
+	}
+	heads = slices.DeleteFunc(slices.Clone(doc.Heads), func(id item.ID) bool { return !crossed[id] })
+	reached := slices.Clone(heads)
+	for _, r := range slices.Backward(history) {
+		if is := slices.Contains(reached, r.ID); is && crossed[r.ID] {
+			reached = append(without(reached, []item.ID{r.ID}), r.Parents...)
+		} else if is {
+			before = append(before, r.ID)
+		}
+	}
+	return heads, before, nil
+}
+
+// leftBehind returns those of a deleted document's heads that have words which no deletion had seen.
+func (s *scope) leftBehind(shown *view, heads []*version) (edits []item.ID, _ error) {
+	seen, _ := s.pastOf(shown.doc.Resource, without(shown.doc.Heads, shown.edited))
+	unseen := func(id item.ID) bool { return !seen[id] }
+	for _, head := range heads {
+		if head.Deleted || head.isCopy() || slices.Contains(shown.belated, head.item.ID) || head.item.Merged && !slices.ContainsFunc(head.item.Parents, unseen) {
+			continue
+		}
+		if of, err := s.sourcesOf(head); err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(of.written, unseen) {
+			edits = append(edits, head.item.ID)
+		}
+	}
+	return edits, nil
+}
+
+func without(versions, others []item.ID) []item.ID {
+	if len(others) == 0 {
+		return versions
+	}
+	return slices.DeleteFunc(slices.Clone(versions), func(id item.ID) bool { return slices.Contains(others, id) })
+}
+
+// marks returns those of the version that an edit is about to publish.
+func (e *edit) marks() document.Marks {
+	switch {
+	case e.meta.Deleted && e.yields, e.ownChunks:
+		return 0
+	case e.meta.Deleted:
+		return document.Final
+	case e.unbased:
+		return document.Mergeable | document.Apart | document.Unbased
+	case e.outdated:
+	case e.base == nil:
+		return document.Mergeable
+	case len(e.others) > 0: // A write on the current version stays current.
+		return document.Mergeable | e.base.Marks&document.Apart
+	case e.s.v.node.Freshness(e.s.Space, e.s.ID).State.UpToDate():
+		return document.Mergeable
+	}
+	return document.Mergeable | document.Apart
+}
+
+// key returns the epoch to seal an edit under. An edit of an outdated version may have words that were taken out
+// before someone was let in. So it goes behind the same horizons, as if it had been written offline.
+func (e *edit) key(heads []authority.RecordID) (*tip, error) {
+	if e.outdated && e.meta.Marks.Has(document.Apart) && e.s.hasHorizon() {
+		if base, err := e.s.item(item.Epoch, e.base.item.Epoch); err != nil {
+			return nil, err
+		} else if t := e.s.earliestCleanTip(base.Heads, e.unbased); t != nil {
+			return t, nil
+		}
+	}
+	return e.s.writeKey(heads)
+}
+
+// earliestCleanTip returns the epoch behind the most horizons that nobody who has lost access can have, or nil.
+// Unless any will do, it is behind none that some heads know of.
+func (s *scope) earliestCleanTip(since []authority.RecordID, anyWillDo bool) (earliest *tip) {
+	tips := s.tips()
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+		for _, t := range tips {
+			if !t.history && g.Clean(s.ID, t.heads) && g.MayOpen(t.maker, s.ID, t.heads, false) && (anyWillDo || !g.BehindThose(s.ID, t.heads, since)) &&
+				(earliest == nil || g.BehindThose(s.ID, t.heads, earliest.heads)) {
+				earliest = t
+			}
+		}
+	})
+	return earliest
+}
+
+// Crossed returns [Entry.Crossed], also for a document that has no other version to show.
+func (v *Vault) Crossed(in Scope, resource item.ResourceID) []item.ID {
+	s, err := v.scope(in)
+	if err != nil {
+		return nil
+	}
+	shown, _ := s.view(resource) // what cannot be read is not known to have crossed anything
+	return shown.crossed
+}
