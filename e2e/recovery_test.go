@@ -140,6 +140,7 @@ func TestARetirementIsPendingUntilMostHostsHaveIt(t *testing.T) {
 		start(desktop)
 	}
 	start(hosts[1])
+	start(hosts[2])
 	desktop.answers(0, "", retire...)
 	stop(desktop)
 	start(laptop)

@@ -116,6 +116,7 @@ func TestFetchingAnOldBlobByHashReadsOnlyItsItem(t *testing.T) {
 	c.host.node.Commit()
 	c.host.restart()
 	c.converge(10 * time.Second)
+	c.w.within(10*time.Second, "the host has heard from the admins", c.counts(c.host))
 	member, reads := impersonate(c.owner, c.host, c.id), 0
 	c.host.onOpen = func() { reads++ }
 	old := c.saves[2]

@@ -172,6 +172,7 @@ func TestAHostThatIsBackIsNotBelievedAboutTheTimeOfItsDismissal(t *testing.T) {
 	w.net.split(away, n.ada)
 	away.restart()
 	senior.resetClock(time.Minute)
+	n.releaseIfWaiting(senior)
 	w.run(10 * time.Second)
 	w.must(n.remove(n.owner, n.ada, n.root))
 	n.cut(away)

@@ -44,6 +44,7 @@ func (m mishap) play(t *testing.T, first, second func(bureau)) bureau {
 	w.net.split(n.hosts[0], n.ada)
 	w.run(10 * time.Second)
 	do(m.apart)
+	n.releaseIfWaiting(n.hosts[1])
 	w.run(10 * time.Second)
 	first(n)
 	do(m.between)

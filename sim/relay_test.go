@@ -273,6 +273,9 @@ func (s *story) capLinks(rate float64) {
 		p.restartWith(0)
 		p.uplink.rate = rate
 	}
+	if len(s.hosts) == 1 {
+		s.releaseIfWaiting(s.hosts[0])
+	}
 	s.w.run(15 * time.Second)
 }
 

@@ -20,6 +20,7 @@ func onAReplacedHost(t *testing.T, late bool, apart, after func(office)) (d offi
 	w.net.split(d.peers[0], d.ada)
 	w.run(3 * time.Second)
 	apart(d)
+	d.releaseIfWaiting(d.peers[1])
 	w.run(5 * time.Second)
 	if !late {
 		edit = d.save(d.ada, d.root, "edit")

@@ -106,6 +106,7 @@ func (d office) awayWithLastCopy() (away *peer, saved []item.ID) {
 	for _, p := range slices.Concat(d.peers[1:], []*peer{d.ada, d.ben}) { // What is on its way would still arrive.
 		p.restart()
 	}
+	d.releaseIfWaiting(d.peers[1])
 	d.w.net.heal()
 	if d.w.run(10 * time.Second); d.peers[1].stored[note] != 0 || d.peers[1].stored[saved[0]] != 0 {
 		d.w.t.Fatal("the host does not have the only copy")

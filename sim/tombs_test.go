@@ -178,6 +178,7 @@ func TestAnArchivedThinningStillRefusesItsSaves(t *testing.T) {
 		}
 		c.sleepForMonths(c.bert)
 		c.owner.start()
+		c.admin.start()
 		c.ann.start()
 		if err := c.host.node.Import(it, payload); !errors.Is(err, replicate.ErrErased) {
 			t.Errorf("a thinned save was offered again: %v", err)

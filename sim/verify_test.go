@@ -55,8 +55,11 @@ func TestVerifyMendsADamagedRecord(t *testing.T) {
 		if damaged, _ := host.verify(); damaged != 0 {
 			t.Errorf("%d are still damaged", damaged)
 		}
-		if got := host.graphs[n.id]; got == nil || got.Len() != g.Len() || host.node.RecordFreshness(n.id).Unproven {
+		if got := host.graphs[n.id]; got == nil || got.Len() != g.Len() {
 			t.Fatal("the host lacks records after a restart")
 		}
 	}
+	n.owner.replaceDisk(n.owner.disk.Copy()) // Her word now proves only a host whose own store is intact.
+	w.net.heal()
+	w.within(time.Minute, "the host counts", n.counts(host))
 }

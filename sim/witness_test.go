@@ -95,6 +95,7 @@ func TestASpaceMadeOfflineStartsWithOneHostDown(t *testing.T) {
 	n.hosts[2].crash()
 	w.run(pastLease)
 	n.owner.restart()
+	n.hosts[1].restart()
 	w.net.heal()
 	w.run(50 * time.Second)
 	n.delivers(n.owner, n.ben)
@@ -126,7 +127,7 @@ func TestAWipedHostThatIsAddedAgainIsNoNewcomer(t *testing.T) {
 
 // An owner is off while the host that she added catches up, helps to confirm a removal, and loses its disk.
 func TestAWipedHostIsNoNewcomerOnTheWordOfAnOwnerWhoWasAway(t *testing.T) {
-	for name, listed := range map[string]bool{"its home lists the space": true, "a host shows it its own vote": false} {
+	for name, ownerFirst := range map[string]bool{"it meets the owner first": true, "it meets a host first": false} {
 		t.Run(name, func(t *testing.T) {
 			w, n := newBureau(t, 2)
 			keeps, cutOff, forgets := n.hosts[0], n.hosts[1], n.spare[0]
@@ -144,15 +145,14 @@ func TestAWipedHostIsNoNewcomerOnTheWordOfAnOwnerWhoWasAway(t *testing.T) {
 			w.run(pastLease)
 			w.net.heal()
 			w.net.split(keeps, n.cam, n.ben)
-			forgets.hosted = func(authority.SpaceID) bool { return listed }
-			if listed { // It meets the owner first.
+			if ownerFirst {
 				cutOff.crash()
 			}
 			forgets.replaceDisk(crashfs.New(1))
 			w.run(pastLease)
 			n.owner.start()
 			w.run(pastLease)
-			if listed {
+			if ownerFirst {
 				cutOff.start()
 				w.run(pastLease)
 			}

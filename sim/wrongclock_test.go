@@ -168,7 +168,7 @@ func TestALoneHostWithASlowClockHeedsAWriterWhoSaysThatTheDateHasCome(t *testing
 	for name, then := range map[string]func(*desk){
 		"while she is there": func(*desk) {},
 		"once she has gone":  func(d *desk) { d.ann.crash() },
-		"after a restart":    func(d *desk) { d.ann.crash(); d.hosts[0].restart() },
+		"after a restart":    func(d *desk) { d.ann.crash(); d.hosts[0].restart(); d.releaseIfWaiting(d.hosts[0]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t, 1)
@@ -179,6 +179,7 @@ func TestALoneHostWithASlowClockHeedsAWriterWhoSaysThatTheDateHasCome(t *testing
 				p.crash()
 			}
 			d.hosts[0].setClock(-year)
+			d.releaseIfWaiting(d.hosts[0])
 			d.w.run(2 * time.Minute)
 			unseen := d.story(d.ann, 100)
 			d.w.within(10*time.Second, "it is saved", unseen.isSaved)

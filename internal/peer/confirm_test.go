@@ -79,7 +79,7 @@ func TestAnUnconfirmedRevocationStandsAndStaysPending(t *testing.T) {
 	if wantCode(t, err, client.CodeTimeout); again.Record != done.Record {
 		t.Errorf("asked again, the revocation is %+v", again)
 	}
-	hosts[0].Start()
+	hosts[0].Start().ReleaseAll()
 	awaitPending(ana, false)
 	awaitAnswer(t, hosts[0], req.Who, req.Scope, false)
 }

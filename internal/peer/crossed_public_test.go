@@ -50,6 +50,7 @@ func (n paper) whileAlone(act func()) {
 	for _, p := range others {
 		p.Start()
 	}
+	n.host.ReleaseAll()
 }
 
 // publishUnseen writes and publishes a text on the reporter's device alone.

@@ -266,7 +266,7 @@ func TestAHostIsNotDismissedWhileMostHostsAreOutOfReach(t *testing.T) {
 		_, err := ana.RemoveHostWith(ctx, req)
 		wantCode(t, err, client.CodeUnavailable)
 	}
-	peers[2].Start()
+	peers[2].Start().ReleaseAll()
 	req.Waiting = client.Waiting{Timeout: client.Duration(testnet.Patience)}
 	must(ana.RemoveHostWith(ctx, req))(t)
 }

@@ -219,7 +219,7 @@ func TestAWaitForKeysEndsWhenNothingIsComing(t *testing.T) {
 		d.host.Stop()
 		link := must(d.ana.Start().Grant(ctx, client.GrantRequest{Who: d.ben.Self.Card, Scope: "desk", Level: client.Read, Quiet: true}))(d.T).Link
 		d.ana.Stop()
-		d.host.Start()
+		d.host.Start().ReleaseAll()
 		d.ana.Start().AwaitText("desk:note", "locked")
 		d.ana.Write("desk:sent", "after the grant", client.Replicated)
 		d.ana.Stop()

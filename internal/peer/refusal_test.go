@@ -113,7 +113,7 @@ func (d *desk) mustPutBeforeTheHostIsBack(disk *crashfs.Mem) {
 	answer := make(chan error, 1)
 	go func() { answer <- d.put("desk") }()
 	time.Sleep(slowStart)
-	d.host.Start()
+	d.host.Start().ReleaseAll()
 	if err := <-answer; err != nil {
 		d.Fatal(err)
 	}

@@ -27,6 +27,7 @@ func TestASpaceWhoseNameHasNotArrivedIsNotDenied(t *testing.T) {
 	wantCode(t, err, client.CodeUnavailable)
 
 	hosts[1].Start()
+	hosts[2].Start()
 	ana.AwaitText("desk:a", "text")
 	until(t, "a wrong name to be not found", func() bool {
 		_, err := ana.Stat(ctx, testnet.Doc("dusk:a"))

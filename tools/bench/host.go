@@ -56,7 +56,7 @@ func (r run) fullHost(ctx context.Context, part *Part) error {
 		return err
 	}
 	runtime.GC()
-	if err := host.Start(ctx); err != nil {
+	if err := startReleased(ctx, host, desks); err != nil {
 		return err
 	}
 	if err := r.addResting(ctx, part, "memory with no connection", host); err != nil {
@@ -92,7 +92,7 @@ func (r run) fullHost(ctx context.Context, part *Part) error {
 	r.step("host: restart")
 	host.Kill()
 	start := time.Now()
-	if err := host.Start(ctx); err != nil {
+	if err := startReleased(ctx, host, desks); err != nil {
 		return err
 	}
 	last := desks[len(desks)-1]
@@ -125,6 +125,19 @@ func (r run) addResting(ctx context.Context, part *Part, name string, p *cluster
 	mb, err := residentMB(ctx, p.PID)
 	part.add(name, mb, "MB")
 	return err
+}
+
+// startReleased starts the only host of some spaces, and releases them, since their owner is gone.
+func startReleased(ctx context.Context, host *cluster.Peer, desks []desk) error {
+	if err := host.Start(ctx); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, d := range desks {
+		group.Go(func() error { return host.Client.Release(ctx, d.root.Space.String()) })
+	}
+	return group.Wait()
 }
 
 // fillHost lets an owner write straight into the host's store, which has the same form as a device's.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"harborline/internal/app/access"
@@ -128,13 +127,10 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	} else if awaited := r.lockedDocuments(space, problem); awaited > 0 {
 		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", awaited)
 	}
-	hosts, lateCuts, absent := 0, 0, ""
+	hosts, lateCuts := 0, 0
 	if r.Node.Graph(space, func(g *authority.Graph) {
 		out.Heads, hosts = describe.IDs(g.Heads()), len(g.Hosts())
 		out.Pending = describePending(g, status)
-		if status.Freshness.Unproven && r.Role == mesh.RoleCommunity {
-			absent = absentAdmins(g, status)
-		}
 		if g.DeviceLevel(r.Device.ID(), space.Root()) == authority.Admin {
 			lateCuts = len(r.Access.ShownLateCuts(g))
 		} else {
@@ -183,10 +179,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if hosts == 0 && status.Membership == authority.Member {
 		problem("the space has no host, so it syncs only between devices that are online together")
 	}
-	if status.Freshness.Unproven && !status.Freshness.State.InProgress() && r.Role == mesh.RoleCommunity {
-		problem("this copy is new, was put back from a backup, or had no room for a removal, so it serves nobody until the other hosts have answered; if they were put back too, or there are none, "+
-			"it can also need every admin's devices, one of which was not put back%s; if that cannot be, see `harborline host release %.12s`", absent, space)
-	}
+	out.Problems = append(out.Problems, r.waitsForProof(status)...)
 	if status.Released {
 		problem("this peer serves the space by its own records, which may lack a removal, until it hears from most of the hosts again; no removal can be confirmed meanwhile")
 	}
@@ -226,20 +219,6 @@ func (r *Reporter) lockedDocuments(space authority.SpaceID, problem func(string,
 		}
 	}
 	return awaited
-}
-
-// absentAdmins lists the admins' devices that are out of reach, in brackets. It is empty if there are none.
-func absentAdmins(g *authority.Graph, status replicate.SpaceStatus) string {
-	var absent []string
-	for _, device := range g.Admins() {
-		if !slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Device == device && p.Connected }) {
-			absent = append(absent, fmt.Sprintf("%.12s", device))
-		}
-	}
-	if len(absent) == 0 {
-		return ""
-	}
-	return " (out of reach: " + strings.Join(absent, ", ") + ")"
 }
 
 // describePending leaves out the adding of a host, which takes nothing from anyone.

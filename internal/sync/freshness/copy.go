@@ -13,18 +13,22 @@ import (
 type Copy struct {
 	phase Phase
 	state State
+	proof proof
 	lease lease
 	pause pause
 
-	hosting bool
+	// alone is set on a host that could confirm a cut by itself.
+	hosting, alone bool
 	// lostDisk is set if the store may once have had the space.
 	lostDisk bool
-	// settled is set once StartWait has passed. Until then a space with no lease is hesitant while a host has yet to answer.
+	// settled is set once StartWait has passed. Until then a copy with no lease, or a resumed one, is hesitant while a host has yet to answer.
 	settled, hesitant bool
 	// recordsLate is set while this peer cannot tell that it has every record that most hosts have.
 	recordsLate bool
-	// born is when the process started, and awake when it last woke or first heard of the space.
-	born, awake time.Time
+	// awake is when the process started, last woke or first heard of the space.
+	awake time.Time
+	// vouched is when this peer last had every confirmed cut by other means than a lease.
+	vouched time.Time
 	// made is when the space was made here, if it was.
 	made time.Time
 	// news is when a catch-up last began, or brought something, and received when it last brought something.
@@ -44,14 +48,15 @@ type Copy struct {
 // NewCopy returns an [Unproven] copy, in a process that started at born.
 // lostDisk says that the store was found empty or restored a moment ago.
 func NewCopy(born, now time.Time, lostDisk bool) Copy {
-	return Copy{state: Connecting, born: born, awake: now, news: now, lostDisk: lostDisk, lease: lease{length: time.Nanosecond}}
+	return Copy{state: Connecting, proof: proof{since: born}, awake: now, news: now, lostDisk: lostDisk, lease: lease{length: time.Nanosecond}}
 }
 
-// Resume follows the reading of the store, which says whether the copy was a witness.
-func (c *Copy) Resume(now time.Time, witness bool) {
+// Resume follows the reading of the store, which says whether the copy is intact.
+func (c *Copy) Resume(now time.Time, intact bool) {
 	c.awake, c.news = now, now
-	if witness {
-		c.phase = Starting
+	if intact {
+		c.phase, c.proof.needed = Starting, true // Until the first step shows otherwise.
+		c.lease.resume(now)
 	}
 }
 
@@ -64,8 +69,12 @@ func (c *Copy) Make(now time.Time) {
 // Trust takes the records that are here to be all that were ever confirmed.
 // That is so for a new space. Otherwise only a person can decide it.
 func (c *Copy) Trust(now time.Time) {
-	c.phase, c.lease.began = max(c.phase, Starting), now
+	c.phase, c.proof.done = max(c.phase, Starting), true
+	c.lease.take(now)
 }
+
+// Vouch has an owner's device tell unproven hosts that it has every cut that was confirmed by now. It gets no lease by that.
+func (c *Copy) Vouch(now time.Time) { c.phase, c.vouched = max(c.phase, Starting), now }
 
 // Release has a host serve without the word of the others, until a majority of them answers again.
 func (c *Copy) Release(now time.Time) { c.lease.released = now }
@@ -94,13 +103,19 @@ func (c *Copy) Expect(now time.Time) { c.news = now }
 func (c *Copy) Receive(now time.Time) { c.news, c.received = now, now }
 
 // Wake follows a time in which the process did not run, which began at from. If the
-// clock stood still meanwhile, as while a laptop sleeps, the lease's age is unknown.
-func (c *Copy) Wake(from, now time.Time, clockStopped bool) {
+// clock stood still meanwhile, as while a laptop sleeps, slept is for how long by the wall clock.
+func (c *Copy) Wake(from, now time.Time, slept time.Duration) {
 	c.leave(from, Connecting)
 	c.phase, c.awake, c.news = min(c.phase, Starting), later(from, now), now // Nothing made before is new, even if the clock lost time.
-	if clockStopped {
-		c.lease.began = time.Time{}
+	if slept > 0 {                                                           // So it looks, too, to a machine that is put back together with its memory.
+		c.proof, c.vouched = proof{since: now, needed: c.proof.needed, done: c.Released()}, time.Time{}
+		c.lease.sleep(slept)
 	}
+}
+
+// SetBack follows a step back of the wall clock, which may hide a sleep of any length.
+func (c *Copy) SetBack() {
+	c.lease.began, c.vouched = time.Time{}, time.Time{}
 }
 
 // Part is one scope, or all that stand alike, with the peers' progress in it.
@@ -111,7 +126,8 @@ type Part struct {
 
 // Step works out the phase, the lease and the state. It returns when to step again if nothing happens, or zero.
 func (c *Copy) Step(s Situation, parts []Part) time.Time {
-	c.next, c.hosting = c.pause.end(), s.Hosting
+	c.next, c.hosting, c.alone = c.pause.end(), s.Hosting, s.alone()
+	c.proof.needed = s.Hosting || s.Voters.Has(s.Self)
 	c.Renew(s)
 	c.advance(s)
 	state := Current
@@ -137,19 +153,21 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	c.advance(s)
 	c.Renew(s)
 	if c.lease.length > 0 && !c.lease.own {
-		c.past(s, c.lease.end(c.lease.began))
+		if !c.past(s, c.lease.end(c.lease.began)) && c.lease.long() {
+			c.past(s, s.Now.Add(c.lease.keepEvery()))
+		}
 	}
 	if s.Hosting && !c.Serves(s.Now) {
 		c.past(s, c.currentSince.Add(StartWait)) // Until then its lease is expected.
 	}
 	c.recordsLate = c.lacksRecords(s) || !c.hasRecords(s)
 	c.settled = c.past(s, c.awake.Add(StartWait))
-	c.hesitant = s.Lease == 0 && !c.settled && s.anyHost(func(p Peer) bool { return p.Progress < Agreed })
+	c.hesitant = (s.Lease == 0 || c.lease.resumed) && !c.settled && s.anyHost(func(p Peer) bool { return p.Progress < Agreed })
 	return c.next
 }
 
 // Renew takes the lease that the peers' latest answers give. [Copy.Step] does that too.
-func (c *Copy) Renew(s Situation) { c.lease.renew(s, c.phase != Unproven) }
+func (c *Copy) Renew(s Situation) { c.lease.renew(s, c.Witness()) }
 
 // leave enters a state other than Current.
 func (c *Copy) leave(at time.Time, state State) {
@@ -179,12 +197,13 @@ func (c *Copy) DoubtsDisk() bool { return c.phase == Unproven && c.lostDisk }
 // Overall reports on the scope that stands worst, as of the last step.
 func (c *Copy) Overall(now time.Time) Report { return c.report(Situation{Now: now}, c.state) }
 
-// Serves reports whether content may go to a device or to the public.
+// Serves reports whether content may go to a device or to the public. A host that is no witness yet may serve
+// under a lease that it got from others, since that rests on their memory and not on its own.
 func (c *Copy) Serves(now time.Time) bool {
-	return c.phase != Unproven && !c.hesitant && c.lease.held(now)
+	return (c.Witness() || c.phase != Unproven && !c.alone) && !c.hesitant && c.lease.held(now)
 }
 
-// LeaseAge returns how long ago the lease began, for passing it on.
+// LeaseAge returns how long ago the lease began.
 func (c *Copy) LeaseAge(now time.Time) (age time.Duration, held bool) {
 	switch {
 	case !c.Serves(now) || c.lease.length == 0:
@@ -193,6 +212,18 @@ func (c *Copy) LeaseAge(now time.Time) (age time.Duration, held bool) {
 		return 0, true
 	}
 	return now.Sub(c.lease.began), true
+}
+
+// Lends returns the age of the lease to pass on. For a host's proof, one that has ended will do too.
+func (c *Copy) Lends(now time.Time, forProof bool) (age time.Duration, lent bool) {
+	began := c.lease.began
+	if age, lent = c.LeaseAge(now); c.lease.resumed {
+		began, lent = time.Time{}, false
+	}
+	if began = later(began, c.vouched); forProof && !c.lease.own && !began.IsZero() {
+		return now.Sub(began), now.Sub(began) < maxLentAge
+	}
+	return age, lent
 }
 
 // Claims returns what this peer tells a host, or a device, about its copy.
@@ -214,6 +245,8 @@ func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
 		add(protocol.CatchingUp, !toHost && c.phase <= Rebuilding)
 	}
 	add(protocol.Ready, ready)
-	add(protocol.Witness, c.phase != Unproven)
+	add(protocol.Witness, c.Witness())
+	add(protocol.Intact, c.phase != Unproven)
+	add(protocol.Lapsed, c.lease.lapsed(now))
 	return st
 }

@@ -12,7 +12,7 @@ func TestAHostThatHearsLateOfOtherHostsIsNotCurrentWhileItCompares(t *testing.T)
 	hosts := hostsIn(0b111)
 	s := freshness.Situation{Now: time.Unix(1000, 0), Self: hosts[0], Hosting: true, Voters: freshness.Voters{Steady: hosts[:1], Senior: hosts[0]}, Others: 2}
 	c := freshness.NewCopy(s.Now, s.Now, false)
-	c.Resume(s.Now, true)
+	c.Trust(s.Now)
 	step := func(want freshness.State) {
 		t.Helper()
 		c.Step(s, []freshness.Part{{Situation: s}})

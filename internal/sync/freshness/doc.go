@@ -8,6 +8,6 @@
 //  1. May this peer send content to a device? Only while it holds a lease: a
 //     majority of the hosts gave it all their records not long ago. See [Copy.Serves].
 //  2. Does this peer's word count towards a majority? Only if it is a witness:
-//     it has forgotten nothing that it once confirmed. See [Phase].
+//     it has forgotten nothing that it once confirmed. See [Copy.Witness].
 //  3. Is an answer from this copy current? See [State].
 package freshness

@@ -18,6 +18,18 @@ type lease struct {
 	own bool
 	// released is when the host's operator gave up the other hosts, or zero. A majority that answers after that ends it.
 	released time.Time
+	// resumed is set if it is from before a start or a sleep, so that only the wall clock tells its age.
+	resumed bool
+	// kept is what the store has of it, and keptAt when this process stored that.
+	kept   KeptLease
+	keptAt time.Time
+}
+
+// take replaces the lease by one that began at some time, if that is newer.
+func (l *lease) take(began time.Time) {
+	if began.After(l.began) {
+		l.began, l.resumed = began, false
+	}
 }
 
 // renew takes the best lease that the peers' answers give.
@@ -26,11 +38,14 @@ func (l *lease) renew(s Situation, witness bool) {
 	if s.leased() {
 		l.length = s.Lease
 	}
+	if l.own && witness { // It has been so until now.
+		l.take(s.Now)
+	}
 	var votes []Peer
 	for _, p := range s.Peers {
 		// A device passes no lease on, since it could be the one that was revoked.
 		if p.Role == Host {
-			l.began = later(l.began, p.Leased)
+			l.take(p.Leased)
 		}
 		if !p.Gave.IsZero() && s.Voters.Has(p.ID) {
 			votes = append(votes, p)
@@ -41,19 +56,19 @@ func (l *lease) renew(s Situation, witness bool) {
 		voted = append(voted, s.Self)
 	}
 	if l.own = len(voted) > 0 && s.Voters.Majority(voted); l.own {
-		l.began, l.released = s.Now, time.Time{}
+		l.released = time.Time{}
 	}
 	slices.SortFunc(votes, func(a, b Peer) int { return b.Gave.Compare(a.Gave) })
 	for _, vote := range votes {
 		if voted = append(voted, vote.ID); s.Voters.Majority(voted) {
-			if l.began = later(l.began, vote.Gave); vote.Gave.After(l.released) {
+			if l.take(vote.Gave); vote.Gave.After(l.released) {
 				l.released = time.Time{}
 			}
 			break
 		}
 	}
-	if !l.released.IsZero() && witness && s.Hosting {
-		l.own, l.began = true, s.Now
+	if l.own = l.own || !l.released.IsZero() && witness && s.Hosting; l.own {
+		l.take(s.Now)
 	}
 }
 

@@ -6,6 +6,12 @@ const (
 	// leaseMargin is the share of a lease, one part in so many, that is given up at its end.
 	// It covers a clock that runs slow.
 	leaseMargin = 30
+	// shortLease is the longest lease that ends with a restart or a sleep. Storing it would cost a write every few seconds.
+	shortLease = time.Minute
+	// A longer one is stored each time that its margin has passed, and every maxKeepEvery at least.
+	maxKeepEvery = 10 * time.Minute
+	// maxLentAge bounds the age of an ended lease that is passed on, so that a message can hold it.
+	maxLentAge = 40 * 24 * time.Hour
 	// StartWait is how long a peer that has started waits for others that may only be redialling.
 	StartWait = 3 * time.Second
 	// Patience is how long a catch-up may bring nothing before its peers count as out of reach.

@@ -29,10 +29,8 @@ type Situation struct {
 	NoRoom bool
 	// Others counts the other live devices that hold what is asked about, up to two.
 	Others int
-	// Admins are the live devices of the space's owners and admins. Only an [Unproven] host needs them.
+	// Admins are the live devices of the space's owners and admins. Only a host that is no witness needs them.
 	Admins []identity.DeviceID
-	// HostedBefore is set on an [Unproven] host that knows that it has had the space, whoever calls it a newcomer.
-	HostedBefore bool
 }
 
 // Role is what another peer is to the space.
@@ -110,6 +108,11 @@ func (s Situation) those(test func(Peer) bool) (ids []identity.DeviceID) {
 // all reports whether each of some devices is this peer, or one that passes a test.
 func (s Situation) all(devices []identity.DeviceID, test func(Peer) bool) bool {
 	return len(without(devices, append(s.those(test), s.Self))) == 0
+}
+
+// alone reports whether this peer could confirm a cut with no other host, if need be by first dismissing them.
+func (s Situation) alone() bool {
+	return s.Voters.Has(s.Self) && s.Voters.Prevails([]identity.DeviceID{s.Self})
 }
 
 // leased reports whether the space's peers need a lease to serve it.

@@ -90,7 +90,7 @@ func (c *Copy) RecordReport(s Situation) Report {
 	switch {
 	case c.lacksRecords(s):
 		state = FetchingRecords
-	case c.phase != Unproven && c.hasRecords(s):
+	case c.Witness() && c.hasRecords(s):
 		state = Current
 	case c.isNew(s, c.made):
 		state = New
@@ -101,7 +101,7 @@ func (c *Copy) RecordReport(s Situation) Report {
 }
 
 func (c *Copy) report(s Situation, state State) Report {
-	r := Report{State: state, AsOf: c.asOf, Unproven: c.phase == Unproven}
+	r := Report{State: state, AsOf: c.asOf, Unproven: !c.Witness()}
 	if state.UpToDate() || c.state == Current || c.state == Listed {
 		r.AsOf = s.Now
 	}
@@ -176,11 +176,11 @@ func (c *Copy) judgeContent(s Situation) State {
 		}
 	}
 	switch {
-	case c.phase != Unproven && !s.Behind && enough(prompt):
+	case c.Witness() && !s.Behind && enough(prompt):
 		return Current
-	case c.phase != Unproven && enough(promptlyListed):
+	case c.Witness() && enough(promptlyListed):
 		return Listed
-	case c.phase != Unproven && enough(listed):
+	case c.Witness() && enough(listed):
 		return Trailing
 	case (s.any(Peer.supplies) || c.phase == Gathering) && !c.past(s, c.news.Add(Patience)):
 		return Fetching

@@ -31,7 +31,7 @@ func TestAFillingHostThatLagsKeepsNoOtherCurrent(t *testing.T) {
 				s.Peers = append(s.Peers, freshness.Peer{ID: id, Role: freshness.Host, Progress: freshness.Matched, Says: current})
 			}
 			c := freshness.NewCopy(s.Now, s.Now, false)
-			c.Resume(s.Now, true)
+			c.Trust(s.Now)
 			step := func(want freshness.State) {
 				t.Helper()
 				c.Step(s, []freshness.Part{{Situation: s}})
@@ -53,7 +53,7 @@ func TestASpaceIsNotNewAfterASleepInWhichTheClockLostTime(t *testing.T) {
 	c := freshness.NewCopy(made, made, false)
 	c.Make(made)
 	s := freshness.Situation{Now: made.Add(-time.Second), Voters: freshness.Voters{Steady: hostsIn(1)}, Others: 2}
-	c.Wake(made.Add(time.Second), s.Now, true)
+	c.Wake(made.Add(time.Second), s.Now, time.Hour)
 	if state := c.RecordReport(s).State; state.UpToDate() {
 		t.Errorf("the records are %v, on nobody's word", state)
 	}

@@ -87,7 +87,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	switch m := m.(type) {
 	case *protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
-		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close, *protocol.Milestone:
+		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close:
 		return Send // These say nothing about any space.
 	case *protocol.Renew, *protocol.Renewed:
 		return Send // These say only which of the connection's channels have had their records.

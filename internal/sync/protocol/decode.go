@@ -43,15 +43,15 @@ func (d *decoder) message(t tag) Message {
 	case tagPong:
 		return &Pong{}
 	case tagOpen:
-		m := &Open{Space: d.Key(), Mode: d.mode(), Standing: Standing(d.Uint16())}
+		m := &Open{Space: d.Key(), Mode: d.mode(), Standing: Standing(d.Uint32())}
 		copy(m.Summary[:], d.Take(len(m.Summary)))
 		return m
 	case tagSame:
-		return &Same{Standing: Standing(d.Uint16())}
+		return &Same{Standing: Standing(d.Uint32())}
 	case tagHeads:
-		return &Heads{Standing: Standing(d.Uint16()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks)}
+		return &Heads{Standing: Standing(d.Uint32()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks)}
 	case tagUpdate:
-		return &Update{Standing: Standing(d.Uint16())}
+		return &Update{Standing: Standing(d.Uint32())}
 	case tagSetMode:
 		return &SetMode{Mode: d.mode()}
 	case tagClose:
@@ -120,8 +120,6 @@ func (d *decoder) message(t tag) Message {
 		return &Voids{IDs: d.recordIDs(MaxRecords)}
 	case tagLineage:
 		return &Lineage{Votes: d.voteList(), List: d.records().List}
-	case tagMilestone:
-		return ReadMilestone(&d.Reader)
 	case tagMotion:
 		return &Motion{Raw: d.Rest()}
 	case tagApproval:

@@ -61,7 +61,6 @@ const (
 	tagMotion
 	tagApproval
 	tagLineage
-	tagMilestone
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.
@@ -108,7 +107,7 @@ func (m *Want) encode(b []byte) ([]byte, [][]byte) {
 	return flat.AppendKeys(flat.AppendBool(b, m.MayBeBare), m.IDs), nil
 }
 
-func (st Standing) appendTo(b []byte) []byte { return binary.BigEndian.AppendUint16(b, uint16(st)) }
+func (st Standing) appendTo(b []byte) []byte { return binary.BigEndian.AppendUint32(b, uint32(st)) }
 
 func (m *Open) encode(b []byte) ([]byte, [][]byte) {
 	b = m.Standing.appendTo(append(flat.AppendKey(b, m.Space), byte(m.Mode)))

@@ -35,13 +35,13 @@ const (
 )
 
 // Standing is what a peer says about its own copy of a space.
-type Standing uint16
+type Standing uint32
 
 // The bits of a Standing.
 const (
 	// Ready means that the peer sends content to the receiver, and compares with it.
 	Ready Standing = 1 << iota
-	// Witness means that its records were not wiped or restored since it last caught up.
+	// Witness means that it is Intact, and as a host has proven since its start that it has forgotten no cut.
 	Witness
 	// NoRoom means that its disk or quota is full.
 	NoRoom
@@ -59,8 +59,8 @@ const (
 	Current
 	// Lagging means that it would be Current, but that new items reach it or the receiver late.
 	Lagging
-	// Newcomer means that the receiver is a host that, for all it knows, has never had the space before.
-	Newcomer
+	// Intact means that its records were not wiped or restored since it last caught up, for all that its disk shows.
+	Intact
 	// Narrow means that it is a host with a slow uplink, and should be a primary only for want of another.
 	Narrow
 	// Light means that it is a device that holds only some blobs, and asks for those that it wants.
@@ -72,6 +72,8 @@ const (
 	Roomy
 	// RecordsLate means that most hosts may have had a record for a while that this peer has not sent the receiver.
 	RecordsLate
+	// Lapsed means that it has had a long lease, which by its own clock has run out.
+	Lapsed
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

@@ -37,7 +37,6 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.ReadPublic{Request: 14, Resource: item.ResourceID{15}, Have: item.ID{16}, Content: true, Offset: 17},
 		&protocol.RawPublic{Request: 14, Proof: []byte("proof"), Blobs: [][]byte{{18}, {19, 20}}},
 		&protocol.Lineage{List: [][]byte{{21}, {22}}},
-		&protocol.Milestone{Yours: true, Disk: 23, At: 24, Signature: [64]byte{25}},
 	}
 }
 

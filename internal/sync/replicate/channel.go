@@ -261,8 +261,8 @@ func (c *channel) standing() protocol.Standing {
 		return 0
 	}
 	st := c.space.standing.withBlobs(c.space.standing.claims(c.host && !c.space.pending.doubts(c.link.peer)))
-	if slices.Contains(c.space.newcomers.hosts, c.link.peer) {
-		st |= protocol.Newcomer
+	if !c.host && c.space.fresh.Refuses(c.theirs) {
+		st &^= protocol.Ready
 	}
 	if c.space.overloaded && !c.host || c.space.swamp.on && c.opener {
 		st |= protocol.Overloaded
@@ -278,6 +278,9 @@ func (c *channel) standing() protocol.Standing {
 
 func (c *channel) onStanding(st protocol.Standing) {
 	was, s := c.theirs, c.space
+	if s != nil {
+		s.standing.share()
+	}
 	if c.theirs = st; s == nil || was == st {
 		return
 	}

@@ -38,7 +38,7 @@ func (s *space) date(now time.Time) clocks.Date {
 			newest, date[0], date[len(date)-1] = askedAt, date[len(date)-1], date[0]
 		}
 	}
-	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: s.host && s.witnessed, Doubt: doubt}
+	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: s.host && s.fresh.Witness(), Doubt: doubt}
 }
 
 // offsets compares this host's clock with those that it has asked since some time.

@@ -73,7 +73,7 @@ func (n *Node) Councils(wanted func(authority.SpaceID) bool) (all []Council) {
 
 func (cl *council) settled() bool {
 	s := cl.space
-	return s.host && s.witnessed && s.fresh.Serves(s.n.now) && !s.fresh.Released() && !s.fresh.Paused() && len(s.pending.voters().Changing) == 0
+	return s.host && s.fresh.Witness() && s.fresh.Serves(s.n.now) && !s.fresh.Released() && !s.fresh.Paused() && len(s.pending.voters().Changing) == 0
 }
 
 // backing reports whether this host may give its word for a motion, and if so holds it to that for a while.

@@ -38,18 +38,38 @@ func (cs *Cuts) Release(id authority.SpaceID) error {
 	return nil
 }
 
+// ReleaseHosts is an owner's word, to the hosts that have yet to prove themselves, that this device has every confirmed cut.
+// It takes the recovery key, since the cut that they lack may be this device's retirement.
+func (cs *Cuts) ReleaseHosts(id authority.SpaceID, key *identity.Recovery) error {
+	n := cs.node
+	n.lock()
+	defer n.unlock()
+	s, err := n.ownedWith(id, key)
+	if err == nil {
+		s.fresh.Vouch(n.now)
+		s.standing.step()
+	}
+	return err
+}
+
+// ownedWith returns a space if a recovery key is that of one of its owners.
+func (n *Node) ownedWith(id authority.SpaceID, key *identity.Recovery) (*space, error) {
+	s, err := n.known(id)
+	if err == nil && !slices.Contains(s.graph.Owners(), key.Person()) {
+		return nil, fmt.Errorf("%w: it takes an owner's recovery key", ErrForbidden)
+	}
+	return s, err
+}
+
 // Override is an owner saying so, after removing those hosts. The others then count a majority
 // without them. It takes the recovery key, or a stolen laptop could end the lease with it.
 func (cs *Cuts) Override(id authority.SpaceID, key *identity.Recovery) error {
 	n := cs.node
 	n.lock()
 	defer n.unlock()
-	s, err := n.known(id)
+	s, err := n.ownedWith(id, key)
 	if err != nil {
 		return err
-	}
-	if !slices.Contains(s.graph.Owners(), key.Person()) {
-		return fmt.Errorf("%w: it takes an owner's recovery key", ErrForbidden)
 	}
 	for _, t := range s.voting.past.terms { // Also those that are confirmed here: a dismissed host may have no way to their votes.
 		if change := t.EndedBy; len(s.pending.overridesOf([]authority.RecordID{change})) == 0 {

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,7 +29,6 @@ type disk struct {
 	err error
 	// unwritten are records in force, and marks that go with them, which the store has not taken yet.
 	unwritten []unwritten
-	unstored  unstoredCuts
 	owed      []owedReceipt
 	marks     latestMarks
 	removals  []removal
@@ -49,6 +49,12 @@ type disk struct {
 type unwritten struct {
 	record *authority.Record
 	mark   []byte
+}
+
+// diskID changes when the store is lost or restored.
+func (n *Node) diskID() uint64 {
+	incarnation := n.cfg.Store.Incarnation()
+	return binary.BigEndian.Uint64(incarnation[:])
 }
 
 // failing reports whether the store takes no items just now.
@@ -125,9 +131,6 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 	} else if p != nil {
 		tag = tagPendingRecord
 	}
-	if r.IsCut() && s.hostsAlone() {
-		s.noteUnstored()
-	}
 	if len(d.unwritten) == 0 {
 		if ref, err := n.disk.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
 			if r.IsCut() {
@@ -180,17 +183,18 @@ func (n *Node) CommitWanted() bool { return n.disk.commitNow.Take() }
 func (n *Node) Commit() {
 	d := &n.disk
 	n.lock()
-	bytes, flags, allAppended := d.unsynced, d.unstored.begin(), len(d.unwritten) == 0
+	bytes := d.unsynced
 	d.lazyAt = time.Time{}
 	n.unlock()
 
 	ref, err := n.cfg.Store.Commit()
 
-	defer func() { d.writeFlags(flags) }() // After the lock is released.
 	n.lock()
 	defer n.unlock()
 	defer n.progress.fire()
-	flags = d.unstored.end(flags, err == nil && allAppended)
+	if err != nil && d.lastCut > d.durable || len(d.unwritten) > 0 {
+		n.dropKeptLeases()
+	}
 	if err == nil && n.closed && d.unanchored { // No sweep follows the last commit.
 		d.unanchored = n.cfg.Store.Reanchor() != nil
 	}
@@ -206,9 +210,7 @@ func (n *Node) Commit() {
 		}
 		return
 	}
-	before := d.durable
 	d.err, d.durable = nil, max(d.durable, ref)
-	n.milestones.afterCommit(before)
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.disk.payReceipts()

@@ -271,7 +271,7 @@ func (o *order) inForce() bool {
 	if voters.Len() == 0 { // 3
 		return o.agreedByOwners()
 	}
-	if !s.host || !s.witnessed || s.fresh.Paused() {
+	if !s.host || !s.fresh.Witness() || s.fresh.Paused() {
 		return false
 	}
 	heard := []identity.DeviceID{s.n.self}

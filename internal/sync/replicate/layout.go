@@ -39,7 +39,7 @@ const (
 	tagLeased
 	// tagTrustedRecord is a tagPendingRecord that came from this node's user, or with its first copy of the space.
 	tagTrustedRecord
-	// tagNewcomers has the hosts that are yet to catch up for the first time.
+	// tagNewcomers is passed over.
 	tagNewcomers
 	// tagOverride has an owner's word that a change of hosts needs no majority.
 	tagOverride
@@ -80,11 +80,15 @@ const (
 	// tagViewKept has a scope and a signer that was cut, whose earlier items stay in view until a tagViewEnded for that scope.
 	tagViewKept
 	tagViewEnded
-	// tagOwnMilestone and tagTheirMilestone have a host in place of a space, and a protocol.Milestone of that host's.
+	// tagOwnMilestone and tagTheirMilestone have a host in place of a space. They are passed over.
 	tagOwnMilestone
 	tagTheirMilestone
 	// tagRetiring has a device that this one has retired in place of a space, and the incarnation of the store.
 	tagRetiring
+	// tagUnshared says whether the space was made here and has met no other peer.
+	tagUnshared
+	// tagKeptLease has a freshness.KeptLease.
+	tagKeptLease
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -54,8 +54,6 @@ type Link struct {
 	writer   writer
 	renewal  renewal
 	liveness liveness
-
-	milestones linkMilestones
 }
 
 // Attach starts using a connection. The caller must feed its frames to Receive,
@@ -64,15 +62,13 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
 	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, pumpNow: await.NewBell(), since: n.now, usedAt: n.now}
-	l.writer.link, l.renewal.link, l.milestones.link = l, l, l
+	l.writer.link, l.renewal.link = l, l
 	l.liveness = liveness{link: l, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
 	l.writer.path.Wake = l.pumpNow.Ring
 	port.Consult(facts{l})
 	n.links = append(n.links, l)
 	if dialed {
 		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
-	}
-	if l.milestones.remind(); dialed {
 		if r := n.dialer.remote(l.peer); r.dialing {
 			l.liveness.roundTrip = n.now.Sub(r.at) / 2 // Until it is measured: a dial takes two.
 		}

@@ -52,8 +52,8 @@ type Config struct {
 	// Archive, if set, takes old versions out of memory. ArchiveBatch, if set, is how many at a time while the node is small, and is for tests.
 	Archive      *archive.Archive
 	ArchiveBatch int
-	// MustRestart is called, under the node's lock, if the node has stopped because the archive is damaged or the disk was rolled back.
-	// Opening the store and the node again mends either.
+	// MustRestart is called, under the node's lock, if the node has stopped because the archive is damaged.
+	// Opening the store and the node again mends that.
 	MustRestart func()
 	// Community makes the node accept spaces that name it as a host.
 	Community bool
@@ -140,7 +140,6 @@ type Node struct {
 
 	disk        disk
 	archiver    archiver
-	milestones  milestones
 	events      eventQueue
 	fetches     fetches
 	stats       Stats
@@ -178,7 +177,6 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Reader.node, n.Latest.node, n.Cuts.node, n.Eraser.node, n.Budget.node = n, n, n, n, n
 	n.watch.node, n.disk.node, n.archiver.node, n.fetches.node = n, n, n, n
-	n.milestones = milestones{node: n, own: ownMilestones{disk: n.diskID(), started: n.now.UnixNano()}}
 	n.Writes = Writes{node: n, awaited: map[*entry]*broadcast{}}
 	n.dialer = dialer{node: n, remotes: map[identity.DeviceID]*remote{}}
 	if n.born = n.now; cfg.Slept != nil {
@@ -193,11 +191,8 @@ func Open(cfg Config) (*Node, error) {
 	n.lock()
 	defer n.unlock()
 	n.Budget.setLimit(cfg.Budget)
-	n.disk.doubtFlagged()
 	for _, s := range n.order {
-		n.milestones.restoreVotes(&s.voting.book)
-		s.fresh.Resume(n.now, s.witnessed)
-		s.standing.step()
+		s.standing.resume()
 	}
 	return n, nil
 }
@@ -216,11 +211,17 @@ func (n *Node) lock() {
 	if n.cfg.Slept != nil {
 		slept, n.slept = n.cfg.Slept()-n.slept, n.cfg.Slept()
 	}
-	if clockStopped := slept > clockGap; clockStopped || ran > sleepGap {
-		if clockStopped {
-			n.clocks.asleep += slept
+	if slept < -clockGap {
+		for _, s := range n.order {
+			s.fresh.SetBack()
+			s.restep()
 		}
-		n.woke(before, clockStopped)
+	}
+	if slept > clockGap {
+		n.clocks.asleep += slept
+		n.woke(before, slept)
+	} else if ran > sleepGap {
+		n.woke(before, 0)
 	}
 }
 
@@ -228,14 +229,14 @@ func (n *Node) unlock() { n.mu.Unlock() }
 
 // woke follows a time in which the node did nothing: what is waiting in its connections proves
 // nothing about the present. After a short stall they are asked again. After a sleep they are likely dead.
-func (n *Node) woke(since time.Time, clockStopped bool) {
+func (n *Node) woke(since time.Time, slept time.Duration) {
 	for _, s := range n.order {
-		s.fresh.Wake(since, n.now, clockStopped)
+		s.fresh.Wake(since, n.now, slept)
 		s.restep()
 	}
 	n.wokeAt = n.now
 	for _, l := range slices.Clone(n.links) {
-		if clockStopped || n.now.Sub(since) >= abandonedAfter/2 {
+		if slept > 0 || n.now.Sub(since) >= abandonedAfter/2 {
 			l.detach()
 		} else {
 			l.liveness.resume()

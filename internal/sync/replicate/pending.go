@@ -283,10 +283,10 @@ func (ps *pendingRecords) countVotes() {
 	}
 }
 
-// mayVote reports whether this node's word that it has a record counts. That of a host that lost
-// its disk does not, even on its own dismissal: it may have forgotten a cut that it helped to confirm.
+// mayVote reports whether this node's word that it has a record counts. That of a host that has yet
+// to prove itself does not, even on its own dismissal: it may have forgotten a cut that it helped to confirm.
 func (ps *pendingRecords) mayVote() bool {
-	return ps.space.witnessed || ps.voters().Len() == 0
+	return ps.space.fresh.Witness() || ps.voters().Len() == 0
 }
 
 func (ps *pendingRecords) hasVotes(p *pending) bool {

@@ -87,7 +87,6 @@ func (wr *writer) collect(w *write) (more bool) {
 			c.collectUrgent()
 		}
 	}
-	l.milestones.collect()
 	l.renewal.collect()
 	wr.collectAnswers()
 	wr.collectPublic()

@@ -226,8 +226,6 @@ func (l *Link) handle(m protocol.Message) error {
 		l.renewal.onRenew(m)
 	case *protocol.Renewed:
 		l.renewal.onRenewed(m)
-	case *protocol.Milestone:
-		return l.milestones.onMilestone(m)
 	case *protocol.Blob:
 		l.onFetched(m.Request, m.Data)
 	case *protocol.Absent:

@@ -81,16 +81,13 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 	created := justMade && s.graph == nil && genesis && records[0].Signer() == n.self && len(s.routes.seeds) == 0
 	hostless := justMade && s.graph != nil && s.witnessed && s.pending.voters().Len() == 0
 	if created {
-		s.fresh.Make(n.now)
+		s.standing.make()
 	}
-	before := s.hostsIf(true)
 	for _, id := range void {
 		put(&s.late.void, id, true)
 	}
 	err := s.applyExcept(records, nil, implied)
-	if s.late.void = nil; justMade {
-		s.newcomers.note(freshness.Changed(before, s.hostsIf(true)).Added)
-	}
+	s.late.void = nil
 	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
 		s.pending.trust() // With no host before these, no cut can have been confirmed.
 	}
@@ -227,7 +224,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	s.arrivals.settle()
-	tracked, hosts, witness := len(s.pending.list), s.hostsIf(true), s.host && s.witnessed
+	tracked, hosts := len(s.pending.list), s.hostsIf(true)
 	added, err := s.extend(records, from, func(r *authority.Record) tracking {
 		if r.IsCut() && !implied[r.ID()] && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
@@ -247,9 +244,6 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		s.pending.keepLatestOwn(added)
 	}
 	newHosts := freshness.Changed(hosts, s.graph.Hosts()).Added
-	if witness {
-		s.newcomers.note(newHosts)
-	}
 	if s.lastCut != lastCut {
 		s.pending.trackLosses(added)
 	}

@@ -45,10 +45,12 @@ func (cl *channelLease) renewsEvery() time.Duration {
 	c := cl.channel
 	s := c.space
 	switch {
-	case s == nil || s.membership != authority.Member || c.admission.strange() || !c.matters():
+	case s == nil || s.graph == nil || c.admission.strange() || !c.matters():
 		return 0
-	case s.host && !s.witnessed:
+	case s.fresh.Proving():
 		return retryEvery
+	case s.membership != authority.Member:
+		return 0
 	case s.host, c.feed.feedsRelay():
 		return s.standing.leaseLength() / hostRenewals
 	case c.host && c.mode == protocol.Full:
@@ -101,7 +103,6 @@ func (r *renewal) collect() {
 
 func (r *renewal) onRenew(m *protocol.Renew) {
 	r.theirAsk, r.owed = m.Ask, true
-	r.link.milestones.afterRenew()
 	r.link.pumpNow.Ring()
 }
 
@@ -115,7 +116,7 @@ func (r *renewal) renewed() *protocol.Renewed {
 			m.Clock, m.Run = r.link.n.clock().UnixNano(), r.link.n.clockRun()
 		}
 		age, leased := answers[i].Age()
-		recent[i] = leased && c.space.witnessed && c.theirs&protocol.Witness != 0 && age <= 2*c.space.standing.leaseLength()/hostRenewals
+		recent[i] = leased && c.theirs&protocol.Witness != 0 && age <= 2*c.space.standing.leaseLength()/hostRenewals
 		if recent[i] && (m.Usual == protocol.NotRenewed || answers[i] > m.Usual) {
 			m.Usual = answers[i]
 		}
@@ -131,10 +132,12 @@ func (r *renewal) renewed() *protocol.Renewed {
 func (cl *channelLease) answer() protocol.Renewal {
 	c := cl.channel
 	s := c.space
-	if c.membership != authority.Member || c.greeting || !s.witnessed || !c.view().Agreed {
+	// A host that is on its way out still has a vote, and gets no lease from a device's answer.
+	leaving := c.membership == authority.Former && !s.n.cfg.Community && s.pending.concerns(c.link.peer)
+	if c.membership != authority.Member && !leaving || c.greeting || !s.fresh.Witness() || !c.view().Agreed {
 		return protocol.NotRenewed
 	}
-	if age, held := s.fresh.LeaseAge(s.n.now); held {
+	if age, held := s.fresh.Lends(s.n.now, leaving || c.host && (!s.n.cfg.Community || c.theirs&protocol.Witness == 0)); held {
 		return protocol.RenewalOf(age)
 	}
 	return protocol.NoLease

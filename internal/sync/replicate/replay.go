@@ -68,7 +68,6 @@ func (n *Node) replay() error {
 		tag := metaTag(r.Uint8())
 		switch tag { // These are of no space.
 		case tagOwnMilestone, tagTheirMilestone:
-			n.milestones.restore(tag, &r)
 			return nil
 		case tagRetiring:
 			n.Cuts.restoreRetiring(&r)
@@ -111,7 +110,11 @@ func (n *Node) replay() error {
 		case tagDatedReceipt:
 			s.evidence.restore(&r, ref)
 		case tagNewcomers:
-			s.newcomers.hosts = flat.Keys[identity.DeviceID](&r)
+			r.Rest()
+		case tagUnshared:
+			s.standing.unshared = r.Bool()
+		case tagKeptLease:
+			s.fresh.Found(readKeptLease(&r))
 		case tagOverride:
 			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
 		case tagReleased:

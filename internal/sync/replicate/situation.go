@@ -31,8 +31,8 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 		if st.Voters.Len() <= 1 || st.Lease == 0 {
 			st.Others = sg.others(sc)
 		}
-		if s.host && !s.witnessed {
-			st.Admins, st.HostedBefore = s.graph.Admins(), s.newcomers.hostedBefore()
+		if s.host && !s.fresh.Proven() {
+			st.Admins = s.graph.Admins()
 		}
 	}
 	for _, id := range called {
@@ -91,8 +91,12 @@ func (c *channel) matters() bool {
 	if c.withRelay() {
 		return false
 	}
-	return c.host || c.opener || c.membership == authority.Member && (!s.host || s.fresh.Phase() <= freshness.Gathering) ||
+	return c.host || c.opener || c.membership == authority.Member && (!s.host || s.fresh.Phase() <= freshness.Gathering || !s.fresh.Proven() && c.withAdmin()) ||
 		c.membership == authority.Former && s.pending.concerns(c.link.peer)
+}
+
+func (c *channel) withAdmin() bool {
+	return c.space.graph.DeviceLevel(c.link.peer, c.space.id.Root()) == authority.Admin
 }
 
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
@@ -112,7 +116,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	}
 	switch {
 	case c.membership != authority.Member:
-		p.Says = 0
+		p.Says &= protocol.Intact
 	case c.host && s.pending.doubts(p.ID):
 		p.Role, p.Leased, p.Says = freshness.Host, time.Time{}, p.Says&^(protocol.Current|protocol.CatchingUp)
 		if !s.host { // To a device it says that the host is otherwise current. To a host it says only that items are missing.
@@ -122,7 +126,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 		p.Role = freshness.Host
 	case s.graph.IsOwner(p.ID):
 		p.Role = freshness.Owner
-	case s.graph.DeviceLevel(p.ID, s.id.Root()) == authority.Admin:
+	case c.withAdmin():
 		p.Role = freshness.Admin
 	}
 	return p

@@ -30,7 +30,7 @@ type space struct {
 	relaying   bool
 	// fresh is how far this copy can be trusted.
 	fresh freshness.Copy
-	// witnessed is set if it has been a witness in this incarnation of the store.
+	// witnessed is set if it has been a witness in this incarnation of the store. Whether it is one now, fresh says.
 	witnessed bool
 	// cardChecked is set once the retirements on this person's card have been looked for, since the start or since it became a member.
 	cardChecked bool
@@ -55,7 +55,6 @@ type space struct {
 	// Authority and freshness.
 	standing    standing
 	council     council
-	newcomers   newcomers
 	unchecked   unchecked
 	pending     pendingRecords
 	voting      voting
@@ -92,8 +91,7 @@ type space struct {
 
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
-	s.standing.space, s.newcomers.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s, s
-	s.newcomers.listed = n.cfg.Hosted != nil && n.cfg.Hosted(id)
+	s.standing.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s
 	s.unchecked.space = s
 	s.council.space = s
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s

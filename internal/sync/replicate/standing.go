@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/flat"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
@@ -24,6 +25,8 @@ type standing struct {
 	// lostHeads were announced by a host whose connection then ended.
 	lostHeads []authority.RecordID
 	lostUntil time.Time
+	// unshared is set while a space that was made here has met no other peer, so that no cut can have been confirmed.
+	unshared bool
 }
 
 // outlook is all that others see of a copy's freshness.
@@ -31,6 +34,7 @@ type outlook struct {
 	toHosts, toDevices protocol.Standing
 	state              freshness.State
 	serves, paused     bool
+	resumed            bool
 	// filled is set for a learner that is ready to be a host.
 	filled bool
 }
@@ -44,7 +48,7 @@ func (l lease) Held() bool { return l.s.fresh.Serves(l.s.n.now) && !l.s.expiries
 type leaseFor struct{ c *channel }
 
 func (l leaseFor) Held() bool {
-	return lease{l.c.space}.Held() && !l.c.space.expiries.bars(l.c.link.peer)
+	return lease{l.c.space}.Held() && !l.c.space.expiries.bars(l.c.link.peer) && !l.c.space.fresh.Refuses(l.c.theirs)
 }
 
 // restep follows anything that may have changed the space's freshness.
@@ -80,7 +84,7 @@ func (sg *standing) tick() {
 // step works out the space's freshness, and acts on what has changed.
 func (sg *standing) step() {
 	s := sg.space
-	n, phase, released := s.n, s.fresh.Phase(), s.fresh.Released()
+	n, phase, released, witness := s.n, s.fresh.Phase(), s.fresh.Released(), sg.told.toHosts&protocol.Witness != 0
 	if s.fresh.Paused() {
 		sg.updatePause()
 	}
@@ -88,17 +92,20 @@ func (sg *standing) step() {
 	sg.stepAt = s.fresh.Step(whole, sg.parts(whole))
 	s.wakeAt(sg.stepAt)
 	if !s.witnessed && s.fresh.Phase() != freshness.Unproven {
-		sg.becomeWitness()
+		sg.becomeIntact()
+	}
+	if !witness && s.fresh.Witness() {
+		s.pending.recheck()
 	}
 	if released && !s.fresh.Released() {
 		n.disk.remember(releaseMark(s.id, false))
 		n.disk.wantSync()
 	}
-	s.newcomers.forget()
+	sg.keepLease()
 	s.pending.markNewHosts()
 	was := sg.told
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
-		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.filledLearner()}
+		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.fresh.Resumed(), s.filledLearner()}
 	n.stepped.fire()
 	if was.serves && !sg.told.serves {
 		sg.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
@@ -129,23 +136,58 @@ func (sg *standing) announceFreshness(whole freshness.Situation) {
 	}
 }
 
-func (sg *standing) becomeWitness() {
+func (sg *standing) becomeIntact() {
 	s := sg.space
 	n := s.n
 	s.witnessed = true
-	switch mark := witnessMark(s.id, n.cfg.Store.Incarnation()); {
-	case s.hostsAlone(): // Without the mark, it would wait for the admins again at its next start.
-		n.disk.storeMark(mark)
-		n.disk.wantSync()
-	case len(n.disk.unwritten) == 0: // The mark must not outlive the records that it speaks of.
-		n.disk.remember(mark)
+	if len(n.disk.unwritten) == 0 { // The mark must not outlive the records that it speaks of.
+		n.disk.remember(witnessMark(s.id, n.cfg.Store.Incarnation()))
 		n.disk.wantSync()
 	}
 	if s.host {
 		s.compareAll(nil, 0)
 	}
-	s.pending.recheck()
 	s.reroute()
+}
+
+// resume follows the reading of the store.
+func (sg *standing) resume() {
+	s := sg.space
+	if sg.unshared && !s.witnessed {
+		sg.setUnshared(false)
+	}
+	if s.fresh.Resume(s.n.now, s.witnessed); s.witnessed && s.fresh.Released() {
+		s.fresh.Trust(s.n.now)
+	}
+	sg.step()
+}
+
+// make follows the making of the space on this node.
+func (sg *standing) make() {
+	sg.space.fresh.Make(sg.space.n.now)
+	sg.setUnshared(true)
+}
+
+// share follows any peer's first answer, and so comes before it is sent records.
+func (sg *standing) share() {
+	if s := sg.space; sg.unshared {
+		s.fresh.Vouch(s.n.now)
+		sg.setUnshared(false)
+		s.n.disk.wantSync()
+	}
+}
+
+func (sg *standing) setUnshared(unshared bool) {
+	sg.unshared = unshared
+	sg.space.n.disk.storeMark(flat.AppendBool(meta(tagUnshared, sg.space.id, 1), unshared))
+}
+
+// awaited returns whom this host waits for before it counts.
+func (sg *standing) awaited() freshness.Awaited {
+	if sg.space.fresh.Witness() {
+		return freshness.Awaited{}
+	}
+	return sg.space.fresh.Awaited(sg.situation(nil))
 }
 
 // updatePause follows a change in what members have announced, or in what is held.

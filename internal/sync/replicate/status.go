@@ -40,6 +40,8 @@ type PeerStatus struct {
 	// Connected is set if it answers, and Ready if it has caught up.
 	Connected, Ready, InSync bool
 	Declined, NoRoom         bool
+	// Unproven is set if it is a host that has stopped expecting to prove itself by those in reach.
+	Unproven bool
 	// Whole is set if it is a host with room, and says that it has all that most hosts have.
 	Whole bool
 	// Overloaded is set if it is a host that has asked for writes to be held back.
@@ -84,6 +86,8 @@ type SpaceStatus struct {
 	Leaving []identity.DeviceID
 	// Released is set while this host serves on its operator's word, and not on that of most hosts.
 	Released bool
+	// Awaited is whom this host waits for before it counts.
+	Awaited freshness.Awaited
 	// Bytes are held. Absent are those of the blobs that are not here, and ToCome those of them that should be.
 	Bytes, Absent, ToCome int64
 	// Writes counts the versions added since the start.
@@ -183,7 +187,7 @@ func (rp *reporter) outline() SpaceStatus {
 	st.Needed, st.Leaving, st.Released = s.needed(), s.leaving(), s.fresh.Released()
 	st.Listed, st.Absent = st.State == Synced || report.State == freshness.Listed, s.blobs.absent
 	if s.graph != nil {
-		st.Lease = s.graph.Lease()
+		st.Lease, st.Awaited = s.graph.Lease(), s.standing.awaited()
 	}
 	for _, e := range s.outbox.list {
 		st.Introduced = st.Introduced || e.kind == item.Note && e.saved()
@@ -245,6 +249,7 @@ func (rp *reporter) peers() []PeerStatus {
 			add(PeerStatus{Device: c.link.peer, Host: c.host, Connected: true, Ready: c.theirs&protocol.Ready != 0,
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
 				Whole:      c.host && c.theirs&unwilling == 0 && c.theirs&(protocol.Current|protocol.Lagging) != 0,
+				Unproven:   c.host && c.theirs&(protocol.Witness|protocol.CatchingUp|protocol.Saving) == protocol.Saving,
 				Overloaded: c.pushBack.asked() && c.mode == protocol.Full,
 				Standby:    c.mode != protocol.Full, LastSync: c.compare.lastSync, Heard: c.link.liveness.heardAt})
 		}

@@ -17,7 +17,7 @@ type latestMarks struct {
 func subjectSize(tag metaTag) int {
 	const ofSpace, key = 1 + 32, 32
 	switch tag {
-	case tagJoin, tagWitness, tagLeased, tagNewcomers, tagReleased, tagAlleged, tagTheirMilestone:
+	case tagJoin, tagWitness, tagLeased, tagNewcomers, tagReleased, tagAlleged, tagOwnMilestone, tagTheirMilestone, tagUnshared, tagKeptLease:
 		return ofSpace
 	case tagPinned, tagPledged:
 		return ofSpace + key
@@ -39,6 +39,17 @@ func (m *latestMarks) note(d *disk, meta []byte, ref store.Ref) {
 	if put(&m.latest, subject, ref); len(m.replaced) >= maxStateMarks {
 		slices.Sort(m.replaced)
 		d.remove(removal{refs: m.replaced})
+		m.replaced = nil
+	}
+}
+
+// drop removes all the marks about a subject, which a full disk allows too.
+func (m *latestMarks) drop(d *disk, subject []byte) {
+	if ref := m.latest[string(subject)]; ref != 0 {
+		delete(m.latest, string(subject))
+		for refs := range slices.Chunk(slices.Sorted(slices.Values(append(m.replaced, ref))), store.ErasableWhenFull) {
+			d.remove(removal{refs: refs, lost: true})
+		}
 		m.replaced = nil
 	}
 }

@@ -190,8 +190,6 @@ const (
 const (
 	// anchorEvery paces the marking of the store against restores.
 	anchorEvery = 10 * time.Second
-	// milestoneEvery paces a host's milestones, and so bounds how recent a snapshot can go unnoticed by a fellow host that was in touch.
-	milestoneEvery = 10 * time.Minute
 )
 
 // pruneEvery paces the forgetting of archived entries that are no longer in use.
