@@ -113,7 +113,7 @@ func (s *scope) checkSuspects(epochs map[item.ID]bool) {
 			return !withheld || why != seal.Unexplained
 		})
 		if history && s.goesOn(doc) {
-			due = slices.Concat(due, s.latestVersions(doc.Resource), s.latestVersions(MarginOf(s.Scope, doc.Resource)))
+			due = slices.Concat(due, s.alwaysListed(doc.Resource), s.alwaysListed(MarginOf(s.Scope, doc.Resource)))
 		}
 		if s.findGaps(due, epochs) {
 			s.gaps.suspect(doc.Resource)
@@ -127,12 +127,10 @@ func (s *scope) goesOn(doc replicate.Document) bool {
 	return err == nil && shown.certain() && !shown.ended()
 }
 
-// dueVersions returns the versions of a document that this device asks for until they are listed. None of them is withheld.
-func (s *scope) dueVersions(resource item.ResourceID) []item.ID {
-	if doc, held := s.v.node.Reader.Document(s.Space, resource); !held || !s.hasHistory() || !s.goesOn(doc) {
-		return nil
-	}
-	return s.latestVersions(resource)
+// awaitsHistory reports whether this device is due a document's earlier versions, and still asks for their keys. None of them is withheld until then.
+func (s *scope) awaitsHistory(resource item.ResourceID) bool {
+	doc, held := s.v.node.Reader.Document(s.Space, resource)
+	return held && s.hasHistory() && s.goesOn(doc) && s.findGaps(s.alwaysListed(resource), map[item.ID]bool{})
 }
 
 // suspects takes the suspects. A margin stands for its document.
@@ -155,11 +153,11 @@ func (s *scope) suspects(history bool) (docs []replicate.Document) {
 	return docs
 }
 
-// latestVersions returns as many of a document's versions as an inventory is sure to list.
-func (s *scope) latestVersions(resource item.ResourceID) (versions []item.ID) {
-	history, _ := s.v.node.Reader.HistoryBefore(s.Space, resource, item.ID{}, maxListedSaves) // one that is not here has none
-	for _, r := range history {
-		versions = append(versions, r.ID)
+// alwaysListed returns the versions of a document that an inventory is sure to list: the first, and the latest ones.
+func (s *scope) alwaysListed(resource item.ResourceID) []item.ID {
+	history := s.v.node.Reader.History(s.Space, resource)
+	if len(history) > maxListedSaves {
+		history = slices.Delete(history, 1, len(history)-maxListedSaves)
 	}
-	return versions
+	return revisionIDs(history)
 }

@@ -7,12 +7,19 @@ import (
 	"harborline/internal/authority"
 )
 
-func TestAnEarlierVersionWhoseKeyIsDueIsNotLeftOut(t *testing.T) {
+func TestAnEarlierVersionWhoseKeyIsDueIsNotLeftOut(t *testing.T) { keyIsDue(t, 0) }
+
+func TestAVersionWhoseKeyIsDueIsNotLeftOutOfALongHistory(t *testing.T) { keyIsDue(t, maxListedSaves) }
+
+func keyIsDue(t *testing.T, later int) {
 	story(t, func(t *testing.T, r *newsroom) {
 		o, newcomer := r.owner, r.person()
 		first := o.put(r.root, "story", "one")
 		o.put(r.root, "story", "two")
 		o.letIn(newcomer, r.withoutHistory(authority.Read))
+		for range later {
+			o.put(r.root, "story", "two")
+		}
 		r.settle()
 		newcomer.cannotOpen(first)
 		o.setOffline(true)
@@ -22,8 +29,8 @@ func TestAnEarlierVersionWhoseKeyIsDueIsNotLeftOut(t *testing.T) {
 		})
 		r.settle()
 		newcomer.expect(r.root, "story", "two")
-		if log := ok(newcomer.Log(r.root, first.Resource)); len(log) != 2 || !log[0].Locked {
-			t.Errorf("while the key is due, the history is %+v", log)
+		if log := ok(newcomer.Log(r.root, first.Resource)); len(log) != 2+later || !log[0].Locked {
+			t.Errorf("while the key is due, the history has %d versions, from %+v", len(log), log[0])
 		}
 		if _, err := newcomer.Open(r.root, first.Resource, first.Version); !errors.Is(err, ErrNoKey) {
 			t.Errorf("while the key is due, the answer is %v", err)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -101,7 +100,7 @@ var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
 // Open reads a version, or the current one if version is zero.
 func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Reader, error) {
 	s, ver, entry, err := v.pick(in, resource, version)
-	if errors.Is(err, ErrWithheld) && slices.Contains(s.dueVersions(resource), version) {
+	if errors.Is(err, ErrWithheld) && version != (item.ID{}) && s.awaitsHistory(resource) {
 		return nil, ErrNoKey
 	} else if err != nil {
 		return nil, err
@@ -271,12 +270,12 @@ func (v *Vault) Revisions(in Scope, resource item.ResourceID, version item.ID) [
 func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision) []Revision {
 	log := make([]Revision, len(history))
 	hidden := make([]bool, len(history))
-	due := sync.OnceValue(func() []item.ID { return s.dueVersions(resource) })
+	due := sync.OnceValue(func() bool { return s.awaitsHistory(resource) })
 	inParallel(len(history), 64, func(i int) {
 		h := history[i]
 		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
-			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !slices.Contains(due(), h.ID))
+			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !due())
 		} else {
 			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
 			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0

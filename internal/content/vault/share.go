@@ -99,7 +99,7 @@ func (s *scope) earlierVersions(resource item.ResourceID, history []replicate.Re
 	}
 	log := s.revisions(resource, history)
 	for i, spell := range Spells(log) {
-		if r := log[i]; !r.Typed || r.SetAside || spell == r.Version || len(log)-i <= maxListedSaves {
+		if r := log[i]; i == 0 || !r.Typed || r.SetAside || spell == r.Version || len(log)-i <= maxListedSaves {
 			versions = append(versions, r.Version)
 		}
 	}
