@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/tools/testnet"
 )
 
 // withFreelancer makes Ben the only member of desk/freelance, and returns that group and desk/style, which has a document.
@@ -51,7 +54,7 @@ func TestAGrantThatCrossedItsGroupsDeletionIsEnded(t *testing.T) {
 	awaitAnswer(t, d.ana, d.ben.Self.Person, style, false)
 }
 
-func TestAGroupThatCrossedADeletionAboveItIsNamedUntilItIsDeleted(t *testing.T) {
+func TestAGroupThatCrossedADeletionAboveItIsDeletedToo(t *testing.T) {
 	for _, deleted := range []string{"news", "news/desk"} {
 		t.Run(deleted, func(t *testing.T) {
 			c, ctx := newColleagues(t), t.Context()
@@ -64,20 +67,12 @@ func TestAGroupThatCrossedADeletionAboveItIsNamedUntilItIsDeleted(t *testing.T) 
 				probe = must(c.ben.CreateGroup(ctx, "news/desk/probe"))(t).Scope
 				c.ben.Write(probe+":tip.md", "Ines knows.", client.Local)
 			})
-			awaitNamed := func(want ...string) {
-				c.ana.AwaitStatus("to name the groups that stay", func(s client.Status) bool {
-					var got []string
-					for _, space := range s.Spaces {
-						for _, group := range space.Undeleted {
-							got = append(got, group.Scope)
-						}
-					}
-					return slices.Equal(got, want)
+			group := vault.Scope{Space: must(c.ana.Running.Names.Scope(c.story.Scope))(t).Space, ID: must(authority.ParseScopeID(probe))(t)}
+			for _, p := range []*testnet.Peer{c.ana, c.ben, c.host} {
+				until(t, "the group to be deleted for "+p.Self.Name, func() bool {
+					return p.Running.Erasing.Catalog.Deleted(group) && len(p.Running.Erasing.Node.Reader.Documents(group.Space, group.ID)) == 0
 				})
 			}
-			awaitNamed(probe)
-			must(c.ana.DeleteScope(ctx, client.DeleteScopeRequest{Scope: probe, Waiting: patiently}))(t)
-			awaitNamed()
 		})
 	}
 }

@@ -199,3 +199,34 @@ func TestAGuestsEditDoesNotReleaseADraftThatIsHeld(t *testing.T) {
 	s.gus.AwaitText(s.copy, "Final.\n")
 	s.wantNeverSent(t, "Ines")
 }
+
+func TestAGuestsEditOfAnErasedVersionWaitsForReviewIfTheStoryHasGone(t *testing.T) {
+	for _, end := range []string{"moved", "deleted"} {
+		t.Run(end, func(t *testing.T) {
+			t.Parallel()
+			ctx, s := t.Context(), shareStory(t, client.Write)
+			newSpace(t, s.reporter, "own", s.hosts...)
+			erased := must(s.editor.Stat(ctx, testnet.Doc(storyDoc)))(t).Version
+			s.guestWritesApart(sharedText + lastWords)
+			s.editor.Write(storyDoc, "One.\n", client.Saved)
+			must(s.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(storyDoc), Version: erased}))(t)
+			s.reporter.AwaitText(storyDoc, "One.\n")
+			s.editor.Stop()
+			s.gus.Start()
+			until(t, "his edit to be saved", func() bool {
+				log, _ := s.gus.Log(ctx, testnet.Doc(s.copy))
+				return slices.ContainsFunc(log, func(v client.Version) bool { return v.Author == s.gus.Self.Person && v.State.Reached(client.Saved) })
+			})
+			if end == "moved" {
+				must(s.reporter.Move(ctx, testnet.Doc(storyDoc), testnet.Doc("own:story.md"), agreed))(t)
+			} else {
+				must(s.reporter.Remove(ctx, testnet.Doc(storyDoc), client.WriteOptions{}))(t)
+			}
+			s.editor.Start()
+			edit := (&colleagues{T: t}).awaitReview(s.reporter, 1)[0]
+			if text := must(s.reporter.ReadAll(ctx, client.Doc{Scope: edit.Scope, Resource: edit.Resource}, edit.Version))(t); string(text) != sharedText+lastWords {
+				t.Errorf("the team is shown %q", text)
+			}
+		})
+	}
+}

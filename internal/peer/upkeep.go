@@ -44,6 +44,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			}
 			for _, space := range p.node.Spaces() {
 				p.life.LogFailure("introducing this device", p.Spaces.Introduce(space))
+				p.life.LogFailure("finishing a deletion", p.Erasing.FinishDeletions(space))
 				p.Hosting.IntroduceHosts(ctx, space)
 			}
 			if time.Since(timesSaved) > saveSyncTimesEvery {
@@ -60,6 +61,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			p.life.LogFailure("finishing retirements", p.Devices.FinishRetirements(space))
 			p.life.LogFailure("enrolling this person's devices", p.ledger.EnrolOwnDevices(space))
 			p.life.LogFailure("repeating a limit on history", p.Retention.Adopt(space))
+			p.life.LogFailure("finishing a deletion", p.Erasing.FinishDeletions(space))
 			_, err := p.Access.EndGrantsToDeleted(space)
 			p.life.LogFailure("ending a deleted group's access", err)
 			p.originals.Review(space)

@@ -9,7 +9,7 @@ import (
 )
 
 // Groups returns the groups of a space that still have documents, though the space or a group above them has been deleted.
-// A deletion names the groups that its owner's device knew of. Nothing tells a group that crossed it from one that has been in use ever since, so none is destroyed unasked.
+// An owner's device deletes those, unless an earlier release made the deletion: the group may then have been in use ever since.
 func (f Finder) Groups(space authority.SpaceID) (groups []schema.UndeletedGroup) {
 	c := f.Catalog
 	isDeleted := func(id authority.ScopeID) bool { return c.Deleted(vault.Scope{Space: space, ID: id}) }

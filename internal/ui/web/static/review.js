@@ -59,6 +59,10 @@ function noticeCard({ id, from, from_name, space_name }) {
 
 function setAsideCard(version) {
   const read = link(docHref(version, 'history', version.version), 'Read the change', '.button.primary');
+  if (version.crossed_deletion) {
+    return card([named(version.path), ' was changed while it was being deleted'],
+      h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ' without knowing of the deletion. The document stays deleted unless someone accepts the change.'), read);
+  }
   if (version.left_behind) {
     return card([named(version.path), ' has a change that a move left behind'],
       h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ' while the document was being moved elsewhere. It is not in the document yet.'), read);
