@@ -30,7 +30,7 @@ type Publication struct {
 	Link     string `json:"link,omitempty"`
 	Resource string `json:"resource,omitempty"`
 	Version  string `json:"version,omitempty"`
-	// Scope is the space's public scope, and Path the public name.
+	// Scope is the space's public scope, and Path the public name. Path and Size are not known to a member who is not shown the space's publications.
 	Scope string `json:"scope"`
 	Path  string `json:"path"`
 	Size  int64  `json:"size"`

@@ -77,7 +77,7 @@ func (p *peer) checkScope(to *peer, m protocol.Message) {
 		return
 	}
 	for _, g := range p.graphs {
-		if p.handsOverTo(to, g) || g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && g.DeviceLevel(to.id, set.Scope) >= authority.Hold &&
+		if p.handsOverTo(to, g) || g.HasScope(set.Scope) && g.Membership(to.id) == authority.Member && mayHold(g, to.id, set.Scope) &&
 			(!set.Envelopes || g.IsHost(to.id)) {
 			return
 		}

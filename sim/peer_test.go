@@ -461,7 +461,7 @@ func (p *peer) checkItem(to *peer, it *item.Item) {
 	case p.destroyed[it.ID] == it.Scope:
 		p.w.t.Fatalf("%s sent an item that it had destroyed", p.name)
 	case p.handsOverTo(to, g):
-	case g == nil || g.Membership(to.id) != authority.Member || g.DeviceLevel(to.id, it.Scope) < authority.Hold:
+	case g == nil || g.Membership(to.id) != authority.Member || !mayHold(g, to.id, it.Scope):
 		p.w.t.Fatalf("%s sent %s an item that its own records forbid", p.name, to.name)
 	case slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool { return !g.Has(head) }):
 		p.w.t.Fatalf("%s sent an item whose heads it lacks", p.name)

@@ -278,9 +278,17 @@ func (s *space) divergence() string {
 	return s.unfinishedErasure()
 }
 
+// mayHold reports whether a member may hold a scope. The public scope goes with the root, since no grant here is without history.
+func mayHold(g *authority.Graph, device identity.DeviceID, scope authority.ScopeID) bool {
+	if scope == g.Space().Public() {
+		scope = g.Space().Root()
+	}
+	return g.DeviceLevel(device, scope) >= authority.Hold
+}
+
 func (s *space) scopeDivergence(p *peer, scope authority.ScopeID, truth *authority.Graph) string {
 	level := truth.DeviceLevel(p.id, scope)
-	if truth.Membership(p.id) != authority.Member || level == authority.None || truth.IsRelay(p.id) {
+	if truth.Membership(p.id) != authority.Member || !mayHold(truth, p.id, scope) || truth.IsRelay(p.id) {
 		if len(p.node.Reader.Documents(s.id, scope)) > 0 {
 			return "holds what it may not"
 		}

@@ -139,7 +139,7 @@ func (wa *watch) checkAnswers() {
 		wa.checkAccessAnswers(p, g)
 		for _, wr := range wa.writes {
 			scope, id := wr.entry.Scope.ID, wr.entry.Version
-			if p.stored[id] != 0 || p.listed[id] || !g.HasScope(scope) || g.DeviceLevel(p.id, scope) < authority.Hold {
+			if p.stored[id] != 0 || p.listed[id] || !g.HasScope(scope) || !mayHold(g, p.id, scope) {
 				continue
 			}
 			switch {

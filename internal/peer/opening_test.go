@@ -88,7 +88,7 @@ func TestAReplacedPublicVersionIsHistory(t *testing.T) {
 	}
 	first := publish("the clerk")
 	publish("a source")
-	shareWithoutHistory(t, c.ana, dan, "news")
+	must(dan.Join(t.Context(), must(c.ana.Grant(t.Context(), client.GrantRequest{Who: dan.Self.Card, Scope: "news", Level: client.Admin, NoHistory: true, Waiting: patiently}))(t).Link))(t)
 	c.ana.Share(eve, "news", client.Read)
 	dan.AwaitText(first.Scope+":story", "a source")
 	awaitVersion(t, eve, first)
@@ -96,15 +96,6 @@ func TestAReplacedPublicVersionIsHistory(t *testing.T) {
 	if log := must(dan.Log(t.Context(), testnet.Doc(first.Scope+":story")))(t); len(log) != 1 {
 		t.Errorf("the history is %+v", log)
 	}
-
-	member, guest := testnet.Device(t, "Member", c.host), testnet.Device(t, "Guest", c.host)
-	must(c.ana.CreateGroup(t.Context(), "news/desk"))(t)
-	c.ana.Share(member, "news/desk", client.Read)
-	awaitVersion(t, member, first)
-	shared := must(c.ana.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc("news:story.md"), Who: guest.Self.Card, Level: client.Read}))(t)
-	wantCode(t, joinPatiently(t, guest, shared.Link), "")
-	guest.AwaitText(first.Scope+":story", "a source")
-	wantCode(t, readVersion(t, guest, first), client.CodeNotFound)
 }
 
 func TestAReplyIsShownThoughItsThreadBeganBeforeTheGrant(t *testing.T) {

@@ -22,7 +22,7 @@ func (t *trial) judgeFaults() {
 		holders := map[model.ID]map[*peerHistory]bool{}
 		for c, holdings := range t.holdings {
 			for _, h := range holdings {
-				if h.storedAt < from && undisputed[h.peer.device] && c.Kind == item.Version && t.all.DeviceLevel(h.peer.device, c.Scope) >= model.Hold {
+				if h.storedAt < from && undisputed[h.peer.device] && c.Kind == item.Version && t.all.Holds(h.peer.device, c.Scope) {
 					if holders[c.Scope] == nil {
 						holders[c.Scope] = map[*peerHistory]bool{}
 					}

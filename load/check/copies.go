@@ -23,7 +23,7 @@ func (m *machine) countDisks(s *space, truth *model.View) diskCounts {
 				}
 			}
 			for c := range st.held {
-				if synced[c] && truth.DeviceLevel(p.device, c.Scope) >= model.Hold {
+				if synced[c] && truth.Holds(p.device, c.Scope) {
 					counts[c]++
 				}
 			}

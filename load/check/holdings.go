@@ -58,7 +58,7 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 		}
 	}
 	for scope, items := range byScope {
-		holders := slices.DeleteFunc(slices.Clone(members), func(st standing) bool { return truth.DeviceLevel(st.Device, scope) < model.Hold })
+		holders := slices.DeleteFunc(slices.Clone(members), func(st standing) bool { return !truth.Holds(st.Device, scope) })
 		readers := slices.DeleteFunc(slices.Clone(holders), func(st standing) bool {
 			return truth.DeviceLevel(st.Device, scope) < model.Read || st.Community
 		})
@@ -149,7 +149,7 @@ func (st standing) noteLosses(truth *model.View) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for scope, c := range st.latest {
-		if truth.DeviceLevel(st.Device, scope) < model.Hold {
+		if !truth.Holds(st.Device, scope) {
 			st.lost = append(st.lost, c)
 		}
 	}

@@ -201,7 +201,8 @@ func (a answer) permitted(scope model.ID, level model.Level) bool {
 		}
 	}
 	device := a.life.peer.device
-	return before.Member(device) && min(before.DeviceLevel(device, scope), a.view.DeviceLevel(device, scope)) >= level
+	return before.Member(device) && before.Holds(device, scope) && a.view.Holds(device, scope) &&
+		min(before.DeviceLevel(device, scope), a.view.DeviceLevel(device, scope)) >= level
 }
 
 // pastOf returns the records that some heads stand for, or none if one of them is unknown.

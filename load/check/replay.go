@@ -271,11 +271,11 @@ func (r *replay) stored(e history.Event, c *content) {
 }
 
 func (r *replay) mayHold(c *content) bool {
-	return r.view.DeviceLevel(r.peer.device, c.Scope) >= model.Hold && !r.view.Relay(r.peer.device)
+	return r.view.Holds(r.peer.device, c.Scope) && !r.view.Relay(r.peer.device)
 }
 
 func (r *replay) accepted(e history.Event, c *content) {
-	if r.machine.peers[e.A] == nil && r.view.DeviceLevel(r.machine.device(e.A), c.Scope) >= model.Hold && !r.view.Relay(r.machine.device(e.A)) && c.Author == r.peer.device {
+	if r.machine.peers[e.A] == nil && r.view.Holds(r.machine.device(e.A), c.Scope) && !r.view.Relay(r.machine.device(e.A)) && c.Author == r.peer.device {
 		r.markReceipted(c, e.At)
 	}
 }

@@ -48,7 +48,7 @@ func (r *replay) sentContent(at int64, to identity.DeviceID, scope model.ID, wha
 		r.found.pass(PermittedSends)
 		return true
 	}
-	permitted = r.view.DeviceLevel(to, scope) >= model.Hold
+	permitted = r.view.Holds(to, scope)
 	if permitted && scope != r.id.Public() {
 		r.found.pass(PermittedSends)
 		r.noteSend(at, to, scope)

@@ -10,11 +10,11 @@ import (
 	"maps"
 	"slices"
 
-	"harborline/internal/authority"
 	"harborline/internal/content/seal"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
@@ -133,7 +133,7 @@ func (s *space) loadScope(ctx context.Context, id plan.ScopeID) error {
 	graph := s.founding.Graph()
 	w := &writer{space: s, stamp: item.Stamp{Space: graph.Space(), Scope: s.founding.ScopeID(id), Heads: graph.Heads()}}
 	w.holders = slices.DeleteFunc(slices.Clone(s.targets), func(t *target) bool {
-		return graph.DeviceLevel(t.device.ID(), w.stamp.Scope) < authority.Hold
+		return !gate.Holds(graph, t.device.ID(), w.stamp.Scope)
 	})
 	if len(w.holders) == 0 {
 		return nil

@@ -98,21 +98,9 @@ func (c *Catalog) readGuestGroup(scope vault.Scope) *GuestGroup {
 	return group
 }
 
-// WithholdsPublic is [vault.Vault.WithholdsPublic]. A guest is no member.
+// WithholdsPublic is [vault.Vault.WithholdsPublic].
 func (c *Catalog) WithholdsPublic(in vault.Scope, version item.ID) bool {
-	return c.Vault.WithholdsPublic(in, version, c.memberOf)
-}
-
-// memberOf returns a space's own scope if this device reads that, and otherwise the groups that it reads and knows to be no guest's.
-func (c *Catalog) memberOf(space authority.SpaceID) []authority.ScopeID {
-	scopes := c.ReadableScopes(space)
-	if slices.Contains(scopes, space.Root()) {
-		return []authority.ScopeID{space.Root()}
-	}
-	return slices.DeleteFunc(scopes, func(id authority.ScopeID) bool {
-		name := c.cachedPath(c.catalogEntry(space).paths, vault.Scope{Space: space, ID: id})[0]
-		return name == "" || name == GuestGroupName(id)
-	})
+	return c.Vault.WithholdsPublic(in, version)
 }
 
 // Hidden reports whether a scope is left out of whatever lists or searches scopes.

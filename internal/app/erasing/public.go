@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/audience"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
+	"harborline/internal/app/publishing"
 	"harborline/internal/authority"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
@@ -32,7 +33,9 @@ func (j *job) erasePublic(at locate.Document, only []item.ID, whole bool) error 
 			}
 		case c.Up() && whole:
 			original, _ := j.Vault.Stat(at.Scope, at.Resource, item.ID{}) // one that cannot be read has no name
-			j.takedowns = append(j.takedowns, &schema.Takedown{Resource: c.Link.Public.String(), Path: original.Path})
+			j.takedowns = append(j.takedowns, publishing.RemoteTakedown(c, original.Path))
+		case c.Up() && c.Space == at.Scope.Space:
+			j.stays("its public copy, which only an admin can withdraw")
 		case c.Up():
 			j.stays("a public copy in the space that it was moved from, which only an admin there can withdraw")
 		}

@@ -18,7 +18,19 @@ func (r *Resolver) PermittedScope(text string) (vault.Scope, error) {
 	if err != nil {
 		return scope, err
 	}
+	if scope.ID == scope.Space.Public() {
+		return scope, r.RequirePublic(scope.Space)
+	}
 	return scope, r.Require(scope, authority.Read)
+}
+
+// RequirePublic refuses a space's publications to a device that is not given them, and would take them for none.
+func (r *Resolver) RequirePublic(space authority.SpaceID) error {
+	if r.Catalog.Vault.HoldsPublic(space) {
+		return nil
+	}
+	return schema.Errorf(schema.CodeForbidden, "only a space's admins, and those who read it with its history, are shown its publications").
+		WithHint("read one by its link, with `harborline follow LINK`")
 }
 
 // ReadableScope is permittedScope for a question that needs those documents to be here.

@@ -11,14 +11,16 @@ import (
 // Copy is a public document, with the link that ties it to an original.
 type Copy struct {
 	Link Link
-	// Public is its current version. It is zero if that is in a space which this device is not in.
+	// Public is its current version. It is zero if this device does not hold that.
 	Public vault.Entry
+	// Space is the one that it was published in. It is zero if this device is not in that.
+	Space authority.SpaceID
 	// Proven is set if the link is fit to act on. Any other is a writer's word, which a reader
 	// has to take who cannot see the scope that the original was moved from.
 	Proven bool
 }
 
-// Remote reports whether the copy is in a space that this device is not in.
+// Remote reports whether the copy is in a public scope that this device does not hold.
 func (c Copy) Remote() bool { return c.Public.Version == item.ID{} }
 
 // Up reports whether the copy is public, or may be.
@@ -56,14 +58,14 @@ func (r Register) Claimed(doc Doc) (vault.Entry, bool) {
 // IsPublicElsewhere reports whether a document may have a public copy in a space that it was moved from.
 func (r Register) IsPublicElsewhere(doc Doc) bool {
 	return slices.ContainsFunc(r.Copies(doc), func(c Copy) bool {
-		return c.Public.Scope.Space != doc.Scope.Space && (c.Up() || !c.Remote())
+		return c.Space != doc.Scope.Space && (c.Up() || !c.Remote())
 	})
 }
 
 func (r Register) copies(doc Doc) (own, former []Copy) {
 	if doc.Scope == ScopeOf(doc.Scope.Space) {
 		if public, err := r.Vault.Stat(doc.Scope, doc.Resource, item.ID{}); err == nil {
-			own = append(own, Copy{Link: Link{Original: doc, Terms: Terms{Public: doc.Resource}}, Public: public, Proven: true})
+			own = append(own, Copy{Link: Link{Original: doc, Terms: Terms{Public: doc.Resource}}, Public: public, Space: doc.Scope.Space, Proven: true})
 		}
 		return own, nil
 	}
@@ -98,11 +100,17 @@ func (r Register) Current(public item.ResourceID) (vault.Entry, error) {
 // copyBy fails if the link names something that is here and is no public document.
 func (r Register) copyBy(claim claim) (Copy, bool) {
 	c := Copy{Link: claim.Link, Proven: claim.proven}
-	if _, here := r.find(claim.Public, claim.Original.Scope.Space); !here {
+	space := claim.Original.Scope.Space
+	if _, here := r.find(claim.Public, space); !here {
+		if (claim.Serial != 0 || claim.From == item.ResourceID{}) && !r.Vault.HoldsPublic(space) { // Only earlier releases carried a link out of its space.
+			c.Space = space
+		}
+		c.Link.Withdrawn = c.Link.Withdrawn || r.saidToBeDown(claim.Link)
 		return c, true
 	}
 	var err error
 	c.Public, err = r.Current(claim.Public)
+	c.Space = c.Public.Scope.Space
 	return c, err == nil
 }
 

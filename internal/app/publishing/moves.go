@@ -21,7 +21,7 @@ func (s *Service) Moved(ctx context.Context, from, to vault.Doc) (*schema.Takedo
 	}
 	var left []publication.Copy
 	for _, c := range copies {
-		if c.Public.Scope.Space != to.Scope.Space {
+		if c.Space != to.Scope.Space {
 			left = append(left, c)
 		} else if err := register.Carry(c, to); err != nil {
 			return nil, err

@@ -25,6 +25,9 @@ func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (ori
 			failed = errors.Join(failed, s.tend(ctx, register, standing))
 		}
 	}
+	if public := publication.ScopeOf(space); s.administers(public) {
+		failed = errors.Join(failed, register.TellWithdrawals(space))
+	}
 	return originals, errors.Join(failed, s.tidyPublic(ctx, space))
 }
 

@@ -317,11 +317,15 @@ func (s *Service) PublicCopy(doc schema.Doc) (schema.Publication, error) {
 	if err != nil {
 		return schema.Publication{}, err
 	}
-	public, ok := s.Publications().Claimed(at.Doc())
-	if !ok || public.Deleted {
-		return schema.Publication{}, errNoPublicCopy(doc)
+	for _, c := range s.Publications().Copies(at.Doc()) {
+		switch {
+		case c.Up() && !c.Remote():
+			return s.describePublication(c.Public), nil
+		case c.Up() && c.Space == at.Scope.Space: // The original's readers are told of it, though not under which name.
+			return s.describePublication(vault.Entry{Scope: publication.ScopeOf(c.Space), Resource: c.Link.Public, Version: c.Link.Version}), nil
+		}
 	}
-	return s.describePublication(public), nil
+	return schema.Publication{}, errNoPublicCopy(doc)
 }
 
 func (s *Service) describePublication(entry vault.Entry) schema.Publication {
@@ -341,11 +345,14 @@ func (s *Service) List(space string) ([]schema.Publication, error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := s.Names.RequirePublic(in.Space); err != nil {
+			return nil, err
+		}
 		spaces = []authority.SpaceID{in.Space}
 	}
 	list := []schema.Publication{}
 	for _, space := range spaces {
-		if len(s.Node.Reader.Documents(space, space.Public())) == 0 {
+		if !s.Vault.HoldsPublic(space) || len(s.Node.Reader.Documents(space, space.Public())) == 0 {
 			continue
 		}
 		listing, err := s.Vault.List(publication.ScopeOf(space))

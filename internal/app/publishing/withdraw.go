@@ -29,6 +29,11 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	if err != nil {
 		return schema.Written{}, err
 	}
+	if len(copies) > 0 && copies[0].Up() && copies[0].Space == at.Scope.Space {
+		if err := s.Names.Require(publication.ScopeOf(at.Scope.Space), authority.Write); err != nil {
+			return schema.Written{}, err
+		}
+	}
 	copies = slices.DeleteFunc(copies, func(c publication.Copy) bool {
 		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
 		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
@@ -88,12 +93,21 @@ func (s *Service) withdrawAll(ctx context.Context, at locate.Document, copies []
 // takedownOf describes the withdrawal of some copies. The original's path stands in for that of a remote one.
 func takedownOf(copies []publication.Copy, original string) *schema.Takedown {
 	if i := slices.IndexFunc(copies, publication.Copy.Remote); i >= 0 { // It cannot be confirmed, so it is the one to tell of.
-		return &schema.Takedown{Resource: copies[i].Link.Public.String(), Path: original}
+		return RemoteTakedown(copies[i], original)
 	}
 	first := copies[0].Public
 	takedown := &schema.Takedown{Scope: first.Scope.ID.String(), Resource: first.Resource.String(), Path: first.Path, Withdrawn: true}
 	for _, c := range copies[1:] {
 		takedown.Others = append(takedown.Others, c.Public.Resource.String())
+	}
+	return takedown
+}
+
+// RemoteTakedown describes the withdrawal of a copy that this device does not hold, under its original's path.
+func RemoteTakedown(c publication.Copy, original string) *schema.Takedown {
+	takedown := &schema.Takedown{Resource: c.Link.Public.String(), Path: original}
+	if c.Space != (authority.SpaceID{}) {
+		takedown.Scope = c.Space.Public().String()
 	}
 	return takedown
 }

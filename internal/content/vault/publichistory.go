@@ -5,15 +5,22 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 )
 
-// A public version has no key, and every member holds it. So the rules of shareOf are kept by the reader's own device.
-// Its upkeep of public copies still reads all of them.
+// The gate keeps the public scope from guests and from members without history. But a scope is held whole. So an admin without
+// history, who needs it to publish and withdraw, has its past, and any holder has what was withdrawn before they came and not erased.
 
-// WithholdsPublic reports whether a version is a public one that this device's person is not to be shown. Everyone is shown what is current.
-// A member, who reads one of the scopes that memberOf lists, is also shown what was published since they came, and with history the past of what was not deleted before.
-func (v *Vault) WithholdsPublic(in Scope, version item.ID, memberOf func(authority.SpaceID) []authority.ScopeID) (withholds bool) {
+// HoldsPublic reports whether this device is given a space's public scope.
+func (v *Vault) HoldsPublic(space authority.SpaceID) (holds bool) {
+	_ = v.node.Graph(space, func(g *authority.Graph) { holds = gate.Holds(g, v.me, space.Public()) }) // An unknown space gives nothing.
+	return holds
+}
+
+// WithholdsPublic reports whether a version is a public one that this device's person is not to be shown. A holder is shown
+// what is current, what was published since they came, and with history the past of what was not deleted before.
+func (v *Vault) WithholdsPublic(in Scope, version item.ID) (withholds bool) {
 	s, err := v.scope(in)
 	if err != nil || !s.public {
 		return false
@@ -30,13 +37,13 @@ func (v *Vault) WithholdsPublic(in Scope, version item.ID, memberOf func(authori
 	if err == nil && shown.item.ID == it.ID {
 		return false
 	}
-	me, scopes := s.v.me, memberOf(s.Space)
+	me := s.v.me
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
 		since := func(it *item.Item) bool {
 			return slices.ContainsFunc(g.LiveGrantsTo(authority.Audience{Person: s.v.config.Device.Person()}), func(grant authority.Grant) bool { return g.Covers(it.Heads, grant.ID) })
 		}
-		history := slices.ContainsFunc(scopes, func(scope authority.ScopeID) bool { return g.MayOpen(me, scope, g.Heads(), true) })
-		withholds = !g.IsOwner(me) && (len(scopes) == 0 || !since(it) && (!history || err == nil && shown.ended() && !since(shown.item)))
+		history := g.MayOpen(me, s.Space.Root(), g.Heads(), true)
+		withholds = !g.IsOwner(me) && !since(it) && (!history || err == nil && shown.ended() && !since(shown.item))
 	})
 	return withholds
 }

@@ -57,10 +57,19 @@ type Lease interface {
 	Held() bool
 }
 
-// Holds reports whether a device may hold a scope. The public scope replicates
-// within the space, so it takes membership like any other.
+// Holds reports whether a device may hold a scope.
 func Holds(g *authority.Graph, device identity.DeviceID, scope authority.ScopeID) bool {
-	return g != nil && g.Membership(device) == authority.Member && g.DeviceLevel(device, scope) >= authority.Hold
+	return g != nil && g.Membership(device) == authority.Member && g.DeviceLevel(device, scope) >= authority.Hold &&
+		(scope != g.Space().Public() || holdsPublic(g, device))
+}
+
+// holdsPublic reports whether a member may hold the public scope. That has no key, and tells what was published, by whom,
+// and what it said before. So it is for hosts, relays and admins, and for those who read the space's own scope with its history.
+// Any other member reads a public document as an outsider does.
+func holdsPublic(g *authority.Graph, device identity.DeviceID) bool {
+	root := g.Space().Root()
+	level := g.DeviceLevel(device, root)
+	return level == authority.Hold || level == authority.Admin || g.IsHost(device) || g.MayOpen(device, root, g.Heads(), true)
 }
 
 // IsHost reports whether a device is a live host.

@@ -101,7 +101,7 @@ func TestContentOfAGroupGoesToItsMembersAndHosts(t *testing.T) {
 		&protocol.Preview{Scope: s.desk}, &protocol.WantPreview{Scope: s.desk}} {
 		s.expect(m, s.host, s.reporter)
 	}
-	s.expect(s.item(func(b *item.Body) { b.Kind, b.Scope = item.Version, b.Space.Public() }), s.host, s.reporter, s.colleague)
+	s.expect(s.item(func(b *item.Body) { b.Kind, b.Scope = item.Version, b.Space.Public() }), s.host, s.colleague)
 }
 
 func TestEnvelopesGoToTheirAddresseeAndHosts(t *testing.T) {

@@ -185,3 +185,11 @@ func (s *Space) People() []ID {
 	}
 	return slices.AppendSeq(people, maps.Keys(s.toPerson))
 }
+
+// Holds reports whether a device may hold a scope. The public scope goes with the root, since no workload grants without history.
+func (v *View) Holds(device, scope ID) bool {
+	if scope == v.space.public {
+		scope = v.space.id
+	}
+	return v.DeviceLevel(device, scope) >= Hold
+}

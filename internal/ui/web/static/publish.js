@@ -50,7 +50,7 @@ export function publicBanner(signal, doc) {
     gap: 500,
     load: () => call('publication', ref(doc)).catch((error) => (error.code === 'not_found' ? null : Promise.reject(error))),
     draw: (p) => fill(el, p && banner('note',
-      [h('strong', 'Public. '), isPublic ? 'Anyone with the link can read this.' : ['Anyone with the link can read a copy of this, as ', named(p.path), '. Edits stay private until it is published again. Deleting this takes the copy down.']],
+      [h('strong', 'Public. '), isPublic ? 'Anyone with the link can read this.' : ['Anyone with the link can read a copy of this', p.path && [', as ', named(p.path)], '. Edits stay private until it is published again. Deleting this takes the copy down.']],
       button('Public link', () => showLink(p)),
       mayPublish(p.scope) && button('Withdraw', () => withdraw(p)))),
     failed: () => {}, // the page around it reports that
@@ -59,7 +59,7 @@ export function publicBanner(signal, doc) {
 }
 
 const showLink = (publication) => dialog({
-  title: ['The link to ', named(publication.path)],
+  title: ['The link to ', publication.path ? named(publication.path) : 'the public copy'],
   body: [h('p', 'Anyone with Harborline can follow it, once the space’s hosts have the copy. It says nothing of your space or its members.'), copyBox('Public link', publication.link)],
 });
 
