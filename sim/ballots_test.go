@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -98,13 +97,9 @@ func TestAWritersWorkCountsAgainOnceARottenGrantIsBack(t *testing.T) {
 	host := n.hosts[0]
 	host.node.Commit()
 	grant := host.graphs[n.id].Record(w.items[work.entry.Version].Grants[0])
-	for name, content := range host.disk.Files() {
-		if i := bytes.Index(content, grant.Bytes()); i >= 0 {
-			host.disk.Rot(name, i+10)
-		}
-	}
+	injury{storedEntry{body: grant.Bytes()}, 10}.strike(host)
 	host.restart()
-	if host.graphs[n.id].Has(grant.ID()) {
+	if host.graphs[n.id] != nil {
 		t.Fatal("the grant is intact")
 	}
 	n.converge(30 * time.Second)

@@ -257,7 +257,7 @@ func TestADamagedKeyHidesNoDocumentAndOpensOnceItIsBack(t *testing.T) {
 	n.converge(5 * time.Second)
 	w.net.split(n.ben)
 	w.run(time.Minute) // The connections end.
-	n.ben.crash()
+	n.ben.switchOff()
 	for name, content := range n.ben.disk.Files() {
 		if i := bytes.Index(content, w.items[w.items[wr.entry.Version].Epoch].Sealed); i >= 0 {
 			n.ben.disk.Rot(name, i)

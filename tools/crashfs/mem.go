@@ -48,6 +48,7 @@ type Mem struct {
 	open     int
 	capacity int64
 	fault    func(Op, string) error
+	readErr  error
 }
 
 // change makes a name, removes one, or does both at once.
@@ -126,6 +127,13 @@ func (m *Mem) SetFault(fault func(op Op, name string) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.fault = fault
+}
+
+// FailReads makes every read of a file fail with an error, or with nil work again.
+func (m *Mem) FailReads(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.readErr = err
 }
 
 func (m *Mem) strike(op Op, name string) error {

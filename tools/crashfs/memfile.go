@@ -108,6 +108,9 @@ func (f *memFile) do(action func() error) error {
 
 func (f *memFile) ReadAt(p []byte, off int64) (n int, err error) {
 	err = f.do(func() error {
+		if f.mem.readErr != nil {
+			return f.mem.readErr
+		}
 		if n = copy(p, f.node.cache[min(int(off), len(f.node.cache)):]); n < len(p) {
 			return io.EOF
 		}

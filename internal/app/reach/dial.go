@@ -40,6 +40,9 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 		person, known = g.PersonOf(device)
 		host = g.IsHost(device) || slices.Contains(g.FormerHosts(), device)
 	})
+	if asked, ok := s.Node.AskedFor(space, device); ok {
+		person, known, host = asked, true, true
+	}
 	addresses := s.Catalog.MembersOf(space)[device].Addresses
 	if link, _ := s.Joined.Lookup(space); link.Member != nil && link.Member.Device == device {
 		person, known = link.Member.Person, true

@@ -1,7 +1,6 @@
 package vault
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -64,17 +63,8 @@ func TestTheVersionBeforeADamagedOneIsExported(t *testing.T) {
 		leaver := r.hire(authority.Write)
 		leaver.setOffline(true)
 		leaver.put(r.root, "draft", "a day's work")
-		last := leaver.put(r.root, "draft", "and a comma")
-		_, blobs, err := leaver.node.Reader.Load(r.root.Space, last.Version)
-		r.check(err)
+		leaver.rot(leaver.put(r.root, "draft", "and a comma").Version)
 		r.owner.revoke(leaver, r.root)
-		leaver.stop()
-		for name, data := range leaver.disk().Files() {
-			if at := bytes.Index(data, blobs); at >= 0 {
-				leaver.disk().Rot(name, at)
-			}
-		}
-		leaver.start()
 		leaver.setOffline(false)
 		r.settle()
 		if got, held := leaver.exported("draft"), leaver.node.Stats().Items; got != "a day's work" || held > 0 {

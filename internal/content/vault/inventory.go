@@ -108,7 +108,7 @@ func (s *scope) withInventory(fn func(*inventory)) {
 			}
 			it, err := s.item(item.Note, todo[i])
 			if err != nil {
-				x.unread = x.unread || isPassing(err)
+				x.unread = x.unread || isAwaited(err)
 				continue
 			}
 			if p := s.openPage(it, func(id item.ID) []listing { return x.listings[id] }); p != nil {

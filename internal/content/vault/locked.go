@@ -89,6 +89,9 @@ func (s *scope) isSpoilt(epoch *item.Item, sealedTo []seal.Address) (spoilt bool
 // isPassing reports whether a read failed for a reason that says nothing about what was read, and that no repair will announce the end of.
 func isPassing(err error) bool { return isUnread(err) && !errors.Is(err, replicate.ErrDamaged) }
 
+// isAwaited reports whether a read failed in a way that is expected to end, by itself or by a repair.
+func isAwaited(err error) bool { return isUnread(err) && !errors.Is(err, replicate.ErrBeyondRepair) }
+
 // isUnread reports whether an error leaves it unknown what an item says, though its key may be here.
 func isUnread(err error) bool {
 	return err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrNoKey) && !errors.Is(err, document.ErrInvalid)

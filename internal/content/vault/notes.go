@@ -132,7 +132,7 @@ func (s *scope) withNotes(fn func(*noteIndex)) {
 		x.topics, x.byAuthor = map[string]map[identity.DeviceID]heldNote{}, map[identity.DeviceID]int{}
 		for _, id := range s.v.node.Reader.Items(s.Space, s.ID, item.Note) {
 			it, err := s.item(item.Note, id)
-			if isPassing(err) {
+			if isAwaited(err) {
 				x.unread = err
 				x.outdated.Store(true)
 			} else if err != nil {
@@ -182,7 +182,7 @@ func (v *Vault) EachNote(in Scope, prefix string, visit func(Note)) error {
 	}
 	for _, id := range v.node.Reader.Items(s.Space, s.ID, item.Note) {
 		it, err := s.item(item.Note, id)
-		if isPassing(err) {
+		if isAwaited(err) {
 			return err
 		} else if err != nil {
 			continue

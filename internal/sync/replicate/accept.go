@@ -177,6 +177,9 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	}
 	s.spread(e, m, from)
 	e.scope.noteForErasures(e)
+	if s.damage.expected(s) {
+		s.wakeIn(0)
+	}
 	s.placeStrandedOn(e.id)
 	return e, nil
 }
@@ -187,6 +190,7 @@ func (s *space) welcome(e *entry, from *channel, live bool) {
 		d.announceChange()
 	}
 	if e.own() {
+		e.returned = from != nil
 		s.outbox.track(e)
 	} else if s.host && !e.signer.live {
 		s.evidence.reconsider()

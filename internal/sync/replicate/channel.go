@@ -220,7 +220,7 @@ func (c *channel) view() gate.View {
 	}
 	return gate.View{
 		Graph:     s.graph,
-		Invited:   c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer)),
+		Invited:   c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer) || slices.Contains(s.loader.asked(), c.link.peer)),
 		Agreed:    c.answered() && c.records.allSent(),
 		Paused:    s.fresh.Paused(),
 		Lease:     leaseFor{c},

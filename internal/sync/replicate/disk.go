@@ -139,7 +139,7 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 				n.disk.wantSync()
 			}
 			s.pending.lastRecord = ref
-			s.loader.records = append(s.loader.records, recordEntry{r, ref, ref})
+			s.loader.noteStored(r, ref)
 			return ref
 		}
 	}

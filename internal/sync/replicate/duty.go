@@ -68,3 +68,13 @@ func (ds *duties) tick(s *space) {
 		}
 	}
 }
+
+// failure returns why one of them could not be done, or nil.
+func (ds *duties) failure() error {
+	for _, d := range ds.list {
+		if d.failure != nil {
+			return d.failure
+		}
+	}
+	return nil
+}

@@ -40,6 +40,7 @@ type entry struct {
 	erased    bool
 	copies    copies
 	direct    bool // one device gave it to another, so no host may have it
+	returned  bool // this device wrote it, and another peer has sent it back
 	early     bool // the observer is to hear of it again when its blobs come
 	holding   holding
 	archived  bool // see past.go

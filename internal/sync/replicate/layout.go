@@ -75,7 +75,7 @@ const (
 	tagDoubted
 	// tagAlleged has the end date that has come by another member's clock alone, or zero.
 	tagAlleged
-	// tagRecordCopy has the Ref of a record's entry that is damaged, and that record as its body.
+	// tagRecordCopy has the Ref of a record's first entry, and that record as its body.
 	tagRecordCopy
 	// tagViewKept has a scope and a signer that was cut, whose earlier items stay in view until a tagViewEnded for that scope.
 	tagViewKept
@@ -89,6 +89,8 @@ const (
 	tagUnshared
 	// tagKeptLease has a freshness.KeptLease.
 	tagKeptLease
+	// tagVanished says whether the store has lost entries since the space was last current.
+	tagVanished
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

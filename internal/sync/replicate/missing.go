@@ -31,8 +31,6 @@ type orphans struct {
 	reviewAt time.Time
 	// strandedAt is when to look at the items that lack one which the store has lost.
 	strandedAt time.Time
-	// strandedReviewed is set once the other peers have had their turn to supply that.
-	strandedReviewed bool
 }
 
 func (m *orphans) noteDamage(d *document) {

@@ -110,7 +110,10 @@ func (rd *Reader) unreadable(at location, err error) error {
 		at.entry.damaged = true
 		return fmt.Errorf("item %w", ErrNotFound)
 	}
-	at.entry.setDamaged(true)
+	d := &at.entry.scope.s.damage
+	if d.found(at.entry); !d.awaited[at.entry] {
+		return errors.Join(ErrBeyondRepair, err)
+	}
 	return errors.Join(ErrDamaged, err)
 }
 
@@ -156,9 +159,15 @@ func (rd *Reader) Load(space authority.SpaceID, id item.ID) (it *item.Item, blob
 	return it, blobs, err
 }
 
-// Blob returns one blob of an item of a resource, and fetches it if it is not here. An item of another resource is not found.
+// Blob returns one blob of an item of a resource, and fetches it if it is not here or is damaged. An item of another resource is not found.
 func (rd *Reader) Blob(space authority.SpaceID, resource item.ResourceID, id item.ID, index int) ([]byte, error) {
-	return rd.blob(rd.locateBlobs, space, resource, id, index)
+	data, err := rd.blob(rd.locateBlobs, space, resource, id, index)
+	if errors.Is(err, ErrDamaged) {
+		if at, _, _, lost := rd.locateBlob(space, resource, id, index); lost == nil && rd.node.awaitRepair(at.entry) {
+			return rd.blob(rd.locateBlobs, space, resource, id, index)
+		}
+	}
+	return data, err
 }
 
 // HeldBlob is Blob, but fetches nothing and does not count as a use of the document.

@@ -1,23 +1,124 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/store"
 )
 
-// recordEntry is where a record is in the store. A damaged one is stored again from memory. Its first entry
-// stays, since its place among the items says which of them came before a cut.
+// Records are few and small, and all of a space depends on each. So each is stored twice, and a damaged copy is replaced from the other.
+const recordCopies = 2
+
+// recordEntry is where a record is in the store.
 type recordEntry struct {
-	record        *authority.Record
-	first, latest store.Ref
+	record *authority.Record
+	// first stays even if it is damaged, since its place among the items says which of them came before a cut.
+	first store.Ref
+	// intact are the copies that were last found so. The rest are zero.
+	intact [recordCopies]store.Ref
 }
 
-// verifyRecords reads every record back, and returns how many it has had to store again.
+func (e *recordEntry) copies() []store.Ref {
+	return slices.DeleteFunc(slices.Clone(e.intact[:]), func(ref store.Ref) bool { return ref == 0 })
+}
+
+// noteStored follows the storing of a new record.
+func (ld *loader) noteStored(r *authority.Record, ref store.Ref) {
+	e := &recordEntry{record: r, first: ref, intact: [recordCopies]store.Ref{ref}}
+	ld.records = append(ld.records, e)
+	_ = ld.topUp(e) // If there is no room, the next start does it.
+}
+
+// topUp stores the copies that a record lacks.
+func (ld *loader) topUp(e *recordEntry) (err error) {
+	s := ld.space
+	for i := range e.intact {
+		if e.intact[i] == 0 && err == nil {
+			e.intact[i], err = s.n.disk.append(binary.BigEndian.AppendUint64(meta(tagRecordCopy, s.id, 8), uint64(e.first)), e.record.Bytes())
+		}
+	}
+	return err
+}
+
+// dropCopy follows the finding that one is damaged.
+func (ld *loader) dropCopy(ref, first store.Ref) {
+	if ref != first {
+		ld.space.n.disk.discard(ref)
+	}
+}
+
+// discardRecords removes those that pass a test from the store.
+func (ld *loader) discardRecords(test func(*authority.Record) bool) {
+	var refs []store.Ref
+	ld.records = slices.DeleteFunc(ld.records, func(e *recordEntry) bool {
+		if test(e.record) {
+			refs = append(append(refs, e.first), e.copies()...)
+		}
+		return test(e.record)
+	})
+	slices.Sort(refs)
+	ld.space.n.disk.remove(removal{refs: slices.Compact(refs)})
+}
+
+// isLoss reports whether a failed read shows that the disk cannot return an entry.
+func isLoss(err error) bool { return err != nil && !exhausted(err) && !errors.Is(err, store.ErrClosed) }
+
+// readRecords reads every copy at the start. It returns the records that have an intact one, and reports whether all have.
+func (ld *loader) readRecords(found *storedRecords) (list []*authority.Record, all bool, _ error) {
+	firstOf := make(map[store.Ref]store.Ref, recordCopies*len(found.refs))
+	maps.Copy(firstOf, found.copies)
+	for _, ref := range found.refs {
+		firstOf[ref] = ref
+	}
+	refs, byFirst := slices.Sorted(maps.Keys(firstOf)), map[store.Ref]*recordEntry{}
+	var damaged []store.Ref
+	var run [][]byte
+	for i, ref := range refs {
+		var err error
+		if len(run) == 0 {
+			run, err = ld.space.n.cfg.Store.ReadRun(refs[i:])
+		}
+		if isLoss(err) {
+			damaged = append(damaged, ref)
+			continue
+		} else if err != nil {
+			return nil, false, err
+		}
+		e := byFirst[firstOf[ref]]
+		if e == nil {
+			e = &recordEntry{first: firstOf[ref]}
+			if e.record, err = authority.ParseTrusted(slices.Clone(run[0])); err != nil { // The run would keep both copies in memory.
+				return nil, false, err
+			}
+			byFirst[e.first], ld.records = e, append(ld.records, e)
+		}
+		if free := slices.Index(e.intact[:], 0); free >= 0 {
+			e.intact[free] = ref
+		}
+		run = run[1:]
+	}
+	all = true
+	for _, ref := range damaged {
+		if byFirst[firstOf[ref]] != nil {
+			ld.dropCopy(ref, firstOf[ref])
+		} else {
+			all, found.unreadable = false, append(found.unreadable, ref)
+		}
+	}
+	slices.SortFunc(ld.records, func(a, b *recordEntry) int { return cmp.Compare(a.first, b.first) })
+	for _, e := range ld.records {
+		list = append(list, e.record)
+	}
+	return list, all, nil
+}
+
+// verifyRecords reads every copy back, and returns how many records it has had to store again.
 func (n *Node) verifyRecords(ctx context.Context) (mended int, _ error) {
 	n.lock()
 	spaces := slices.Clone(n.order)
@@ -26,14 +127,12 @@ func (n *Node) verifyRecords(ctx context.Context) (mended int, _ error) {
 		n.lock()
 		entries := slices.Clone(s.loader.records)
 		n.unlock()
-		for i, e := range entries {
-			_, err := n.cfg.Store.Read(e.latest)
-			if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrNotFound) {
-				mended++
-				err = s.copyRecord(i)
-			}
+		for _, e := range entries {
+			damaged, err := s.loader.verifyRecord(e)
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return mended, err
+			} else if damaged {
+				mended++
 			}
 		}
 	}
@@ -43,13 +142,26 @@ func (n *Node) verifyRecords(ctx context.Context) (mended int, _ error) {
 	return mended, n.Sync(ctx)
 }
 
-func (s *space) copyRecord(i int) error {
-	s.n.lock()
-	defer s.n.unlock()
-	e := &s.loader.records[i]
-	ref, err := s.n.disk.append(binary.BigEndian.AppendUint64(meta(tagRecordCopy, s.id, 8), uint64(e.first)), e.record.Bytes())
-	if err == nil {
-		e.latest = ref
+func (ld *loader) verifyRecord(e *recordEntry) (damaged bool, _ error) {
+	n := ld.space.n
+	n.lock()
+	copies := e.copies()
+	n.unlock()
+	var bad []store.Ref
+	for _, ref := range copies {
+		if _, err := n.cfg.Store.Read(ref); isLoss(err) {
+			bad = append(bad, ref)
+		} else if err != nil {
+			return false, err
+		}
 	}
-	return err
+	n.lock()
+	defer n.unlock()
+	for i, ref := range e.intact {
+		if slices.Contains(bad, ref) {
+			ld.dropCopy(ref, e.first)
+			e.intact[i] = 0
+		}
+	}
+	return len(bad) > 0, ld.topUp(e)
 }

@@ -221,6 +221,11 @@ func (s *space) apply(records []*authority.Record, from *channel) error {
 
 // applyExcept is apply, but does not wait for the implied cuts to be confirmed.
 func (s *space) applyExcept(records []*authority.Record, from *channel, implied map[authority.RecordID]bool) error {
+	if s.loader.lost != nil {
+		if err := s.loader.takeLost(records); s.loader.lost != nil || from != nil { // A peer sends the rest again.
+			return err
+		}
+	}
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	s.arrivals.settle()

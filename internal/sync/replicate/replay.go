@@ -2,10 +2,7 @@ package replicate
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"harborline/internal/authority"
@@ -25,8 +22,9 @@ type storedRecords struct {
 	confirmed  map[authority.RecordID]bool
 	doubted    []authority.RecordID
 	arrivals   storedArrivals
-	// copies has the latest copy of each record whose first entry is damaged.
-	copies map[store.Ref]store.Ref
+	// copies has, for each further copy of a record, its first entry. unreadable are the entries of the records that have no intact one.
+	copies     map[store.Ref]store.Ref
+	unreadable []store.Ref
 	// deferred applies the marks that may be about items which an erasure further on in the store will place.
 	deferred []func()
 }
@@ -94,7 +92,7 @@ func (n *Node) replay() error {
 		case tagDoubted:
 			records.doubted = append(records.doubted, flat.Keys[authority.RecordID](&r)...)
 		case tagRecordCopy:
-			put(&records.copies, store.Ref(r.Uint64()), ref)
+			put(&records.copies, ref, store.Ref(r.Uint64()))
 		case tagAlleged:
 			s.expiries.alleged = authority.EndDate(r.Uint64())
 		case tagHeldRecord:
@@ -166,6 +164,8 @@ func (n *Node) replay() error {
 		case tagSaved, tagReplicated, tagAllReplicatedBut:
 			list := flat.Keys[item.ID](&r)
 			records.oncePlaced(s, func() { s.outbox.restoreState(tag, ref, list) })
+		case tagVanished:
+			s.damage.vanished = r.Bool()
 		case tagEmptied:
 			s.routes.emptied = append(s.routes.emptied, r.Key())
 		}
@@ -185,11 +185,10 @@ func (n *Node) replay() error {
 		for _, apply := range found[s].deferred {
 			apply()
 		}
-		if err := s.loader.restoreGraph(found[s]); err != nil {
+		s.damage.resume(s)
+		if err := s.loader.restoreRecords(found[s]); err != nil {
 			return err
 		}
-		s.review.restore(found[s].held)
-		s.previews.resume()
 	}
 	// What a killed process left in the page cache is not durable yet.
 	n.disk.last = n.cfg.Store.Last()
@@ -203,7 +202,9 @@ type loader struct {
 	// ungrounded are the signers of stored items whose grants the disk has lost. They count once those are back.
 	ungrounded []*signer
 	// records says where the space's records are stored.
-	records []recordEntry
+	records []*recordEntry
+	// lost is set while the space waits for some.
+	lost *lostRecords
 }
 
 // lacksRecordsOf reports whether the graph lacks a signer's grants, or its device.
@@ -264,57 +265,60 @@ func (ld *loader) unstrand(it *item.Item) {
 	}
 }
 
-// restoreGraph adds the stored records, in any order that their pasts allow.
-func (ld *loader) restoreGraph(found *storedRecords) error {
+// restoreRecords reads the space's records, and finishes its start unless some are lost.
+func (ld *loader) restoreRecords(found *storedRecords) error {
 	s := ld.space
-	refs := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(found.refs, maps.Keys(found.copies)))))
-	var list []*authority.Record
-	refOf := make(map[*authority.Record]store.Ref, len(refs))
-	intact := true
-	var run [][]byte
-	for i, ref := range refs {
-		var err error
-		at := cmp.Or(found.copies[ref], ref)
-		if at != ref {
-			run, err = s.n.cfg.Store.ReadRun([]store.Ref{at})
-		} else if len(run) == 0 {
-			run, err = s.n.cfg.Store.ReadRun(refs[i:])
-		}
-		if errors.Is(err, store.ErrCorrupt) {
-			intact = false
-			s.n.disk.discard(ref)
-			if at != ref {
-				s.n.disk.discard(at)
-			}
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		r, err := authority.ParseTrusted(run[0])
-		if err != nil {
-			return err
-		}
-		run = run[1:]
-		list, refOf[r] = append(list, r), ref
-		s.loader.records = append(s.loader.records, recordEntry{r, ref, at})
+	list, all, err := ld.readRecords(found)
+	if err != nil {
+		return err
+	} else if !all {
+		ld.doubtRecords()
+	}
+	for _, e := range ld.records {
+		_ = ld.topUp(e) // If there is no room, the next start does it.
+	}
+	if s.witnessed || !ld.awaitsRecords(found, list) {
+		ld.restoreGraph(found, list)
+	}
+	return nil
+}
+
+// doubtRecords follows the loss of one. It may have been a cut, so this copy vouches for nothing until it has caught up.
+func (ld *loader) doubtRecords() {
+	s := ld.space
+	s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
+	s.witnessed = false
+	s.n.disk.storeMark(witnessMark(s.id, [16]byte{}))
+}
+
+// restoreGraph adds the stored records and those that have been fetched again, in any order that their pasts allow.
+func (ld *loader) restoreGraph(found *storedRecords, list []*authority.Record) {
+	s := ld.space
+	refOf := make(map[*authority.Record]store.Ref, len(ld.records))
+	for _, e := range ld.records {
+		refOf[e.record] = e.first
 	}
 	added, err := s.extend(inCausalOrder(list), nil, func(r *authority.Record) tracking {
-		if found.pending[refOf[r]] != 0 && !found.confirmed[r.ID()] {
+		switch _, tagged := slices.BinarySearch(found.refs, refOf[r]); {
+		case found.confirmed[r.ID()], tagged && found.pending[refOf[r]] == 0:
+			return trackNever
+		case tagged, r.IsCut() && r.Signer() == s.n.self:
 			return trackAlways
 		}
-		return trackNever
+		return trackHostChanges // The entry that said whether it was pending is lost.
 	})
 	for _, r := range added {
 		if p := s.pending.find(r.ID()); p != nil && found.pending[refOf[r]] == tagTrustedRecord {
 			p.trusted = !slices.Contains(found.doubted, p.id)
 		}
+		if refOf[r] == 0 {
+			refOf[r] = s.storeRecord(r)
+		}
 	}
-	if err != nil || !intact {
-		// A lost record may have been a cut, so this copy vouches for nothing until it has caught up.
-		s.n.cfg.Log.Warn("stored authority records are damaged and will be fetched again")
-		s.witnessed = false
-		s.n.disk.storeMark(witnessMark(s.id, [16]byte{}))
+	if err != nil {
+		ld.doubtRecords()
+	} else if len(found.unreadable) > 0 {
+		s.n.disk.remove(removal{refs: found.unreadable})
 	}
 	for _, r := range added {
 		s.arrivals.noteRecord(r, refOf[r], found.arrivals.leasedAt[refOf[r]], found.pending[refOf[r]] == tagTrustedRecord)
@@ -324,7 +328,8 @@ func (ld *loader) restoreGraph(found *storedRecords) error {
 		ld.resume()
 		s.late.resume()
 	}
-	return nil
+	s.review.restore(found.held)
+	s.previews.resume()
 }
 
 // resume works out what follows from the graph and the items that were on disk.

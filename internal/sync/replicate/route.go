@@ -199,7 +199,7 @@ func rankedFor(subject []byte, devices []identity.DeviceID) []identity.DeviceID 
 func (rt *routes) candidates() []identity.DeviceID {
 	s := rt.space
 	n := s.n
-	var list []identity.DeviceID
+	list := s.loader.asked()
 	if s.graph != nil && rt.sharesHosts() {
 		list = rankedFor(n.self[:], s.graph.Hosts())
 	} else if s.graph != nil {

@@ -72,6 +72,7 @@ type space struct {
 
 	// Items on their way in.
 	loader   loader
+	damage   damage
 	room     room
 	rations  rations
 	parked   parking
@@ -130,6 +131,8 @@ func (n *Node) known(id authority.SpaceID) (*space, error) {
 	switch {
 	case s != nil && s.problem != nil:
 		return nil, s.problem
+	case s != nil && s.loader.lost != nil:
+		return nil, errLostRecords
 	case s == nil || s.graph == nil:
 		return nil, fmt.Errorf("%w: this peer has no records of that space", ErrNotFound)
 	}
@@ -224,6 +227,7 @@ func (s *space) tick() {
 	s.tickAges()
 	s.steering.tick()
 	s.blobs.tick()
+	s.damage.tick(s)
 	s.blobs.orphans.tick(s)
 	s.previews.tick()
 	s.parked.tick()

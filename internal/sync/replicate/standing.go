@@ -128,6 +128,7 @@ func (sg *standing) announceFreshness(whole freshness.Situation) {
 	s := sg.space
 	s.n.emit(Event{Kind: FreshnessChanged, Space: s.id})
 	if sg.told.state == freshness.Current {
+		s.damage.becameCurrent(s)
 		e := Event{Kind: BecameCurrent, Space: s.id}
 		if i := slices.IndexFunc(whole.Peers, func(p freshness.Peer) bool { return p.Progress == freshness.Matched }); i >= 0 {
 			e.Device = whole.Peers[i].ID
@@ -224,6 +225,9 @@ func (sg *standing) claims(toHost bool) protocol.Standing {
 		st = sg.told.toHosts
 	} else if s.host && s.steering.width.Narrow() && st&protocol.Ready != 0 {
 		st |= protocol.Narrow
+	}
+	if s.host && !toHost {
+		st = s.damage.claims(s, st)
 	}
 	if s.room.short() {
 		st |= protocol.NoRoom

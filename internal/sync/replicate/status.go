@@ -74,6 +74,8 @@ type SpaceStatus struct {
 	Peers []PeerStatus
 	// Unsaved and Unreplicated count this device's versions, and SetAside everyone's.
 	Unsaved, Unreplicated, SetAside int
+	// Checking counts this device's versions that another peer has sent back, and for which no receipt has come yet. They are not among the unsaved.
+	Checking int
 	// Introduced is set, in a space without hosts, once another device has a note that this one wrote.
 	Introduced bool
 	// Incomplete are documents with a piece that is damaged here or that no peer has supplied.
@@ -189,10 +191,17 @@ func (rp *reporter) outline() SpaceStatus {
 	if s.graph != nil {
 		st.Lease, st.Awaited = s.graph.Lease(), s.standing.awaited()
 	}
+	if st.State == Synced && s.damage.expected(s) {
+		st.State, st.Listed = Behind, false
+	}
+	st.Unsaved = len(s.unsavedStranded())
+	st.Unreplicated = st.Unsaved
 	for _, e := range s.outbox.list {
 		st.Introduced = st.Introduced || e.kind == item.Note && e.saved()
 		if e.kind == item.Version && e.own() && !e.erased && !e.replicated() {
-			if st.Unreplicated++; !e.saved() {
+			if st.Unreplicated++; !e.saved() && e.returned {
+				st.Checking++
+			} else if !e.saved() {
 				st.Unsaved++
 			}
 			if e.scope.id == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.doc.heads, e) {
@@ -289,10 +298,18 @@ func (rp *reporter) trouble() error {
 	switch {
 	case s.problem != nil:
 		return s.problem
+	case s.loader.lost != nil:
+		return errLostRecords
+	case s.outbox.duties.failure() != nil:
+		return s.outbox.duties.failure()
 	case s.n.disk.err != nil:
 		return s.n.disk.err
 	case s.room.short():
 		return fmt.Errorf("%w on this peer", ErrNoRoom)
+	case s.damage.vanished && s.membership == authority.Member:
+		return errVanished
+	case s.damage.expected(s):
+		return ErrDamaged
 	case says(protocol.NoRoom):
 		return fmt.Errorf("%w on a host", ErrNoRoom)
 	case says(protocol.Declined):

@@ -29,7 +29,7 @@ func (m *orphans) reviewStranded(s *space) {
 	if !s.due(m.strandedAt) {
 		return
 	}
-	m.strandedAt, m.strandedReviewed = s.wakeIn(missingAfter), true
+	m.strandedAt = s.wakeIn(missingAfter)
 	var waiting batches[item.ResourceID, stored]
 	for _, st := range s.allStranded() {
 		if sc := s.byScope[st.item.Scope]; st.item.Kind.OfDocument() && sc != nil && sc.held && sc.vouchLevel() == authority.Write {
@@ -141,7 +141,7 @@ func (s *space) placeStrandedOn(arrived item.ID) {
 func (s *space) place(st stored) {
 	e := s.insert(st)
 	if it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize); err != nil {
-		e.setDamaged(true)
+		s.damage.found(e)
 	} else if e.scope.everReadable {
 		e.early = e.kind == item.Version && !s.n.Budget.light && (e.bare() || s.blobs.needsBare(it))
 		s.n.emit(Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource, Early: e.early})
@@ -195,21 +195,4 @@ func (n *Node) strandedForExport(space authority.SpaceID, id item.ID) (*item.Ite
 	}
 	it, err := item.Parse(body[:found.rawSize])
 	return it, body[found.rawSize:], err
-}
-
-// Unlisted fails with ErrDamaged if a scope has a document that no listing shows, because all its versions wait for an entry that the disk has lost.
-func (rd *Reader) Unlisted(space authority.SpaceID, scope authority.ScopeID) error {
-	n := rd.node
-	n.lock()
-	defer n.unlock()
-	sc := n.openScope(space, scope)
-	if sc == nil {
-		return nil
-	}
-	for _, st := range sc.s.allStranded() {
-		if it := st.item; it.Kind == item.Version && it.Scope == scope && n.openDocument(space, it.Resource) == nil && !sc.condemns(it) && !sc.s.blobs.orphans.strandedReviewed {
-			return fmt.Errorf("the document %s cannot be read: %w", it.Resource, ErrDamaged)
-		}
-	}
-	return nil
 }

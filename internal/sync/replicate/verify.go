@@ -24,7 +24,7 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	var damaged []*entry
 	var failure error
 	for _, sc := range n.scopes() {
-		n.eachStored(sc, new(uint64), everySeq, func(*entry) bool { return true }, func(at location) bool {
+		n.eachStored(sc, new(uint64), everySeq, func(e *entry) bool { return !e.dispensable() }, func(at location) bool {
 			report.Items++
 			blobs, err := n.verify(at)
 			if report.Blobs += blobs; errors.Is(err, ErrDamaged) {
@@ -57,11 +57,14 @@ func (n *Node) Verify(ctx context.Context) (VerifyReport, error) {
 	return report, ctx.Err()
 }
 
-// lostItems counts those that the store has lost without a trace, but for the stored items that need them.
+// lostItems counts the items and records that the store has lost without a trace, but for the stored ones that need them.
 func (n *Node) lostItems() (count int) {
 	n.lock()
 	defer n.unlock()
 	for _, s := range n.order {
+		if s.loader.lost != nil {
+			count += s.loader.lost.Len()
+		}
 		waiting := map[item.ID]bool{}
 		for _, list := range s.stranded {
 			for _, st := range list {
