@@ -33,7 +33,15 @@ func (c *Client) AllowFile(ctx context.Context, path string) (Allowed, error) {
 	return post[Allowed](ctx, c, "/v1/folders/allow", AllowRequest{Path: path})
 }
 
+// DiscardFile drops the changes at or under path that are held with [ProblemHeld], so that the
+// files are again what the scope has. A held file is deleted, with whatever only it has.
+func (c *Client) DiscardFile(ctx context.Context, path string) (Allowed, error) {
+	return post[Allowed](ctx, c, "/v1/folders/discard", AllowRequest{Path: path})
+}
+
 type (
+	// HoldKind is [schema.HoldKind].
+	HoldKind = schema.HoldKind
 	// FolderState is [schema.FolderState].
 	FolderState = schema.FolderState
 	// ProblemKind is [schema.ProblemKind].
@@ -57,6 +65,10 @@ const (
 	FolderSyncing    = schema.FolderSyncing
 	FolderPaused     = schema.FolderPaused
 	FolderRemoved    = schema.FolderRemoved
+	HoldReaders      = schema.HoldReaders
+	HoldUndoing      = schema.HoldUndoing
+	HoldDeletion     = schema.HoldDeletion
+	HoldSent         = schema.HoldSent
 	ProblemHeld      = schema.ProblemHeld
 	ProblemUnsent    = schema.ProblemUnsent
 	ProblemError     = schema.ProblemError

@@ -25,7 +25,7 @@ func writeParams(o WriteOptions, doc Doc, more ...string) url.Values {
 	if o.Size > 0 {
 		more = append(more, "size", strconv.FormatInt(o.Size, 10))
 	}
-	more = append(more, "confirmed", flag(o.Confirmed), "keep_metadata", flag(o.KeepMetadata))
+	more = append(more, "confirmed", flag(o.Confirmed), "keep_metadata", flag(o.KeepMetadata), "bring_back", flag(o.BringBack))
 	return docParams(doc, append(more, "executable", flag(o.Executable), "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),
 		"base", o.Base, "fork", flag(o.Fork), "merge", strings.Join(o.Merge, ","), "create", flag(o.Create))...)
 }
@@ -106,11 +106,11 @@ func (c *Client) Commit(ctx context.Context, doc Doc, pieces []Piece, opts Write
 }
 
 // Import writes many files into a scope in one streamed request, as bulk
-// traffic that does not delay live edits. Of opts, only Wait, Timeout and Consent
+// traffic that does not delay live edits. Of opts, only Wait, Timeout, BringBack and Consent
 // apply, and the wait starts after the last file. If it fails midway, the
 // files before the failure stay; importing again is harmless. A file whose name
-// cannot be a path is left out, and so is one that would undo a later change
-// from another device. The result then comes with an error.
+// cannot be a path is left out, and so is one that may undo a later change,
+// unless BringBack is set. The result then comes with an error.
 func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File, error], opts WriteOptions) (Imported, error) {
 	r, w := io.Pipe()
 	sent := make(chan error, 1)

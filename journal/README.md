@@ -102,6 +102,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Comments are a second resource](comments.md) | They are sealed, can be erased, and are in no copy |
 | [The search index is in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |
 | [A file is an edit of the version that it came from](folders.md) | One form of conflict, and one conflict copy for all peers |
+| [A file is judged by what it would bring back](bringing-back.md) | One question for folders and imports, and no hash of an erased file |
 | [A folder records what it is about to do](folder-crash.md) | A crash neither repeats a word nor brings back a name that was cut |
 | [A folder asks whether a file is open, and matches all renames at once](folders-beside-programs.md) | Renaming 200,000 files loses no history, against about 148,000 |
 | [The first run is a page of the web app](first-run.md) | A newcomer needs no terminal |

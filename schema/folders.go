@@ -22,7 +22,7 @@ type ProblemKind string
 
 // The kinds of problem.
 const (
-	// ProblemHeld is a file from a scope with fewer readers. It is not sent until [Client.AllowFile].
+	// ProblemHeld is a change that waits for [Client.AllowFile] or [Client.DiscardFile]. Its [HoldKind] says why.
 	ProblemHeld ProblemKind = "held"
 	// ProblemUnsent is a change that this device has no right to write.
 	ProblemUnsent ProblemKind = "unsent"
@@ -42,12 +42,29 @@ const (
 	ProblemSkipped ProblemKind = "skipped"
 )
 
+// HoldKind says what the user is asked about a held file.
+type HoldKind string
+
+// The questions.
+const (
+	// HoldReaders is a file that would reach new readers, or carry metadata to them.
+	HoldReaders HoldKind = "readers"
+	// HoldUndoing is a file that may bring back what was removed, or undo later work.
+	HoldUndoing HoldKind = "undoing"
+	// HoldDeletion is a missing file that the user may not have deleted. To allow it deletes its document.
+	HoldDeletion HoldKind = "deletion"
+	// HoldSent is an earlier version that was sent before it turned out that it may be a backup's. To discard it takes it back.
+	HoldSent HoldKind = "sent"
+)
+
 // FolderProblem is a file that needs attention.
 type FolderProblem struct {
 	Kind ProblemKind `json:"kind"`
 	// Path is relative to the folder, with / between its parts.
 	Path    string `json:"path"`
 	Message string `json:"message"`
+	// Hold is set for a [ProblemHeld].
+	Hold HoldKind `json:"hold,omitempty"`
 }
 
 // Folder is a directory that is kept in step with a scope.
@@ -84,7 +101,7 @@ type AllowRequest struct {
 	Path string `json:"path"`
 }
 
-// Allowed is the result of releasing held files.
+// Allowed is the result of an answer about held files.
 type Allowed struct {
 	Files int `json:"files"`
 }

@@ -37,6 +37,8 @@ type WriteOptions struct {
 	Executable bool
 	// Size is that of the content, if it is known, so that too much is refused before it is sent.
 	Size int64
+	// BringBack also imports the files that would be [LeftOut] as held.
+	BringBack bool
 	// Consent answers an error of [CodeHeld].
 	Consent
 }
@@ -138,4 +140,6 @@ type Imported struct {
 type LeftOut struct {
 	Path   string `json:"path"`
 	Reason string `json:"reason"`
+	// Held is set if the file may bring back what was removed, or undo later work. [WriteOptions.BringBack] imports it.
+	Held bool `json:"held"`
 }

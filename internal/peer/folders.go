@@ -80,6 +80,12 @@ func (p *Peer) AllowFile(ctx context.Context, req schema.AllowRequest) (schema.A
 	return schema.Allowed{Files: n}, err
 }
 
+// DiscardFile drops changes that a folder holds back.
+func (p *Peer) DiscardFile(ctx context.Context, req schema.AllowRequest) (schema.Allowed, error) {
+	n, err := p.folders.Discard(ctx, req.Path)
+	return schema.Allowed{Files: n}, err
+}
+
 // folderProblems has a line for each folder that needs the user.
 func (p *Peer) folderProblems() (lines []string) {
 	for _, f := range p.Folders() {
@@ -87,7 +93,7 @@ func (p *Peer) folderProblems() (lines []string) {
 		case f.State == schema.FolderPaused:
 			lines = append(lines, fmt.Sprintf("the folder %s is paused: %s", f.Dir, f.Reason))
 		case slices.ContainsFunc(f.Problems, func(p schema.FolderProblem) bool { return p.Kind == schema.ProblemHeld }):
-			lines = append(lines, fmt.Sprintf("the folder %s holds back files that more people could read there; see `harborline folder list`", f.Dir))
+			lines = append(lines, fmt.Sprintf("the folder %s holds back files that would reach more people or undo something; see `harborline folder list`", f.Dir))
 		case slices.ContainsFunc(f.Problems, func(p schema.FolderProblem) bool { return p.Kind != schema.ProblemSkipped }):
 			lines = append(lines, fmt.Sprintf("files in the folder %s need attention; see `harborline folder list`", f.Dir))
 		}

@@ -3,13 +3,16 @@ package peer_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/note"
+	"harborline/internal/content/vault"
 	"harborline/tools/testnet"
 )
 
@@ -39,14 +42,23 @@ func TestRepeatingAnImportUndoesNoColleaguesChange(t *testing.T) {
 			if again.erased {
 				must(c.ana.Erase(ctx, eraseOf("news:notes", first.Version)))(t)
 			}
-			if out, err := put(named, again.dated); err == nil || len(out.LeftOut) != 1 || out.LeftOut[0].Path != "notes" || len(out.Documents) != 1 {
+			if out, err := put(named, again.dated); err == nil || len(out.LeftOut) != 1 || out.LeftOut[0].Path != "notes" || !out.LeftOut[0].Held || len(out.Documents) != 1 {
 				t.Fatalf("the import gives %+v: %v", out, err)
 			}
 			c.ana.AwaitText("news:notes", redacted)
-			must(put("The source is Y.", longAgo.AddDate(100, 0, 0)))(t)
+			c.importAnyway(t, "The source is Y.")
 			c.ben.AwaitText("news:notes", "The source is Y.")
 		})
 	}
+}
+
+// importAnyway imports one file as news:notes, with the answer that lets it in.
+func (c *colleagues) importAnyway(t *testing.T, text string) {
+	t.Helper()
+	must(c.ana.Import(t.Context(), "news", func(yield func(client.File, error) bool) {
+		yield(client.File{Path: "notes", Size: int64(len(text)), Content: strings.NewReader(text)}, nil)
+	}, client.WriteOptions{BringBack: true}))(t)
+	c.ana.AwaitText("news:notes", text)
 }
 
 // importNotes imports one file as news:notes, and reports whether it was taken.
@@ -104,7 +116,7 @@ func TestRepeatingAnImportBringsNothingBack(t *testing.T) {
 			if n.importNotes(t, named, c.dated) {
 				t.Error("the old file was taken")
 			}
-			if taken := n.importNotes(t, other, future); taken == (c.erase == "document") {
+			if taken := n.importNotes(t, other, future); taken == (c.erase != "") {
 				t.Errorf("another file of that name was taken: %v", taken)
 			}
 			n.ana.Write("news:notes", named, client.Saved)
@@ -122,28 +134,27 @@ func TestAnImportBringsNothingBackThatAColleagueImportedAndErased(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			n := newColleagues(t)
 			n.importNotes(t, named, dated)
-			erased, again := must(n.ana.Stat(t.Context(), testnet.Doc("news:notes")))(t).Version, future
+			erased := must(n.ana.Stat(t.Context(), testnet.Doc("news:notes")))(t).Version
 			if n.ana.Write("news:notes", redacted, client.Saved); whole {
-				erased, again = "", dated
+				erased = ""
 			}
 			n.ben.AwaitText("news:notes", redacted)
 			at := located(t, n.ben, "news:notes")
 			must(n.ana.Erase(t.Context(), eraseOf("news:notes", erased)))(t)
 			n.ana.Write("news:later", "It follows the erasure.", client.Saved)
 			n.ben.AwaitText("news:later", "It follows the erasure.")
-			until(t, "the erasure and its note", func() bool {
-				notes, _ := n.ben.Running.Documents.Vault.Notes(at.Scope, note.ErasedFiles{}.Topic())
-				return n.ben.Running.Documents.Node.Eraser.ErasedIn(at.Scope.Space, at.Scope.ID)[at.Resource] && (!whole || len(notes) > 0)
+			until(t, "the erasure", func() bool {
+				return n.ben.Running.Documents.Node.Eraser.ErasedIn(at.Scope.Space, at.Scope.ID)[at.Resource]
 			})
 			n.ana, n.ben = n.ben, n.ana
 			for range 2 {
-				if n.importNotes(t, named, again) {
+				if n.importNotes(t, named, future) {
 					t.Fatal("the erased text was taken")
 				}
 			}
-			n.ana.Write("news:notes", "Put by itself.", client.Saved)
-			if !n.importNotes(t, "Put by itself.", future) || !n.importNotes(t, "And changed.", future) {
-				t.Error("the name stays closed to imports")
+			n.importAnyway(t, named)
+			if !n.importNotes(t, named, future) {
+				t.Error("the answer is asked for again")
 			}
 		})
 	}
@@ -187,8 +198,8 @@ func TestAnImportAtADocumentsNewPlaceUndoesNothing(t *testing.T) {
 			if importAs(t, n.ana, c.to, c.file, c.dated) {
 				t.Error("the old file was taken")
 			}
-			if !importAs(t, n.ana, c.to, "Later work.", future) {
-				t.Error("later work was left out")
+			if taken := importAs(t, n.ana, c.to, "Later work.", future); taken != (name == "renamed") {
+				t.Errorf("later work was taken unasked: %v", taken)
 			}
 		})
 	}
@@ -201,10 +212,8 @@ func TestAnImportBringsBackNoOnlyVersionThatWasErased(t *testing.T) {
 	n.ben.AwaitText("news:notes", named)
 	at := located(t, n.ben, "news:notes")
 	must(n.ana.Erase(t.Context(), eraseOf("news:notes", must(n.ana.Stat(t.Context(), testnet.Doc("news:notes")))(t).Version)))(t)
-	until(t, "the erasure and its note", func() bool {
-		docs := n.ben.Running.Documents
-		stamps, _ := note.ErasedStamps(docs.Vault, at.Scope)
-		return docs.Node.Eraser.ErasedIn(at.Scope.Space, at.Scope.ID)[at.Resource] && len(stamps) > 0
+	until(t, "the erasure", func() bool {
+		return n.ben.Running.Documents.Node.Eraser.ErasedIn(at.Scope.Space, at.Scope.ID)[at.Resource]
 	})
 	if importAs(t, n.ben, "news:notes", named, dated) {
 		t.Error("the erased text was taken")
@@ -232,7 +241,7 @@ func TestAColleaguesRenameKeepsNoEditOutOfAnImport(t *testing.T) {
 		must(c.ben.Move(ctx, testnet.Doc(names[0]), testnet.Doc(names[1]), client.WriteOptions{}))(t)
 		c.ana.AwaitText(names[1], "first")
 	}
-	for _, text := range []string{"second", "first"} {
+	for _, text := range []string{"second", "third"} {
 		if !c.importNotes(t, text, longAgo.Add(time.Hour)) {
 			t.Errorf("the edit to %q was left out", text)
 		}
@@ -314,7 +323,6 @@ func TestAnImportBringsNothingBackThatEndedBeforeItsFolderMoved(t *testing.T) {
 			n.ana.Share(n.ben, "news/probe", client.Write)
 			importAs(t, n.ana, "news:archive/tips/one", named, dated)
 			importAs(t, n.ana, "news:archive/story", "It was sold.", dated)
-			old := located(t, n.ana, "news:archive/story").Scope
 			if c.deleted {
 				must(n.ana.Remove(ctx, testnet.Doc("news:archive/tips/one"), client.WriteOptions{}))(t)
 			} else {
@@ -324,17 +332,13 @@ func TestAnImportBringsNothingBackThatEndedBeforeItsFolderMoved(t *testing.T) {
 			importer := n.ana
 			if c.byBen {
 				importer = n.ben
-				until(t, "the erasure's note", func() bool {
-					stamps, _ := note.ErasedStamps(n.ben.Running.Documents.Vault, old)
-					return len(stamps) > 0
-				})
 			}
 			importer.AwaitText("news/probe:"+c.movedTo, "It was sold.")
 			n.awaitPaths(importer, "news", "story.md")
 			if taken := importAs(t, importer, "news/probe:done/tips/one", named, dated.Add(c.redated)); taken != c.taken {
 				t.Errorf("the file was taken: %v", taken)
 			}
-			if !importAs(t, importer, "news/probe:done/tips/two", "Later work.", dated) {
+			if !importAs(t, importer, "news/probe:later/two", "Later work.", dated) {
 				t.Error("another file was left out")
 			}
 		})
@@ -356,7 +360,7 @@ func TestAnImportUndoesNoCutInADocumentThatHasLeftItsName(t *testing.T) {
 				must(n.ben.Remove(ctx, testnet.Doc("news:notes"), client.WriteOptions{}))(t)
 			}
 			n.awaitPaths(n.ana, "news", left...)
-			if n.importNotes(t, "The source is Bob. More.", longAgo.Add(time.Hour)) {
+			if n.importNotes(t, "The source is Bob. More.", future) {
 				t.Error("a file from before the cut was taken")
 			}
 			if !n.importNotes(t, "Later work.", future) {
@@ -364,4 +368,40 @@ func TestAnImportUndoesNoCutInADocumentThatHasLeftItsName(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOldDateKeepsOutOnlyAFileThatLacksSomething(t *testing.T) {
+	const first, extended = "The port was sold.", "The port was sold. The mayor signed."
+	c, longAgo, future := newColleagues(t), time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), time.Date(2120, 1, 1, 0, 0, 0, 0, time.UTC)
+	c.importNotes(t, first, longAgo)
+	c.ben.AwaitText("news:notes", first)
+	c.ben.Write("news:notes", extended, client.Saved)
+	c.ana.AwaitText("news:notes", extended)
+	if c.importNotes(t, first+" Ships wait.", longAgo) || c.importNotes(t, first, future) {
+		t.Error("an old file dropped a colleague's sentence")
+	}
+	if !c.importNotes(t, extended+" Ships wait.", longAgo) {
+		t.Error("an old date kept out a file that only adds")
+	}
+}
+
+func TestTheFingerprintsOfErasedFilesGoAtAnUpgrade(t *testing.T) {
+	c := newColleagues(t)
+	c.importNotes(t, "The source is Bob.", time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
+	in, file := located(t, c.ana, "news:notes").Scope, filepath.Join(c.ana.Config.Home, "imported.json")
+	must(c.ana.Erase(t.Context(), eraseOf("news:notes", "")))(t)
+	kept := func() bool {
+		_, err := os.Stat(file)
+		return err == nil || slices.ContainsFunc(must(c.ana.Running.Documents.Vault.Notes(in, "erased-files"))(t), func(n vault.Note) bool { return len(n.Value) > 0 })
+	}
+	if kept() {
+		t.Fatal("the erasure has left a fingerprint")
+	}
+	must(c.ana.Running.Documents.Vault.SetNote(in, "erased-files", []byte("stamps")))(t)
+	c.ana.Stop()
+	if err := os.WriteFile(file, []byte("{}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.ana.Start()
+	until(t, "the fingerprints to go", func() bool { return !kept() })
 }

@@ -21,6 +21,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 		p.erased.Review(space)
 	}
 	p.life.LogFailure("repeating erasures under a new key", p.Devices.RepeatErasures(ctx))
+	p.life.LogFailure("dropping the hashes of erased files", p.Documents.ForgetFingerprints())
 	p.AccessLog.Clerk.Resume()
 	p.life.LogFailure("listing withdrawn invitations", p.Invitations.ListWithdrawals())
 	p.Spaces.ForgetIntroductions()

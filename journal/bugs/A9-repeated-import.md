@@ -15,10 +15,11 @@
   Whoever erases a document or a version notes a fingerprint of its files' sizes and dates in the scope (`note/erased.go`).
   The tests are `TestAnImportAtADocumentsNewPlaceUndoesNothing`, `TestAnImportUndoesNoEditOfAGuest`, `TestAnImportBringsNothingBackThatAColleagueImportedAndErased`,
   `TestAFileThatBringsBackWhatAGuestTookOutIsHeld` and `TestAnImportedDirectoryThatBecomesAFolderBringsNothingErasedBack`. It costs one small note for each erased file, and more files that have to be put by themselves.
-- **What is left.** A copy with other dates, on a device that never imported the file (`e2e/known/import_of_a_copy_revives_erased.py`). Only its name or its words could tell it,
+- **What is left.** A copy with other dates, on a device that never imported the file. Only its name or its words could tell it,
   and a shared fingerprint of those would let every later reader test guesses at what was erased. Leaving out every new file that is dated before some erasure would refuse most old archives, and the rest of an import that was cut short.
   Nor does `folder add` know a file at its folder's new scope if its document ended before the move, nor does a device that cannot read the old scope. Carrying the fingerprints along would show them to new readers.
 - **After a rename or deletion,** found by a tester (a model). A file that had been touched up before a colleague's cut became a new document, since only bytes were compared once the document had left its name.
   Its date now counts there too, on the device that imported it (`TestAnImportUndoesNoCutInADocumentThatHasLeftItsName`). Another device cannot tell it from an unrelated file of that name.
 - **After a move.** `put DIR` at a folder's new scope brought back what had been erased or deleted at the old one. It now applies what it knows of another scope, if a document has moved from there into the file's top folder (`documents/former.go`).
   That tells it from an import that went to the wrong scope, was erased, and is repeated in the right one. Nothing new is stored. The test is `TestAnImportBringsNothingBackThatEndedBeforeItsFolderMoved`. An import with a new file now reads the notes of the device's other scopes.
+- **Replaced.** All of these rules and fingerprints have given way to [one question](../bringing-back.md), which closes what was left.

@@ -16,4 +16,6 @@ Its own tester, a model, showed three worse bugs. A new file under the old name 
 
 **Cost.** Two new kinds of record in a folder's index. With several folders, a deletion takes a quarter of a second longer, and waits for a folder whose drive hangs. Until the old document has ended or its move is open, a new file with its name is not sent.
 
-**What is left.** A file that takes the old name before its folder has missed the first, as while the peer is stopped, is an edit of the old document. A file that the second folder holds, or fails to read, is deleted in the first at once.
+**What is left.** A file that takes the old name before its folder has missed the first, as while the peer is stopped, is an edit of the old document.
+
+**Later.** A file that the second folder held, or failed to read, was still deleted in the first at once. Its document now stays until the user has answered (`TestADraggedFileThatIsHeldKeepsItsDocument`).

@@ -185,7 +185,7 @@ func (w *Writer) importAll(ctx context.Context, c *client.Client, imp plan.Impor
 			}
 		}
 	}
-	imported, err := c.Import(ctx, space.Scope(imp.Scope), files, client.WriteOptions{Timeout: limit})
+	imported, err := c.Import(ctx, space.Scope(imp.Scope), files, client.WriteOptions{Timeout: limit, BringBack: true}) // They are all new.
 	mu.Lock()
 	defer mu.Unlock()
 	for _, written := range imported.Documents {

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"harborline/internal/app/arrival"
@@ -58,10 +57,6 @@ type Service struct {
 	Guests     *guests.Service
 
 	writing await.Locks[documentKey]
-	// allOwn has, for a document, a version behind which an import found only this device's work.
-	allOwn sync.Map
-	// remembering is held while an import is noted.
-	remembering sync.Mutex
 }
 
 // The two modes that the API tells apart.

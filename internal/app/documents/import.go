@@ -14,6 +14,7 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/describe"
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/progress"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
@@ -23,7 +24,7 @@ import (
 )
 
 // Import writes many files as bulk traffic, then waits for them all. A file
-// that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it would undo what has happened to its document since.
+// that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it may undo something and the user has not agreed to that.
 func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
 	wait, err := progress.NewWait(opts)
 	if err != nil {
@@ -41,26 +42,21 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	if err := s.Arrival.AwaitDocuments(ctx, in, unknown); err != nil {
 		return schema.Imported{}, err
 	}
-	judge, err := s.newImportJudge(in)
-	if err != nil {
-		return schema.Imported{}, err
-	}
+	judge := s.newImportJudge(in, opts.BringBack)
 	var (
 		mu       sync.Mutex
 		versions []item.ID
-		written  []importedFile
 	)
 	out := schema.Imported{State: schema.Replicated, Documents: []schema.Written{}}
-	done := func(entry vault.Entry, hash uint64) {
+	done := func(entry vault.Entry) {
 		mu.Lock()
 		defer mu.Unlock()
 		versions, out.Documents = append(versions, entry.Version), append(out.Documents, describe.Written(entry))
-		written = append(written, importedFile{nameprint(entry.Path), fingerprint(hash), entry.Resource})
 	}
-	leaveOut := func(path, reason string) {
+	leaveOut := func(file schema.LeftOut) {
 		mu.Lock()
 		defer mu.Unlock()
-		out.LeftOut = append(out.LeftOut, schema.LeftOut{Path: path, Reason: reason})
+		out.LeftOut = append(out.LeftOut, file)
 	}
 	named := func(yield func(schema.File, error) bool) {
 		for file, err := range files {
@@ -69,7 +65,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 				err = s.Moves().Vacate(ctx, in, file.Path)
 			}
 			if bad := document.CheckPath(file.Path); err == nil && bad != nil {
-				leaveOut(file.Path, bad.Error())
+				leaveOut(schema.LeftOut{Path: file.Path, Reason: bad.Error()})
 			} else if !yield(file, err) {
 				return
 			}
@@ -77,7 +73,6 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	}
 	passed := s.Disclosure.Guard().PassAll(ctx, in, opts.Consent, s.allBesideEarlier(in, named), &out.Removed)
 	err = judge.write(ctx, passed, done, leaveOut)
-	s.Life.LogFailure("remembering an import", s.rememberImport(in.ID, written))
 	if err != nil {
 		if len(versions) == 0 {
 			return schema.Imported{}, err
@@ -100,33 +95,45 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 
 // write seals files that come one after another in parallel, by holding each in memory.
 // A large file is instead written as it arrives, so that memory does not follow its size.
-func (j importJudge) write(ctx context.Context, files iter.Seq2[schema.File, error], done func(_ vault.Entry, hash uint64), leaveOut func(path, reason string)) error {
-	return j.Vault.Import(ctx, j.in, func(yield func(vault.File, error) bool) {
+func (j *importJudge) write(ctx context.Context, files iter.Seq2[schema.File, error], done func(vault.Entry), leaveOut func(schema.LeftOut)) error {
+	return j.Vault.Import(ctx, j.scope.In, func(yield func(vault.File, error) bool) {
 		for file, err := range files {
 			next, hash := vault.File{Path: file.Path, Time: file.Time, Mode: plainMode}, xxhash.New()
 			if file.Executable {
 				next.Mode = ExecutableMode
 			}
-			next.Done = func(entry vault.Entry) { done(entry, hash.Sum64()) }
+			var data bytes.Buffer
+			changes := false
+			next.Done = func(entry vault.Entry) {
+				if done(entry); changes {
+					j.written.Store(entry.Version, nil)
+				}
+			}
 			next.Check = func(over item.ResourceID) error {
-				reason, err := j.whyLeftOut(candidate{file.Path, file.Time, file.Size, hash.Sum64()}, over)
-				if err != nil || reason == "" {
+				q, err := j.ask(ctx, file.Path, &revival.File{Size: file.Size, Dated: file.Time, Is: hashesTo(hash.Sum64()), Content: data.Bytes}, over)
+				if changes = true; err != nil || q == nil {
 					return err
 				}
-				leaveOut(file.Path, reason)
+				leaveOut(schema.LeftOut{Path: file.Path, Reason: q.String(), Held: true})
 				return vault.ErrLeftOut
 			}
+			content := io.TeeReader(file.Content, hash)
 			switch {
 			case err != nil:
 			case file.Size > maxBufferedFile:
-				next.Open = func() (io.ReadCloser, error) { return io.NopCloser(io.TeeReader(file.Content, hash)), nil }
-				if err = j.Vault.Import(ctx, j.in, func(yield func(vault.File, error) bool) { yield(next, nil) }); err == nil {
+				if file.Size <= revival.MaxCompared {
+					data.Grow(int(file.Size))
+					content = io.TeeReader(content, &data)
+				}
+				next.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
+				if err = j.Vault.Import(ctx, j.scope.In, func(yield func(vault.File, error) bool) { yield(next, nil) }); err == nil {
 					continue
 				}
 			default:
-				data := make([]byte, max(0, file.Size))
-				_, err = io.ReadFull(io.TeeReader(file.Content, hash), data)
-				next.Open = func() (io.ReadCloser, error) { return buffered{bytes.NewReader(data)}, nil }
+				whole := make([]byte, max(0, file.Size))
+				_, err = io.ReadFull(content, whole)
+				data = *bytes.NewBuffer(whole)
+				next.Open = func() (io.ReadCloser, error) { return buffered{bytes.NewReader(whole)}, nil }
 			}
 			if !yield(next, err) || err != nil {
 				return
@@ -139,3 +146,11 @@ func (j importJudge) write(ctx context.Context, files iter.Seq2[schema.File, err
 type buffered struct{ *bytes.Reader }
 
 func (buffered) Close() error { return nil }
+
+func hashesTo(want uint64) func(io.Reader) bool {
+	return func(content io.Reader) bool {
+		hash := xxhash.New()
+		_, err := io.Copy(hash, content)
+		return err == nil && hash.Sum64() == want
+	}
+}

@@ -213,7 +213,6 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
 	}
-	j.Life.LogFailure("noting an erased version's file", j.noteFiles(at, history))
 	erasures, err := j.Vault.EraseVersions(j.ctx, at.Scope, at.Resource, only)
 	return j.note(at.Scope, erasures, err)
 }
@@ -225,7 +224,6 @@ func (j *job) destroy(at locate.Document) error {
 	} else if err := j.eraseMargin(at); err != nil {
 		return err
 	}
-	j.Life.LogFailure("noting an erased document's files", j.noteFiles(at, j.Node.Reader.History(at.Scope.Space, at.Resource))) // That must not hold up an erasure.
 	erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
 	return j.note(at.Scope, erasures, err)
 }

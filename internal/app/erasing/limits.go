@@ -7,6 +7,4 @@ const (
 	confirmWait = 10 * time.Second
 	// reportWait is how much longer it waits, so that the peers which are online are not listed as pending.
 	reportWait = time.Second
-	// maxFilesNoted is how many of an erased document's first versions an import will know again.
-	maxFilesNoted = 64
 )

@@ -157,7 +157,7 @@ func TestAFileMovedToAWiderAudienceWaitsForConsent(t *testing.T) {
 	ann.awaitProblem(client.ProblemHeld, "moved")
 	ann.awaitProblem(client.ProblemHeld, "copied")
 	ann.AwaitStatus("to warn", func(s client.Status) bool {
-		return len(s.Problems) == 1 && strings.Contains(s.Problems[0], "more people")
+		return len(s.Problems) == 2 && strings.Contains(s.Problems[0], "more people") // The other is the document that stays listed.
 	})
 	private.remove("late") // and it turns up later, by way of somewhere else
 	settle(files{"copied": "source 2", "offline": "source 3"}, private)

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"path"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/app/audience"
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -24,7 +24,7 @@ type hold struct {
 	Words sketch `cbor:"2,keyasint,omitempty"`
 	// Gone is when the file left its name, in Unix seconds. The hold outlasts it.
 	Gone int64 `cbor:"3,keyasint,omitzero"`
-	// Back is set if the file has gone back to an earlier version, or was made from one that has.
+	// Back is set if the file would bring something back, or was made from one that would.
 	Back *reversal `cbor:"4,keyasint,omitzero"`
 }
 
@@ -32,6 +32,10 @@ type hold struct {
 type heldError struct {
 	from   vault.Scope
 	reason string
+	// quoting is the reason with some of the words that would come back. It is never stored.
+	quoting string
+	// undoes is set unless it is only the audience guard that holds the file.
+	undoes bool
 }
 
 func (e heldError) Error() string { return e.reason }
@@ -58,22 +62,30 @@ func (f *folder) holdBack(batch []*upload) {
 	for _, u := range batch {
 		if r := f.index.records[held][u.key]; r != nil && r.Sum == u.sum && r.Hold.Reason != "" {
 			u.back = r.Hold.Back
-			f.hold(u, heldError{r.From, r.Hold.Reason})
+			f.hold(u, heldError{from: r.From, reason: r.Hold.Reason, undoes: r.From == f.elsewhere() || r.Hold.Back != nil && r.From == vault.Scope{}})
 			continue
-		} else if u.back == nil {
-			u.back = f.findRedaction(u)
 		}
 		judged = append(judged, u)
-		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) })
+		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) || from == f.elsewhere() && u.asked != nil })
 		u.from = append(u.from, guard.Origins(u.first, f.scope, u.target())...)
 		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
 			asked = append(asked, u)
 		}
 	}
+	f.question(judged)
 	each(f.disk, asked, false, func(u *upload, in dir, base string) error { return f.ask(guard, u, in, base) })
 	for _, u := range judged {
-		if u.err == nil && (u.back != nil || u.objection != "") {
-			u.err = heldError{reason: cmp.Or(u.objection, bringsBack)}
+		if guarded, isHeld := errors.AsType[heldError](u.err); u.asked != nil && isHeld { // One answer settles both.
+			u.err = heldError{from: guarded.from, reason: guarded.reason + ". Also, " + u.asked.Reason}
+		} else if u.asked != nil && u.err == nil {
+			why := heldError{reason: u.asked.Reason, quoting: u.asked.String(), undoes: true}
+			if u.asked.Resource == (item.ResourceID{}) && u.asked.Reason != revival.GoesBack {
+				why.from = f.elsewhere() // With nothing to compare it with, whatever is made from it is held too.
+			}
+			u.err = why
+		}
+		if u.asked != nil && u.asked.Resource != (item.ResourceID{}) {
+			u.back = &reversal{Resource: u.asked.Resource}
 		}
 		if hold, isHeld := errors.AsType[heldError](u.err); isHeld {
 			f.hold(u, hold)
@@ -116,7 +128,7 @@ func (f *folder) ask(guard audience.Guard, u *upload, in dir, base string) error
 	case len(from) == 0:
 		return heldError{reason: refusal.Message}
 	}
-	return heldError{from[0], refusal.Message}
+	return heldError{from: from[0], reason: refusal.Message}
 }
 
 func (f *folder) hold(u *upload, why heldError) {
@@ -141,7 +153,7 @@ const movedAway = "its document has been moved to another scope, and this would 
 
 // holdMoved keeps an edit of a document that has moved away from coming back as a new one.
 func (f *folder) holdMoved(u *upload) {
-	f.hold(u, heldError{f.elsewhere(), movedAway})
+	f.hold(u, heldError{from: f.elsewhere(), reason: movedAway, undoes: true})
 	f.index.forget(u.was)
 	f.OnHold(f.scope)
 }
@@ -149,6 +161,7 @@ func (f *folder) holdMoved(u *upload) {
 // departRemoved forgets a file that went with its document. If that has moved
 // to another scope, an editor that still shows the file must not save it back.
 func (f *folder) departRemoved(r *record) {
+	f.noteReplaced(r.Resource)
 	if now, err := f.vault().Stat(f.scope, r.Resource, item.ID{}); err != nil || now.Action != document.MovedAway {
 		f.index.depart(r)
 		return
@@ -186,6 +199,7 @@ func (f *folder) holdGone(r *record) {
 
 // expireHolds keeps only the bytes and the ID of the held files that went long ago.
 func (f *folder) expireHolds() {
+	f.erased = slices.DeleteFunc(f.erased, func(e erasedText) bool { return time.Since(e.at) > nameFor })
 	for _, r := range f.index.all(held) {
 		if r.Hold.Gone != 0 && time.Since(time.Unix(r.Hold.Gone, 0)) > nameFor {
 			f.index.depart(r)
@@ -284,20 +298,4 @@ func (x *index) eachForeign(own, to vault.Scope, visit func(r *record, from vaul
 			}
 		}
 	}
-}
-
-// allow releases the files that wait for the user at or under a name, and returns how many there were.
-func (f *folder) allow(name string) (n int) {
-	if f.view == nil {
-		return 0
-	}
-	roots := set[key]{f.Naming.key(name): {}}
-	for k, c := range f.changes {
-		if _, isHeld := errors.AsType[heldError](c.err); (isHeld || errors.Is(c.err, errCutShort)) && within(roots, k) {
-			f.allowed.add(k)
-			c.err = nil
-			n++
-		}
-	}
-	return n
 }

@@ -158,7 +158,12 @@ func (op operation) crash(t *testing.T, step int, typesOn bool, crashed *bool) {
 	if slices.ContainsFunc(op.deleted, func(name string) bool { return added[name] != "" }) {
 		bob.acceptLeftBehind()
 	}
-	converge(func(got files) bool { return op.hasAll(got, added) && op.hasNoMore(got, added) }, bob, ann)
+	converge(func(got files) bool {
+		if op.stray != "" && got["story.md"] == storyText+added["story.md"] { // The backup's story has a word that Ann took out, so he may be asked.
+			_, _ = bob.AllowFile(t.Context(), bob.path("story.md"))
+		}
+		return op.hasAll(got, added) && op.hasNoMore(got, added)
+	}, bob, ann)
 }
 
 // checkHistory checks that the work was done once.

@@ -18,7 +18,7 @@ func (f *folder) pushDeletions() error {
 		switch r, at := cmp.Or(f.index.at(k), f.index.records[held][k]), f.restAt(since); {
 		case r == nil:
 			delete(f.missing, k)
-		case f.moving.has(k) || !f.caughtUp:
+		case f.moving.has(k) || !f.caughtUp || f.isHeldAway(k):
 		case time.Now().Before(at) && !r.Doubted:
 			f.wakeAt(at)
 		default:
@@ -135,4 +135,10 @@ func (f *folder) hasSeen(r *record, doc *listed) bool {
 	}
 	seen, err := f.vault().Stat(f.scope, r.Resource, r.Version)
 	return err == nil && seen.Path == doc.path && f.hasContent(r.Resource, doc.version, r.Stamp.Size, r.Sum)
+}
+
+// isHeldAway reports whether the deletion of a missing file waits for the user.
+func (f *folder) isHeldAway(k key) bool {
+	r := f.index.at(k)
+	return r != nil && r.Asked != "" && r.Asked != sentBeforeMarker
 }

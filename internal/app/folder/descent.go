@@ -8,6 +8,8 @@ import (
 	"time"
 	"unicode"
 
+	"harborline/internal/app/disclosure/revival"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -16,8 +18,8 @@ import (
 // ID, so it is enough that a new file is like a held one.
 func (f *folder) traceHolds(batch []*upload) {
 	for _, u := range batch {
-		if r := f.index.records[departed][key(u.sum[:])]; r != nil && r.Hold != nil && u.stamp.Size > 0 {
-			u.reversals = append(u.reversals, r.Hold.Back)
+		if r := f.index.records[departed][key(u.sum[:])]; r != nil && r.Hold != nil && r.Hold.Back != nil && u.stamp.Size > 0 {
+			u.suspects = append(u.suspects, r.Hold.Back.Resource)
 		}
 	}
 	holds := f.index.records[held]
@@ -62,11 +64,13 @@ func (f *folder) traceHolds(batch []*upload) {
 
 // comesFrom gives an upload the reasons for which a file is held.
 func (u *upload) comesFrom(r *record) {
-	if !slices.Contains(u.from, r.From) {
+	if r.Hold.mayBeErased() {
+		u.asked = &revival.Question{Reason: revival.MayBeErased}
+	} else if !slices.Contains(u.from, r.From) {
 		u.from = append(u.from, r.From)
 	}
-	if r.Hold.Back != nil && !slices.Contains(u.reversals, r.Hold.Back) {
-		u.reversals = append(u.reversals, r.Hold.Back)
+	if r.Hold.Back != nil && !slices.Contains(u.suspects, r.Hold.Back.Resource) {
+		u.suspects = append(u.suspects, r.Hold.Back.Resource)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	OpWrite Op = "write"
 	OpSync  Op = "sync"
 	OpPlace Op = "place"
+	// OpSwap follows the last look at a file that is replaced. Some drives answer [errors.ErrUnsupported].
+	OpSwap Op = "swap"
 	// OpMove takes a file from its name, OpSend writes a version or a deletion, and OpRecord commits the index.
 	OpMove   Op = "move"
 	OpSend   Op = "send"

@@ -75,6 +75,9 @@ func (f *folder) commit(batch []*download) (err error) {
 		if d.foreign {
 			r.Anchor = r.Version // the Node cannot say so, if the scope has just been lost
 		}
+		if f.inherit(&r, d.was, false); d.was != nil {
+			f.noteReplaced(r.Resource)
+		}
 		f.release(f.Naming.key(d.name), false)
 		f.track(r)
 		f.unsynced.entry(d.name)

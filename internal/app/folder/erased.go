@@ -2,7 +2,11 @@ package folder
 
 import (
 	"errors"
+	"slices"
+	"time"
 
+	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -11,6 +15,11 @@ import (
 // not yet sent is the user's own work: it stays, and is held, so that it does not bring the text back.
 
 var errMadeFromErased = errors.New("it was made from a version that has been erased, and may bring that text back")
+
+// mayBeErased reports whether a file is held as what may be the copy of an erased document.
+func (h *hold) mayBeErased() bool {
+	return h != nil && h.Back == nil && (h.Reason == revival.MayBeErased || h.Reason == errMadeFromErased.Error())
+}
 
 // fate returns what erasures have done to a file's version, and its nearest ancestor that is left.
 func (f *folder) fate(r *record) (replicate.Fate, item.ID) {
@@ -37,7 +46,7 @@ func (f *folder) rebase(u *upload) bool {
 
 // holdOld holds a file that may bring back what has gone, for the reason that its error gives.
 func (f *folder) holdOld(u *upload) {
-	f.hold(u, heldError{f.elsewhere(), u.err.Error()})
+	f.hold(u, heldError{from: f.elsewhere(), reason: u.err.Error(), undoes: true})
 	if u.was != nil {
 		f.index.forget(u.was)
 		f.queue(u.was.Resource)
@@ -59,7 +68,38 @@ func (f *folder) takeAwayErased(batch []*removal) (others []*removal, _ error) {
 		return others, nil
 	}
 	f.scrubbed = false
+	f.noteErased(erased)
 	return others, f.takeAway(erased, true)
+}
+
+// erasedText stands for an erased file that an editor may still have open. It is kept in memory only, and for a day.
+type erasedText struct {
+	words sketch
+	at    time.Time
+}
+
+func (f *folder) noteErased(batch []*removal) {
+	for _, j := range batch[:min(len(batch), maxReplaced)] {
+		each(f.disk, []*task{{name: j.name}}, false, func(_ *task, in dir, base string) error {
+			if j.was.Stamp.Size > maxBuffered {
+				return nil
+			}
+			shot, err := in.snapshot(base, reading{keep: true})
+			f.erased = append(f.erased[max(0, len(f.erased)+1-maxReplaced):], erasedText{sketchOf(shot.data), time.Now()})
+			return err
+		})
+	}
+}
+
+func (f *folder) wasJustErased(u *upload) bool {
+	if len(f.erased) == 0 {
+		return false
+	}
+	has := slices.Concat(phrases(u.data, phraseWords), phrases(u.data, phraseWords-1))
+	return slices.ContainsFunc(f.erased, func(e erasedText) bool {
+		lacks := slices.DeleteFunc(slices.Clone(e.words), func(phrase uint64) bool { return slices.Contains(has, phrase) })
+		return 2*len(lacks) < len(e.words)
+	})
 }
 
 // scrub takes the names and sums of erased documents out of the index, and off the disk.
@@ -67,11 +107,20 @@ func (f *folder) scrub() error {
 	if f.scrubbed || len(f.queued) > 0 {
 		return nil
 	}
-	for _, r := range f.index.all(departed) {
-		if r.Resource != (item.ResourceID{}) && f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, r.Resource) {
+	erased := f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)
+	for _, r := range slices.Concat(f.index.all(departed), f.index.all(held)) {
+		of := r.Resource
+		if r.Hold != nil && r.Hold.Back != nil {
+			of = r.Hold.Back.Resource
+		}
+		if (r.Kind == departed || r.Hold.Gone != 0) && of != (item.ResourceID{}) && (erased[of] || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, of)) {
 			f.index.forget(r)
 		}
 	}
+	f.index.dropHashes(func(r *record) []vault.Revision {
+		log, _ := f.vault().Log(f.scope, r.Resource) // what is gone has no lengths
+		return log
+	})
 	err := f.flush(nil)
 	if err == nil {
 		err = f.index.compact()

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/base/osfile"
@@ -57,6 +58,9 @@ type folder struct {
 	standing freshness.Report
 	// restore is set while a backup is being put back.
 	restore *restore
+	// replaced are the documents whose files it has lately replaced or removed, and erased is what it knows of those that were erased.
+	replaced []item.ResourceID
+	erased   []erasedText
 	// copied are the documents that another folder has just made copies of.
 	copied []item.ResourceID
 	// scrubbed is set while the index is known to have no name or sum of an erased document.
@@ -86,13 +90,12 @@ type view struct {
 	unanswered bool
 	// stirred is when a known file last went missing, or was rewritten with nothing new.
 	stirred time.Time
-	// rewritten has such files, and gaveWay those that a restore had made old.
-	rewritten map[key]rewrite
-	gaveWay   map[string]time.Time
+	// gaveWay has the files that a restore had made old.
+	gaveWay map[string]time.Time
 	// withdrawn has the files whose deletion took a public copy down.
 	withdrawn map[string]time.Time
 	// past is loaded while there are strays.
-	past *past
+	past *revival.Past
 	// shuffled is set if files may have been renamed. Those that are moving wait until that is sure.
 	shuffled bool
 	moving   set[key]
@@ -232,7 +235,7 @@ func (f *folder) sync(m mail) error {
 	}
 	first := f.scanned.IsZero()
 	if f.survey(m.hints); first {
-		if err := f.doubtUncovered(); err != nil {
+		if err := errors.Join(f.doubtUncovered(), f.askAboutVanished()); err != nil {
 			return err
 		}
 	}
@@ -296,7 +299,7 @@ func (f *folder) isInformed() bool {
 func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
-		rewritten: map[key]rewrite{}, gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
+		gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(),
 	}

@@ -33,6 +33,19 @@ func (m *Manager) openFormer(create bool) error {
 	return err
 }
 
+// upgradeFormer takes the hashes that earlier releases kept of erased files out of that index.
+func (m *Manager) upgradeFormer() {
+	if former := m.former.Load(); former != nil {
+		former.dropHashes(func(r *record) []vault.Revision {
+			log, _ := m.Holder(r.From.Space).Vault.Log(r.From, r.Resource) // what is gone has no lengths
+			return log
+		})
+		if former.dirty() && former.commit() == nil { // or the next start does it
+			_ = former.compact()
+		}
+	}
+}
+
 func directoryMark(location string) sum { return sumOf([]byte("directory\x00"), []byte(location)) }
 
 func identifyPath(location string) fileID {
@@ -56,7 +69,7 @@ func (m *Manager) retire(location string, scope vault.Scope, files *index) error
 		files.eachForeign(scope, vault.Scope{}, func(r *record, from vault.Scope) {
 			former.put(record{Kind: departed, Sum: r.Sum, Head: r.Head, File: r.File, Stamp: stamp{Size: r.Stamp.Size, Modified: r.Stamp.Modified}, From: from})
 		})
-		former.copyEarlier(files, scope)
+		former.copyLengths(files, scope)
 	}
 	return former.commit()
 }

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"errors"
 	"path"
 	"time"
 
@@ -26,7 +27,7 @@ func (in *incoming) mayHave(file stamp) bool {
 	return in.sizes.has(file.Size) || file.Inode != 0 && in.inodes.has(file.Inode)
 }
 
-// publishIncoming follows a pass that began at some time. A paused folder sends nothing, and nor does one with a file that is held or has failed.
+// publishIncoming follows a pass that began at some time. A held file is known by its record instead, since it may wait for long.
 func (f *folder) publishIncoming(began time.Time) {
 	in := &incoming{began, set[int64]{}, set[uint64]{}}
 	if f.view != nil && len(f.siblings()) > 1 {
@@ -34,7 +35,7 @@ func (f *folder) publishIncoming(began time.Time) {
 			in.asOf = f.scanned
 		}
 		for _, c := range f.changes {
-			if c.err == nil {
+			if _, isHeld := errors.AsType[heldError](c.err); !isHeld && (c.err == nil || f.index.at(f.Naming.key(c.name)) == nil) {
 				in.sizes.add(c.stamp.Size)
 				in.inodes.add(c.stamp.Inode)
 			}
@@ -87,9 +88,7 @@ func (f *folder) announce(u *upload) {
 	f.noteArrival(u, u.resource) // again, since the sending may have taken long
 	for _, other := range f.siblings() {
 		if from := u.original; from.record != nil && other.scope == from.scope {
-			other.inbox.post(func(m *mail) {
-				m.calls = append(m.calls, func() { other.copied = append(other.copied, from.Resource) })
-			})
+			other.call(func() { other.copied = append(other.copied, from.Resource) })
 		}
 	}
 }
@@ -115,5 +114,44 @@ func (f *folder) expireArrivals() {
 		if !r.Arrival.isRecent() && !f.isExposed(r.Arrival.Resource) {
 			f.index.forget(r)
 		}
+	}
+}
+
+// mayBe reports whether a held file may be one that has left the folder of a scope.
+func (r *record) mayBe(left *record, from vault.Scope) bool {
+	return r.Sum == left.Sum || r.File.certain() && r.File == left.File || r.From == from && path.Base(r.Name) == path.Base(left.Name)
+}
+
+// holds reports whether a file that has left the folder of a scope is held here. Any goroutine may call it.
+func (x *index) holds(left *record, from vault.Scope) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for _, r := range x.records[held] {
+		if r.Hold.Gone == 0 && r.mayBe(left, from) {
+			return true
+		}
+	}
+	return false
+}
+
+// callOffDrag gives a held file that has been discarded back to the folder that it was dragged from.
+func (f *folder) callOffDrag(hold *record) {
+	for _, other := range f.neighbours() {
+		other.call(func() {
+			for _, r := range other.index.all(leaving) {
+				if hold.mayBe(r, other.scope) {
+					other.index.forget(r)
+					other.inbox.post(func(m *mail) { m.tell(r.Resource) })
+				}
+			}
+			if other.view == nil {
+				return
+			}
+			for k := range other.missing {
+				if r := other.index.at(k); r != nil && hold.mayBe(r, other.scope) {
+					other.index.doubt(r)
+				}
+			}
+		})
 	}
 }

@@ -31,10 +31,12 @@ type index struct {
 	records [kinds]map[key]*record
 
 	byResource map[item.ResourceID]*record
-	// byFingerprint has the records of earlier contents, and needs the lock.
-	byFingerprint map[fingerprint][]*record
-	dirs          tally
-	unsaved       int
+	// byLength has the records of earlier lengths, and needs the lock.
+	byLength map[int64]set[*record]
+	// asked are the tracked records that have a question.
+	asked   set[*record]
+	dirs    tally
+	unsaved int
 	// generation is the marker's, and ahead is set if some record has the next one.
 	generation uint64
 	ahead      bool
@@ -54,7 +56,7 @@ func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
 	}
 	x := &index{
 		naming: n, log: log, byResource: map[item.ResourceID]*record{}, dirs: tally{},
-		refs: map[slot]store.Ref{}, pending: map[slot]*record{}, byFingerprint: map[fingerprint][]*record{},
+		refs: map[slot]store.Ref{}, pending: map[slot]*record{}, byLength: map[int64]set[*record]{}, asked: set[*record]{},
 	}
 	for k := range x.records {
 		x.records[k] = map[key]*record{}
@@ -124,7 +126,10 @@ func (x *index) count(r *record, k key, delta int) {
 		x.unsaved += delta
 	}
 	if r.Kind == earlier {
-		x.listEarlier(r, delta > 0)
+		x.listLengths(r, delta > 0)
+	}
+	if delete(x.asked, r); delta > 0 && r.Kind == tracked && r.Asked != "" {
+		x.asked.add(r)
 	}
 }
 
@@ -136,7 +141,7 @@ func (x *index) put(r record) {
 	}
 	old := x.byResource[r.Resource]
 	if was := x.at(x.slot(&r).key); r.Kind == tracked && was != nil && (was.Sum != r.Sum || was != old) {
-		x.keepEarlier(was, vault.Scope{})
+		x.keepLength(was, vault.Scope{})
 	}
 	x.apply(&r)
 	x.pending[x.slot(&r)] = &r
@@ -147,7 +152,7 @@ func (x *index) put(r record) {
 
 func (x *index) forget(r *record) {
 	if now := x.byResource[r.Resource]; now == nil || x.slot(now) == x.slot(r) || now.Sum != r.Sum { // It has not just been renamed.
-		x.keepEarlier(r, vault.Scope{})
+		x.keepLength(r, vault.Scope{})
 	}
 	void := &record{Kind: r.Kind, Name: r.Name, Resource: r.Resource, Sum: r.Sum, Void: true}
 	x.apply(void)
@@ -156,6 +161,9 @@ func (x *index) forget(r *record) {
 
 // remember keeps enough of a file to recognise it again.
 func (x *index) remember(r *record) {
+	if r.Hold.mayBeErased() {
+		return // No hash of that is kept.
+	}
 	gone := record{Kind: departed, Name: path.Base(r.Name), Resource: r.Resource, Sum: r.Sum, Head: r.Head, Stamp: r.Stamp, File: r.File, From: r.From}
 	if r.Hold != nil && r.Hold.Back != nil {
 		gone.Hold = &hold{Back: r.Hold.Back}
@@ -203,7 +211,7 @@ func (x *index) logged(r *record, ref store.Ref) {
 
 // commit makes the changes durable. A crash keeps a prefix of them, so voids go
 // first: a record too few is made up for by comparing content. Those of renamed,
-// added and leaving files go last, so that no document loses its file. Earlier contents go before the records that they replace.
+// added and leaving files go last, so that no document loses its file. Earlier lengths go before the records that they replace.
 func (x *index) commit() error {
 	x.trimDeparted()
 	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure

@@ -1,9 +1,15 @@
 package folder
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"harborline/internal/base/codec"
@@ -123,5 +129,31 @@ func TestARecordFromBeforeItsLaterFieldsOpens(t *testing.T) {
 	const stored = "\xa4\x02\x61a\x07\x85\x00\x00\x00\x00\xf4\x08\x82\x00\x00\x09\x82\x00\x00"
 	if r, err := decodeRecord([]byte(stored)); err != nil || *r != (record{Name: "a"}) {
 		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestTheHashesThatAnEarlierReleaseKeptLeaveTheDisk(t *testing.T) {
+	dir, hash := t.TempDir(), []byte{0xc1, 0xe2, 0x4b, 0x07}
+	x, err := openIndex(store.OS, dir, loosest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer x.log.Close()
+	onDisk := func() (found bool) {
+		if err := errors.Join(x.commit(), x.compact()); err != nil {
+			t.Fatal(err)
+		}
+		names, _ := filepath.Glob(filepath.Join(dir, "*"))
+		return slices.ContainsFunc(names, func(name string) bool {
+			data, _ := os.ReadFile(name)
+			return bytes.Contains(data, hash)
+		})
+	}
+	resource := item.ResourceID{1}
+	if x.put(record{Kind: earlier, Resource: resource, Hashes: &[]length{{Bytes: int64(binary.BigEndian.Uint32(hash))}}}); !onDisk() {
+		t.Fatal("the hash was never there")
+	}
+	if x.dropHashes(func(*record) []vault.Revision { return []vault.Revision{{Size: 42}} }); onDisk() || !x.hadLength(resource, 42) {
+		t.Errorf("the hash is still there, or the lengths are %v", x.lengths(resource))
 	}
 }

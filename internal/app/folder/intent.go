@@ -2,6 +2,7 @@ package folder
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 
 	"harborline/internal/sync/item"
@@ -32,7 +33,9 @@ func (f *folder) intendToPlace(d *download) {
 // withdrawIntent undoes intendToPlace for a download that was not placed.
 func (f *folder) withdrawIntent(d *download) {
 	if d.was != nil {
-		f.index.put(*d.was)
+		if f.index.put(*d.was); errors.Is(d.err, errDisplaced) {
+			f.index.doubt(d.was)
+		}
 	} else {
 		f.index.forget(f.index.byResource[d.doc.resource])
 	}

@@ -18,7 +18,7 @@ import (
 //
 //  1. If one with fewer readers has just made a document of the file, the two are an open move, as after `mv`.
 //     Unlike a deletion, that is final: no edit made meanwhile brings the story back.
-//  2. While one may be about to send the file, or has it in a document that is not saved, nothing happens.
+//  2. While one may be about to send the file, holds it, cannot read it, or has it in a document that is not saved, nothing happens.
 //  3. Otherwise the document is deleted. If rule 1 applies soon after, that becomes a move too.
 
 var errLeaving = errors.New("its file has left this folder, and it stays listed until that is saved in the other synced folder")
@@ -71,7 +71,7 @@ func (f *folder) endLeaving() error {
 			if begun, over = append(begun, m), append(over, r); f.OnMove(m.From, m.To) {
 				f.withdrawn[r.Name] = time.Now()
 			}
-		} else if complete && !isOnItsWay(r, answers, others) {
+		} else if complete && !f.isOnItsWay(r, answers, others) {
 			if over = append(over, r); f.hasSeen(r, doc) && !service.IsLeaving(r.Resource) {
 				if err := f.end(r, doc.version); err != nil {
 					return err
@@ -94,9 +94,12 @@ func (f *folder) endLeaving() error {
 }
 
 // isOnItsWay is rule 2.
-func isOnItsWay(r *record, answers []*incoming, others []*folder) bool {
+func (f *folder) isOnItsWay(r *record, answers []*incoming, others []*folder) bool {
 	return slices.ContainsFunc(answers, func(in *incoming) bool { return in.mayHave(r.Stamp) }) ||
 		slices.ContainsFunc(others, func(other *folder) bool {
+			if other.index.holds(r, f.scope) { // first, since the hold ends only after the arrival
+				return true
+			}
 			a := other.index.arrivalOf(r.Resource)
 			return a != nil && other.isExposed(a.Resource)
 		})
@@ -159,4 +162,10 @@ func (f *folder) freeNames(batch []*upload) {
 			u.err, f.written = f.moves().Vacate(f.ctx, f.scope, doc.path), append(f.written, doc.resource)
 		}
 	}
+}
+
+// isBack reports whether an upload is the file of a document that was about to end.
+func (f *folder) isBack(u *upload, doc *listed) bool {
+	r := f.index.leaving(doc.resource)
+	return r != nil && r.Sum == u.sum
 }

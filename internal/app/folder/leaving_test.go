@@ -163,3 +163,39 @@ func TestAFileThatReachesANarrowerFolderJustAfterItsDeletionHasMoved(t *testing.
 	second.save(files{"story.md": storyText})
 	ann.awaitEnd(story, client.MovedAway)
 }
+
+func TestADraggedFileThatIsHeldKeepsItsDocument(t *testing.T) {
+	tip := files{"tip.md": "From the clerk."}
+	for how, c := range map[string]struct {
+		then         func(wide, narrow *desk)
+		wide, narrow files
+	}{
+		"allowed":      {func(wide, _ *desk) { wide.allow("tip.md") }, tip, files{}},
+		"discarded":    {func(wide, _ *desk) { wide.discard("tip.md") }, files{}, tip},
+		"dragged back": {func(wide, narrow *desk) { wide.drag("tip.md", narrow) }, files{}, tip},
+		"deleted":      {func(wide, _ *desk) { wide.remove("tip.md") }, files{}, files{}},
+	} {
+		t.Run(how, func(t *testing.T) {
+			_, ann, bob, narrow := withSecond(t, files{}, false)
+			narrow.save(tip)
+			ann.AwaitText("news/second:tip.md", tip["tip.md"])
+			settle(tip, narrow)
+			before := must(ann.List(t.Context(), "news/second", client.ListOptions{}))
+			narrow.drag("tip.md", ann)
+			for _, restart := range []bool{true, false} {
+				ann.awaitHolds(holds{"tip.md": client.HoldReaders})
+				narrow.awaitFolder("the document to stay", func(f client.Folder) bool { return f.State == client.FolderInSync && len(f.Problems) == 1 })
+				if ann.AwaitText("news/second:tip.md", tip["tip.md"]); restart {
+					ann.restart()
+				}
+			}
+			c.then(ann, narrow)
+			narrow.awaitFolder("the drag to end", func(f client.Folder) bool { return len(f.Problems) == 0 })
+			settle(c.wide, ann, bob)
+			settle(c.narrow, narrow)
+			if after := must(ann.List(t.Context(), "news/second", client.ListOptions{})); len(after) != len(c.narrow) || len(after) > 0 && after[0].Version != before[0].Version {
+				t.Errorf("the first place lists %+v", after)
+			}
+		})
+	}
+}

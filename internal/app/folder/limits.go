@@ -29,17 +29,18 @@ const (
 	maxCandidates = 64
 	// maxBaseSearch is how many bytes of earlier versions a file that may come from a backup is compared with.
 	maxBaseSearch = 32 << 20
-	// Every save is compared with maxQuickVersions earlier versions, and at most maxQuickBytes
-	// of them. One that may come from a backup is compared with maxOldVersions.
-	maxQuickVersions, maxQuickBytes, maxOldVersions = 16, 4 << 20, 4096
+	// maxOldVersions is how many versions such a file is compared with.
+	maxOldVersions = 4096
+	// maxReplaced is how many of the documents that have lately changed under their files a new file is compared with.
+	maxReplaced = 8
 	// A held text is known by sketchSize of its phrases, of phraseWords words each.
 	sketchSize, phraseWords = 32, 3
 	// headSize is how much of a file is hashed to know a copy of it that is still being made.
 	headSize = 64 << 10
 	// maxDeparted is how many deleted files are recognised in other folders.
 	maxDeparted = 50_000
-	// maxEarlier is how many of a file's earlier contents are recognised once they have been erased.
-	maxEarlier = 64
+	// maxLengths is how many of a file's earlier lengths are kept.
+	maxLengths = 64
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
 	spareRoom = 64 << 20
 	// diskBlock is the unit in which drives give out room, and maxTrailer how far from a file's end its format may close.
@@ -78,8 +79,6 @@ const (
 	maxListing = 10 * time.Second
 	// A restore is over once the folder has been still for restoreRest, or after maxRestore.
 	restoreRest, maxRestore = 3 * time.Second, 10 * time.Minute
-	// together is the most by which the times of files that were copied in one go differ from the next.
-	together = 2 * time.Second
 	// noticeFor is how long a folder lists a file that it has put right after a restore.
 	noticeFor = 10 * time.Minute
 	// After a held file has gone, a file like it is held for likeFor, and one with its name or its words for nameFor.

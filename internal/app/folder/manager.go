@@ -150,6 +150,7 @@ func (m *Manager) Start(ctx context.Context) {
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	m.ctx = ctx
+	m.upgradeFormer()
 	for _, f := range m.siblings() {
 		f.start(ctx)
 	}
@@ -198,7 +199,7 @@ func (m *Manager) HandleNode(e replicate.Event) {
 			}
 		case replicate.ScopeLost, replicate.ScopeErased:
 			// A new grant may follow before the folder looks.
-			f.inbox.post(func(m *mail) { m.calls = append(m.calls, f.dropView) })
+			f.call(f.dropView)
 		case replicate.RecordsAdded, replicate.FreshnessChanged:
 			f.inbox.post(func(m *mail) { m.retry = true })
 		default:
@@ -270,7 +271,7 @@ func (m *Manager) Add(ctx context.Context, dir string, scope vault.Scope, confir
 	if err := m.checkFree(location); err != nil {
 		return schema.Folder{}, err
 	}
-	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope), Gap: gapUntilNow(!m.wasSynced(location, scope))}
+	s := setting{ID: rand.Text(), Space: scope.Space, ScopeID: scope.ID, Former: m.formerScopes(location, scope), Gap: gapUntilNow(!m.wasSynced(location, scope)), KnowsMounts: true}
 	if len(s.Former) > 0 && !confirmed {
 		if err := m.askToAdd(ctx, location, s.Former, scope); err != nil {
 			return schema.Folder{}, err
@@ -367,30 +368,4 @@ func (m *Manager) Remove(dir string) error {
 	m.broken.Delete(location)
 	m.unclaim(location, s)
 	return nil
-}
-
-// Allow sends the held files at or under a path, and returns how many there were.
-func (m *Manager) Allow(ctx context.Context, path string) (int, error) {
-	location, err := locate(path)
-	if err != nil {
-		return 0, err
-	}
-	for _, f := range m.siblings() {
-		name, inside := nameIn(f.location, location)
-		if !inside {
-			continue
-		}
-		result := make(chan int, 1)
-		f.inbox.post(func(m *mail) { m.calls = append(m.calls, func() { result <- f.allow(name) }) })
-		select {
-		case n := <-result:
-			if n > 0 {
-				return n, nil
-			}
-		case <-f.done:
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-	}
-	return 0, schema.Errorf(schema.CodeNotFound, "no file is held back at %s", location).WithHint("`harborline folder list` shows those that are")
 }

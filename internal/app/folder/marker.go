@@ -33,6 +33,8 @@ type setting struct {
 	Barred bool `json:"barred,omitempty"`
 	// Mounts are the directories inside it that have been mount points.
 	Mounts []string `json:"mounts,omitempty"`
+	// KnowsMounts is set once the folder has been scanned by a release that is sure to have noted them.
+	KnowsMounts bool `json:"knows_mounts,omitempty"`
 	// Restored are the generations that the last backup to be put back was older than.
 	Restored generations `json:"restored,omitzero"`
 }
@@ -44,6 +46,7 @@ func (f *folder) updateSetting(change func(*setting)) error {
 		return err
 	}
 	f.Inode, f.Former, f.Gap, f.Barred, f.Mounts, f.Restored = updated.Inode, updated.Former, updated.Gap, updated.Barred, updated.Mounts, updated.Restored
+	f.KnowsMounts = updated.KnowsMounts
 	return nil
 }
 

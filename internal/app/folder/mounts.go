@@ -98,3 +98,21 @@ func (f *folder) doubtUncovered() error {
 	}
 	return f.flush(nil) // before a download changes the directory
 }
+
+// askAboutVanished holds the deletions of directories that are missing at the first scan after an upgrade. Any of them may have been a mount point.
+func (f *folder) askAboutVanished() error {
+	if f.KnowsMounts {
+		return nil
+	}
+	for k := range f.missing {
+		if r := f.index.at(k); r != nil && !r.Doubted {
+			if _, err := f.disk.top.root.Lstat(path.Dir(r.Name)); absent(err) {
+				f.askAbout(r, goneWithDirectory)
+			}
+		}
+	}
+	if err := f.flush(nil); err != nil {
+		return err
+	}
+	return f.updateSetting(func(s *setting) { s.KnowsMounts = true })
+}

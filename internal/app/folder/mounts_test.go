@@ -3,6 +3,7 @@ package folder_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 	"testing"
 
@@ -64,4 +65,21 @@ func TestAMountThatWasNeverSeenDeletesNothing(t *testing.T) {
 	ann.Start()
 	settle(files{"media/photos/a": "1", "media/photos/old/b": "2"}, ann, bob)
 	bob.wantVersions("media/photos/a", 1)
+}
+
+func TestADirectoryThatIsGoneAtAnUpgradeIsNotDeletedUnasked(t *testing.T) {
+	_, ann, bob := pair(t, files{"mounted/a": "1", "removed/b": "2", "c": "3"})
+	ann.Stop()
+	settings := filepath.Join(ann.Config.Home, "folders.json")
+	check(t, os.WriteFile(settings, regexp.MustCompile(`("knows_mounts":\s*)true`).ReplaceAll(must(os.ReadFile(settings)), []byte("${1}false")), 0o600))
+	for _, name := range []string{"mounted", "removed", "c"} {
+		ann.remove(name)
+	}
+	ann.Start()
+	settle(files{"mounted/a": "1", "removed/b": "2"}, bob)
+	ann.restart()
+	ann.awaitHolds(holds{"mounted/a": client.HoldDeletion, "removed/b": client.HoldDeletion})
+	ann.allow("removed")
+	ann.discard("mounted")
+	settle(files{"mounted/a": "1"}, ann, bob)
 }

@@ -407,7 +407,7 @@ func (s *shuffle) apply() error {
 	}
 	for from, m := range s.sources {
 		moved := *m.from
-		moved.Name, moved.Moved, moved.Generation = m.to.name, true, 0
+		moved.Name, moved.Moved, moved.Generation, moved.Asked = m.to.name, true, 0, ""
 		s.index.put(moved)
 		delete(s.missing, from)
 		s.unsynced.entry(m.from.Name)

@@ -109,7 +109,18 @@ func syncFile(file *os.File) error { return file.Sync() }
 
 func flushDrive(*os.Root) error { return nil }
 
-func renameAt(*os.Root, string, *os.Root, string, renameMode) error { return errors.ErrUnsupported }
+// renameAt cannot swap. Without a flag, the system refuses a name that is taken.
+func renameAt(from *os.Root, oldBase string, to *os.Root, newBase string, mode renameMode) error {
+	if mode == renameSwapping {
+		return errors.ErrUnsupported
+	}
+	oldName, oldErr := windows.UTF16PtrFromString(filepath.Join(from.Name(), oldBase))
+	newName, newErr := windows.UTF16PtrFromString(filepath.Join(to.Name(), newBase))
+	if err := errors.Join(oldErr, newErr); err != nil {
+		return err
+	}
+	return windows.MoveFileEx(oldName, newName, 0)
+}
 
 // isMountRoot is false, since a mount here is always another drive.
 func isMountRoot(*os.Root) bool { return false }

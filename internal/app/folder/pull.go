@@ -289,6 +289,9 @@ func (f *folder) makeWay(name string) (bool, error) {
 func (f *folder) setAside(name string) error {
 	aside := asideName(name)
 	_, err := f.move(name, aside)
+	if f.allowed.has(f.Naming.key(name)) {
+		f.allowed.add(f.Naming.key(aside))
+	}
 	f.hint(name)
 	f.hint(aside)
 	return err

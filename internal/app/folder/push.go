@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harborline/internal/app/ancestry"
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -43,15 +44,16 @@ type upload struct {
 	renamed bool
 	// madeFrom is set if its record's version has been thinned away, to the nearest ancestor that is left.
 	madeFrom item.ID
-	// undoes is set if it has gone back to an earlier version.
-	undoes *undoing
-	// undid is what its record is to say of that.
-	undid *undone
-	// reversals are the earlier versions that it is, or was made from, and back is one that it is held for.
-	reversals []*reversal
-	back      *reversal
-	// objection is a reason to hold it that the guard does not know of.
-	objection string
+	// undoes is set if it has gone back to an earlier version, and undid is what its record is to say of that.
+	undoes bool
+	undid  *undone
+	// doubtful is set if it may have been made from a version before its record's.
+	doubtful bool
+	// suspects are the documents that the held files which it was made from would bring something back from.
+	suspects []item.ResourceID
+	// asked is set if it would bring something back itself, and back is what its hold is to say of that.
+	asked *revival.Question
+	back  *reversal
 	// from are the other scopes that its content comes from.
 	from []vault.Scope
 	// original is the document there that it is the file of, if any.
@@ -84,9 +86,7 @@ func (f *folder) push() error {
 		}
 	})
 	// What was read is the user's work only if no backup has been put back meanwhile.
-	if err := f.screen(batch); err != nil {
-		return err
-	}
+	f.screen(batch)
 	if original, err := f.isOriginal(); !original {
 		return err
 	}
@@ -100,6 +100,11 @@ func (f *folder) push() error {
 		}
 	}
 	f.holdBack(batch)
+	for _, u := range batch {
+		if u.doubtful && (u.err == nil || errors.Is(u.err, errReadOnly)) {
+			u.err = errDoubtful
+		}
+	}
 	f.freeNames(batch)
 	if err := f.intendToSend(batch); err != nil {
 		return err
@@ -329,7 +334,7 @@ func (f *folder) pushed(u *upload) {
 		}
 	case errors.Is(u.err, vault.ErrMoved) && u.was != nil:
 		f.holdMoved(u)
-	case errors.Is(u.err, errMadeFromErased), errors.Is(u.err, errMayBeErased), errors.Is(u.err, errMayBeMoved), errors.Is(u.err, errLeftItsName):
+	case errors.Is(u.err, errMadeFromErased):
 		f.holdOld(u)
 	case errors.Is(u.err, errCutShort) && u.was == nil:
 		f.hold(u, heldError{reason: newCutShort})
@@ -355,6 +360,10 @@ func (f *folder) pushed(u *upload) {
 	if r.Undid = cmp.Or(u.undid, u.undidBefore()); u.was != nil {
 		r.Anchor = u.was.Anchor
 	}
+	if u.undidBefore() != nil && u.was.Asked == sentBeforeMarker {
+		r.Asked = u.was.Asked
+	}
+	f.inherit(&r, u.was, u.wrote != nil && (u.was == nil || u.was.Sum != u.sum))
 	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {
 		f.gaveWay[u.name] = time.Now()
 	}

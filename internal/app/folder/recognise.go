@@ -1,9 +1,10 @@
 package folder
 
 import (
-	"errors"
+	"io"
 	"slices"
 
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/sync/item"
 )
 
@@ -15,7 +16,7 @@ func (f *folder) recognise(u *upload) {
 	switch {
 	case f.rebase(u):
 	case was == nil:
-		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) {
+		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) || f.isBack(u, rival) {
 			u.rival = rival
 		}
 		if u.rival != nil && f.index.byResource[u.rival.resource] == nil {
@@ -25,7 +26,7 @@ func (f *folder) recognise(u *upload) {
 		if doc := f.catalog.docs[was.Resource]; doc != nil && doc.path == u.name && f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
 			u.resource, u.version = doc.resource, doc.version
 		} else if was.Sum != u.sum {
-			u.undoes = f.findUndoing(u)
+			u.undoes = f.goesBack(u)
 		}
 	case was.Sum == u.sum:
 		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {
@@ -33,20 +34,22 @@ func (f *folder) recognise(u *upload) {
 		}
 	case was.Doubted:
 		u.resource, u.version = was.Resource, f.findVersion(was.Resource, item.ID{}, u.snapshot, maxOldVersions)
-		if !u.isVersion() && was.Behind {
-			u.err = errDoubtful
+		if u.doubtful = !u.isVersion() && was.Behind; u.isVersion() && was.Placing != u.sum && (f.allowed.has(u.key) || f.mayBeCheckedOut()) && !f.isCurrent(u) {
+			u.version, u.asked = item.ID{}, &revival.Question{Reason: revival.GoesBack, Resource: was.Resource}
 		}
 	default:
 		if doc := f.catalog.docs[was.Resource]; doc == nil || doc.forked || doc.version != was.Version {
 			u.resource, u.version = was.Resource, f.findVersion(was.Resource, was.Version, u.snapshot, maxCandidates)
 		}
 		if !u.isVersion() {
-			u.undoes = f.findUndoing(u)
+			u.undoes = f.goesBack(u)
 		}
 	}
-	if u.needsContent() && !f.allowed.has(u.key) && !errors.Is(u.err, errMadeFromErased) && f.mayBeErased(u) {
-		u.err = errMayBeErased
-	}
+}
+
+func (f *folder) isCurrent(u *upload) bool {
+	doc := f.catalog.docs[u.resource]
+	return doc != nil && doc.version == u.version
 }
 
 // findVersion returns one of the last versions with a file's bytes, or zero. The past
@@ -76,9 +79,12 @@ func (f *folder) hasSize(resource item.ResourceID, version item.ID, size int64) 
 }
 
 func (f *folder) hasContent(resource item.ResourceID, version item.ID, size int64, want sum) bool {
-	if !f.hasSize(resource, version, size) {
-		return false
+	return f.revival().Equals(&revival.File{Size: size, Is: f.hashesTo(want)}, resource, version)
+}
+
+func (f *folder) hashesTo(want sum) func(io.Reader) bool {
+	return func(content io.Reader) bool {
+		got, err := copySum(f.ctx, io.Discard, content)
+		return err == nil && got == want
 	}
-	got, err := f.versionSum(resource, version)
-	return err == nil && got == want
 }

@@ -43,8 +43,16 @@ type record struct {
 	// Placing and Sending are the content of a download or an upload that was about to happen.
 	Placing sum `cbor:"20,keyasint,omitzero"`
 	Sending sum `cbor:"21,keyasint,omitzero"`
-	// Earlier is set in a record of that kind. The latest comes first.
-	Earlier *[]earlierContent `cbor:"22,keyasint,omitzero"`
+	// Lengths is set in a record of the kind earlier. The latest comes first. Releases up to 0.5.0 set Hashes instead.
+	Lengths *[]length `cbor:"26,keyasint,omitzero"`
+	Hashes  *[]length `cbor:"22,keyasint,omitzero"`
+	// Saved means that the user wrote the file last. Given is then the version that the folder last put there, or zero.
+	Saved bool    `cbor:"27,keyasint,omitzero"`
+	Given item.ID `cbor:"28,keyasint,omitzero"`
+	// Erasures is how many its document had had when the user last saved the file, or first got it.
+	Erasures int `cbor:"29,keyasint,omitzero"`
+	// Asked is a question that waits for the user, about the file's absence or about what it undid.
+	Asked string `cbor:"30,keyasint,omitzero"`
 	// Undid is set if the file went back to an earlier version, and has not been written since.
 	Undid *undone `cbor:"23,keyasint,omitzero"`
 	// Renaming is the name that the file was about to be given.
@@ -64,7 +72,7 @@ const (
 	held
 	// departed is a file that has gone from here, and may turn up again or in another folder.
 	departed
-	// earlier is what a document's file has held before. It has no name, and outlasts an erasure.
+	// earlier is the lengths that a document's file has had. It has no name, and outlasts an erasure.
 	earlier
 	// adding is a new file that is about to be sent, with the ID that its document will have.
 	adding
@@ -106,7 +114,7 @@ func decodeRecord(entry []byte) (*record, error) {
 	}
 	if r.Kind == held && r.Hold == nil {
 		r.Hold = new(hold)
-	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Earlier == nil || r.Kind == arrived && r.Arrival == nil) {
+	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Lengths == nil && r.Hashes == nil || r.Kind == arrived && r.Arrival == nil) {
 		return nil, codec.ErrEncoding
 	}
 	return r, nil

@@ -92,6 +92,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 			moved := *j.was
 			moved.Name, moved.Stamp, moved.Dir, moved.Fresh, moved.Generation = j.to, *j.moved, fileID{}, true, 0
 			moved.Moved, moved.Renaming = false, ""
+			f.index.remember(j.was)
 			f.index.put(moved)
 			f.unsynced.entry(j.to)
 		case force:

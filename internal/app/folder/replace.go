@@ -6,6 +6,9 @@ import (
 	"path"
 )
 
+// errDisplaced comes with a failure that may have left a name without its file.
+var errDisplaced = errors.New("it could not be replaced")
+
 type renameMode uint8
 
 const (
@@ -44,15 +47,26 @@ func (in dir) abandoned(temp string, was stamp) error {
 	return in.unchanged(temp, was)
 }
 
-// replace puts temp in the place of a file that has not changed. Where the two
-// can be swapped, even a save in the last instant is noticed, and put back.
+// replace puts temp in the place of a file that has not changed. That is checked
+// once the file is out of reach, so even a save in the last instant is noticed, and put back.
 func (in dir) replace(temp, base string, was stamp) error {
 	if err := in.unchanged(base, was); err != nil {
 		return err
 	}
-	err := renameAt(in.root, temp, in.root, base, renameSwapping)
-	if errors.Is(err, errors.ErrUnsupported) {
-		return in.root.Rename(temp, base)
+	err := in.disk.step(OpSwap, in.join(base))
+	if err == nil {
+		err = renameAt(in.root, temp, in.root, base, renameSwapping)
+	}
+	if errors.Is(err, errors.ErrUnsupported) { // The name is then free for an instant.
+		if err = in.remove(base, was, false); err == nil {
+			err = moveToFree(in, temp, in, base)
+		}
+		if errors.Is(err, fs.ErrExist) {
+			return errChanged
+		} else if err != nil && !errors.Is(err, errChanged) && !errors.Is(err, errInUse) && !isBusy(err) && !absent(err) {
+			return errors.Join(err, errDisplaced)
+		}
+		return err
 	} else if err != nil {
 		return err
 	}

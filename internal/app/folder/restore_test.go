@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +76,16 @@ func TestABackupCopiedOverAFolderUndoesNothing(t *testing.T) {
 				if restore(old, bob); !running {
 					bob.Start()
 				}
-				bob.awaitProblem(client.ProblemRestored, "edited")
+				if strings.Contains(how, "without the marker") {
+					asked := holds{"edited": client.HoldUndoing, "also edited": client.HoldUndoing, "deleted": client.HoldUndoing, "dir/renamed": client.HoldUndoing}
+					if how == "without the marker" {
+						asked["added"] = client.HoldDeletion
+					}
+					bob.awaitHolds(asked)
+					bob.discard(".")
+				} else {
+					bob.awaitProblem(client.ProblemRestored, "edited")
+				}
 				settle(want, bob, ann)
 				ann.wantVersions("edited", 2)
 				ann.wantVersions("added", 1)
@@ -104,7 +114,8 @@ func TestASmallBackupWithNewTimesBringsBackNoName(t *testing.T) {
 			bob.Stop()
 			old.putBack(bob, false, "same", "gone")
 			bob.Start()
-			bob.awaitProblem(client.ProblemRestored, "gone")
+			bob.awaitHolds(holds{"gone": client.HoldUndoing})
+			bob.discard("gone")
 			settle(want, bob, ann)
 		})
 	}
@@ -137,15 +148,16 @@ func TestAnEditOfARestoredFileUndoesNothing(t *testing.T) {
 	}
 }
 
-func TestOneOldCopyIsKeptBesideAColleaguesWork(t *testing.T) {
+func TestOneOldCopyDoesNotUndoAColleaguesAddition(t *testing.T) {
 	_, ann, bob := pair(t, files{"a": "first"})
 	old := bob.backUp()
-	ann.save(files{"a": "Ann's"})
-	settle(files{"a": "Ann's"}, ann, bob)
+	want := files{"a": "first, and Ann's"}
+	ann.save(want)
+	settle(want, ann, bob)
 	old.putBack(bob, true, "a")
-	if got := converge(having("first", "Ann's"), ann, bob); got["a"] != "Ann's" {
-		t.Errorf("got %q", got)
-	}
+	bob.awaitHolds(holds{"a": client.HoldUndoing})
+	bob.awaitFiles(files{"a": "first"})
+	settle(want, ann)
 }
 
 func TestUndoingAColleaguesEditByHandIsAnEdit(t *testing.T) {

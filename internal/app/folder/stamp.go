@@ -54,8 +54,5 @@ func (s stamp) unmoved() stamp {
 
 func (s stamp) sameButMoved(other stamp) bool { return s.unmoved() == other.unmoved() }
 
-// isOld reports whether the file was given an earlier date than that of its writing, as by a program that copies it.
-func (s stamp) isOld() bool { return time.Duration(s.Changed-s.Modified) > coarsestClock }
-
 // fresh reports whether the file could be written again without a new stamp.
 func (s stamp) fresh() bool { return time.Since(time.Unix(0, s.Modified)).Abs() < coarsestClock }

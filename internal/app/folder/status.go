@@ -79,6 +79,11 @@ func (r report) add(kind schema.ProblemKind, name, message string) {
 	r.out.Problems = append(r.out.Problems, schema.FolderProblem{Kind: kind, Path: strings.ToValidUTF8(name, "\ufffd"), Message: message})
 }
 
+func (r report) held(about schema.HoldKind, name, message string) {
+	r.add(schema.ProblemHeld, name, message)
+	r.out.Problems[len(r.out.Problems)-1].Hold = about
+}
+
 func (r report) failure(name string, err error) {
 	kind, message := schema.ProblemError, osfile.Cause(err).Error()
 	hold, isHeld := errors.AsType[heldError](err)
@@ -87,7 +92,12 @@ func (r report) failure(name string, err error) {
 		if _, known := r.origins[hold.from]; !known && hold.from.ID != (authority.ScopeID{}) {
 			r.origins[hold.from] = " It seems to come from " + r.ScopeName(hold.from) + "."
 		}
-		kind, message = schema.ProblemHeld, hold.reason+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or take it out"
+		about := schema.HoldReaders
+		if hold.undoes {
+			about = schema.HoldUndoing
+		}
+		r.held(about, name, cmp.Or(hold.quoting, hold.reason)+"."+r.origins[hold.from]+" Send it with `harborline folder allow`, or drop it with `harborline folder discard`")
+		return
 	case errors.Is(err, errLeaving), errors.Is(err, errReadOnly), errors.Is(err, errNotTaken):
 		kind = schema.ProblemUnsent
 	case errors.Is(err, errInUse):
@@ -105,7 +115,18 @@ func (r report) failure(name string, err error) {
 }
 
 func (r report) files() {
-	r.out.Pending += len(r.missing)
+	for k := range r.missing {
+		if !r.isHeldAway(k) {
+			r.out.Pending++
+		}
+	}
+	for file := range r.index.asked {
+		if file.Asked == sentBeforeMarker {
+			r.held(schema.HoldSent, file.Name, file.Asked+". Keep it with `harborline folder allow`, or take it back with `harborline folder discard`")
+		} else {
+			r.held(schema.HoldDeletion, file.Name, file.Asked+". Delete that with `harborline folder allow`, or get the file back with `harborline folder discard`")
+		}
+	}
 	if r.unanswered {
 		r.out.Pending++
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"harborline/client"
 	"harborline/internal/app/folder"
@@ -87,26 +86,28 @@ func TestOneErasedFileFromABackupIsHeld(t *testing.T) {
 	bob.wantDocuments()
 }
 
-func TestADirectoryOfNewFilesIsSentThoughSomethingWasErased(t *testing.T) {
+func TestTheFilesOfANewDirectoryWaitForOneAnswerIfSomethingWasErased(t *testing.T) {
 	n, ann, _ := pair(t, files{"memo.md": "the clerk", "story.md": "A story."})
 	ann.erase("memo.md", "")
 	cy := n.member("Cy", client.Write, false)
-	cy.save(files{"notes.md": "Mine."})
-	settle(files{"notes.md": "Mine.", "story.md": "A story."}, cy.add("news"), ann)
+	cy.save(files{"mine/notes.md": "Mine.", "mine/list.md": "Also mine.", "copy.md": "the clerk"})
+	cy.add("news").awaitHolds(holds{"mine/notes.md": client.HoldUndoing, "mine/list.md": client.HoldUndoing, "copy.md": client.HoldUndoing})
+	cy.allow("mine")
+	cy.discard("copy.md")
+	cy.save(files{"later.md": "New work goes on."})
+	settle(files{"mine/notes.md": "Mine.", "mine/list.md": "Also mine.", "story.md": "A story.", "later.md": "New work goes on."}, cy, ann)
 }
 
-func TestADownloadDoesNotMakeANewDirectoryLookLikeACopy(t *testing.T) {
-	n, ann, _ := pair(t, files{"memo.md": "the clerk", "story.md": "A story."})
-	ann.erase("memo.md", "")
-	cy := n.member("Cy", client.Write, false)
-	cy.onIO(func(op folder.Op, _ string) error {
-		if op == folder.OpPlace {
-			time.Sleep(1200 * time.Millisecond) // The empty file comes due meanwhile, and is judged along with this one.
-		}
-		return nil
-	})
-	cy.save(files{"notes.md": ""})
-	settle(files{"notes.md": "", "story.md": "A story."}, cy.add("news"), ann)
+func TestACopyOfAFolderThatHasMovedBringsNothingBack(t *testing.T) {
+	start := files{"port/tip.md": "the clerk", "port/story.md": "A story."}
+	_, ann, _ := pair(t, start)
+	must(ann.CreateGroup(t.Context(), "news/second"))
+	must(ann.Remove(t.Context(), testnet.Doc("news:port/tip.md"), client.WriteOptions{}))
+	must(ann.Move(t.Context(), testnet.Doc("news:port/story.md"), testnet.Doc("news/second:port/story.md"), client.WriteOptions{}))
+	second := *ann
+	second.dir += "-copy"
+	second.save(start)
+	second.add("news/second").awaitHolds(holds{"port/tip.md": client.HoldUndoing})
 }
 
 func TestAFolderWithAFailedFileIsNotInSync(t *testing.T) {
@@ -133,6 +134,7 @@ func TestAnImportedDirectoryThatBecomesAFolderBringsNothingErasedBack(t *testing
 		yield(client.File{Path: "tip", Time: must(os.Stat(bob.path("tip"))).ModTime(), Size: int64(len(tip)), Content: strings.NewReader(tip)}, nil)
 	}, client.WriteOptions{}))
 	must(bob.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("news:tip")}))
-	bob.add("news").awaitProblem(client.ProblemHeld, "tip")
+	bob.add("news").awaitHolds(holds{"tip": client.HoldUndoing, "new": client.HoldUndoing})
+	bob.allow("new")
 	n.ann.awaitFiles(files{"new": "Never sent."})
 }

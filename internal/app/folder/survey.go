@@ -29,12 +29,12 @@ type change struct {
 	seen snapshot
 	// differs is set if it changed before the view was opened, and waits for the folder to catch up.
 	differs bool
-	// stray is set if it is from before a loss of track, or came with other files that were put back.
+	// stray is set if it is from before a loss of track.
 	stray bool
 	// renamedOnly is set if it was last read with its record's bytes, under a new name.
 	renamedOnly bool
-	// undoes is set if it was last read with the bytes of a version from before a colleague's.
-	undoes bool
+	// screened is the file as it was when it was last found to have nothing new.
+	screened stamp
 	// read is a large file as it was read in the background, and sending is
 	// set while it is being sent there.
 	read    *snapshot
@@ -80,7 +80,7 @@ func (f *folder) survey(hints set[string]) {
 		f.endSpells()
 		f.expireHolds()
 		f.expireArrivals()
-		f.forgetRestores()
+		f.forgetNews()
 	} else {
 		byParent := map[string][]string{}
 		for name := range hints {
@@ -290,6 +290,9 @@ func (s survey) saw(name string, info fs.FileInfo) {
 		s.settled(k)
 	}
 	r, c := s.index.at(k), s.changes[k]
+	if s.isHeldAway(k) {
+		r = s.askAbout(r, "")
+	}
 	switch {
 	case s.isNamesake(name, now, r, c):
 		if err := s.setAside(name); err != nil {

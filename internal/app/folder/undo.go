@@ -1,40 +1,31 @@
 package folder
 
 import (
-	"cmp"
 	"errors"
 	"math"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"harborline/internal/app/ancestry"
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
-// A file that has the bytes of an earlier version, and a new date, may be the user's save or part of a backup
-// whose marker is still to come, or came long before. Nothing on the disk tells which, so it goes by what it would do:
+// A file that goes back to an earlier version and brings no word back may be a redaction, which must not wait.
+// It may also be part of a backup, whose marker is missing or comes at another time:
 //
-//  1. If it brings back words, or a file, that another device took out, it is held.
-//  2. So it is if a backup that has been put back is known to have an older copy of it, and has not yet written that.
-//  3. Otherwise it is sent. If the marker then shows that it came with a backup, what it undid is put back.
-//     If the marker leaves that in doubt, both are kept.
+//  1. It is held if it is dated before the file that it replaces, as no save is, or a backup that was put back has an older copy of it.
+//  2. Otherwise it is sent.
+//  3. If an older marker then comes, the user is asked. What it undid is put back unasked only if every file was written with the marker.
 
-const (
-	lateCopy   = "it is like an earlier version, and may be a late part of the backup that was put back"
-	keptBeside = "it is what the file beside it had before that went back to an earlier version, which may have been the work of a backup"
-)
-
-// undoing is what a file undoes by going back to an earlier version.
-type undoing struct {
-	reversal
-	// others is set if another device's work is undone.
-	others bool
-}
-
-// undone is what a version that was sent under rule 3 replaced.
+// undone is what a version that was sent under rule 2 replaced.
 type undone struct {
 	_ struct{} `cbor:",toarray"`
 	// Version is zero for a deletion.
@@ -42,73 +33,73 @@ type undone struct {
 	// Generation is the marker's from when the file had that, and Written the time at which the file was last written before.
 	Generation uint64
 	Written    int64
-	// Old is set if the file came with an earlier date than the one that it replaced, which no save gives it.
+	// Old is not read, and keeps the stored form.
 	Old bool
 	// File is the file as it was sent. Once that has been written again, this counts no more.
 	File stamp
 }
 
-// findUndoing returns nil unless a file has the bytes of a version from before its record's.
-func (f *folder) findUndoing(u *upload) *undoing {
-	versions, budget := maxQuickVersions, int64(maxQuickBytes)
-	if u.isBackdated() || slices.Contains(f.index.whoHad(u.sum, f.scope), vault.Doc{Scope: f.scope, Resource: u.was.Resource}) {
-		versions, budget = maxOldVersions, max(maxBaseSearch, 2*u.stamp.Size)
+// goesBack reports whether a file has the bytes of a version from before its record's.
+func (f *folder) goesBack(u *upload) (found bool) {
+	if !f.index.hadLength(u.was.Resource, u.stamp.Size) {
+		return false
 	}
-	past := set[item.ID]{u.was.Version: {}}
-	for _, revision := range slices.Backward(f.node().Reader.History(f.scope.Space, u.was.Resource)) {
-		if !past.has(revision.ID) {
-			continue
+	versions, budget := maxOldVersions, max(maxBaseSearch, 2*u.stamp.Size)
+	ancestry.Of(&f.node().Reader, f.scope.Space, u.was.Resource).Walk([]item.ID{u.was.Version}, nil, func(r replicate.Revision) ancestry.Next {
+		if r.ID != u.was.Version && f.hasSize(u.was.Resource, r.ID, u.stamp.Size) {
+			budget -= u.stamp.Size
+			found = f.hasContent(u.was.Resource, r.ID, u.stamp.Size, u.sum)
 		}
-		for _, parent := range revision.Parents {
-			past.add(parent)
+		if versions--; found || versions == 0 || budget <= 0 {
+			return ancestry.Stop
 		}
-		if revision.ID != u.was.Version && f.hasSize(u.was.Resource, revision.ID, u.stamp.Size) {
-			if budget -= u.stamp.Size; budget < 0 {
-				break
-			} else if f.hasContent(u.was.Resource, revision.ID, u.stamp.Size, u.sum) {
-				back := reversal{Resource: u.was.Resource, Version: revision.ID}
-				return &undoing{back, f.othersChanged(back, u.was.Version)}
-			}
-		}
-		if versions--; versions == 0 {
-			break
-		}
-	}
-	return nil
-}
-
-// isBackdated reports whether a file has an earlier date than the one that it has replaced.
-func (u *upload) isBackdated() bool { return u.stamp.Modified < u.was.Stamp.Modified }
-
-// deletedAs returns what is remembered of a deleted document's file, if a new file has its name and its bytes.
-func (f *folder) deletedAs(u *upload) *record {
-	r := f.index.records[departed][key(u.sum[:])]
-	if u.was != nil || u.stamp.Size == 0 || r == nil || r.Name != path.Base(u.name) || r.Resource == (item.ResourceID{}) || f.catalog.docs[r.Resource] != nil {
-		return nil
-	}
-	return r
+		return ancestry.Follow
+	})
+	return found
 }
 
 // undoneBy returns what sending an upload would undo, or nil.
 func (f *folder) undoneBy(u *upload) *undone {
-	if u.undoes != nil {
-		return &undone{Version: u.was.Version, Generation: u.was.Generation, Written: u.was.Stamp.Changed, Old: u.isBackdated(), File: u.stamp}
-	} else if r := f.deletedAs(u); r != nil {
-		return &undone{Generation: r.Generation, Written: r.Stamp.Changed, File: u.stamp} // An old date shows nothing: the trash keeps it.
+	if u.undoes {
+		return &undone{Version: u.was.Version, Generation: u.was.Generation, Written: u.was.Stamp.Changed, File: u.stamp}
 	}
-	return nil
+	r := f.index.records[departed][key(u.sum[:])]
+	if u.was != nil || u.stamp.Size == 0 || r == nil || r.Name != path.Base(u.name) || r.Resource == (item.ResourceID{}) || f.catalog.docs[r.Resource] != nil {
+		return nil
+	}
+	return &undone{Generation: r.Generation, Written: r.Stamp.Changed, File: u.stamp}
 }
 
-// judgeUndoing gives an upload what rules 1 and 2 need.
-func (f *folder) judgeUndoing(u *upload) {
-	if u.undoes != nil {
-		u.reversals = append(u.reversals, &u.undoes.reversal)
-	} else if u.was == nil {
-		u.back = f.findTakenAway(u)
+// screen applies rule 1, once the folder has come to rest. The marker may be the last file to be copied.
+func (f *folder) screen(batch []*upload) {
+	for _, u := range batch {
+		if u.err != nil || f.allowed.has(u.key) {
+			continue
+		}
+		undid := f.undoneBy(u)
+		if rewritten := u.was != nil && !u.was.Doubted && !u.renamed && u.stamp != u.was.Stamp && u.sum == u.was.Sum; (rewritten || u.undoes) && u.change.screened != u.stamp {
+			u.change.screened, f.stirred = u.stamp, time.Now()
+		}
+		if undid == nil || u.isVersion() || u.was == nil && u.change.stray {
+			continue
+		}
+		backdated := u.undoes && u.stamp.Modified < u.was.Stamp.Modified
+		if backdated {
+			f.askAboutMissing(u.change.since)
+		}
+		if at := f.restAt(u.change.since); time.Now().Before(at) {
+			u.change.due, u.err = at, errLater
+		} else if backdated || f.Restored.covers(undid.Generation) {
+			u.asked = &revival.Question{Reason: revival.GoesBack, Resource: u.target().Resource}
+		}
 	}
-	if undid := f.undoneBy(u); undid != nil && f.Restored.covers(undid.Generation) {
-		if u.objection = lateCopy; u.undoes != nil {
-			u.back = &u.undoes.reversal
+}
+
+// askAboutMissing holds the deletions that are under way while an old copy, which was noticed at some time, has yet to be judged.
+func (f *folder) askAboutMissing(noticed time.Time) {
+	for k, since := range f.missing {
+		if r := f.index.at(k); r != nil && !r.Doubted && r.Asked == "" && !f.moving.has(k) && since.Sub(noticed).Abs() < maxWait {
+			f.askAbout(r, goneWithCopy)
 		}
 	}
 }
@@ -121,9 +112,8 @@ func (u *upload) undidBefore() *undone {
 	return nil
 }
 
-// putBackUndone applies rule 3 at the end of a restore. A copy writes each file once, so a file that it has written
-// since the undoing was the user's save. One with a new date is known to be the copy's only if that has written every file.
-func (f *folder) putBackUndone() error {
+// reviewUndone applies rule 3 at the end of a restore. A copy writes each file once, so a file that it has written since the undoing was the user's save.
+func (f *folder) reviewUndone() error {
 	var undid []*record
 	oldest := int64(math.MaxInt64) // of the files that the backup has as they are
 	for k, r := range f.index.records[tracked] {
@@ -144,20 +134,30 @@ func (f *folder) putBackUndone() error {
 		}
 	}
 	for _, r := range undid {
-		var err error
-		if r.Undid.Old || oldest > r.Undid.Written {
-			err = f.putBack(r)
-		} else if r.Undid.Version != (item.ID{}) {
-			err = f.keepBeside(r)
-		}
-		if err != nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrMoved) { // It may have been erased.
+		if oldest <= r.Undid.Written || f.mayBeCheckedOut() {
+			f.askAbout(r, sentBeforeMarker)
+			continue
+		} else if err := f.putBack(r); err != nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrMoved) { // It may have been erased.
 			return err
 		}
 		mended := *r
 		mended.Undid = nil
-		f.index.put(mended)
+		f.askAbout(&mended, "")
 	}
 	return nil
+}
+
+// mayBeCheckedOut reports whether the folder is under version control, which also writes older markers. One then proves no backup.
+func (f *folder) mayBeCheckedOut() bool {
+	for dir, last := f.location, ""; dir != last; dir, last = filepath.Dir(dir), dir {
+		if slices.ContainsFunc(repositoryNames, func(name string) bool {
+			_, err := os.Lstat(filepath.Join(dir, name))
+			return err == nil
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // putBack gives a document what its file undid.
@@ -174,28 +174,4 @@ func (f *folder) putBack(r *record) (err error) {
 		f.written, f.gaveWay[r.Name] = append(f.written, r.Resource), time.Now()
 	}
 	return err
-}
-
-// keepBeside writes what a file undid next to it. That is held, since the user may have taken its words out on purpose.
-func (f *folder) keepBeside(r *record) error {
-	name := conflictName(r.Name, sum(r.Undid.Version))
-	d := &download{task: task{name: name}, doc: listed{resource: r.Resource, version: r.Undid.Version}, temp: tempName()}
-	if each(f.disk, []*download{d}, false, f.stage); d.err != nil {
-		return d.err
-	}
-	f.index.put(record{Kind: held, Name: name, Sum: d.sum, Hold: &hold{Reason: keptBeside}})
-	err := f.flush(unsynced{path.Join(path.Dir(name), d.temp): name})
-	each(f.disk, []*download{d}, false, func(d *download, in dir, base string) error {
-		defer in.discard(d.temp)
-		if err != nil {
-			return err
-		}
-		return place(d, in, base)
-	})
-	f.unsynced.entry(name)
-	f.hint(name)
-	if errors.Is(d.err, errOccupied) { // by an earlier try
-		return nil
-	}
-	return cmp.Or(err, d.err)
 }

@@ -203,10 +203,15 @@ func TestAMarkerThatComesAloneOverwritesNothingAndSendsNothing(t *testing.T) {
 	ann.save(files{"story": start["story"]})
 	settle(start, ann, bob)
 	old.putBack(ann, false, folder.MarkerName)
-	ann.awaitProblem(client.ProblemHeld, "story (conflict")
-	converge(having(start["story"], named["story"], start["same"]), ann)
-	settle(start, bob)
+	for range 2 {
+		ann.awaitHolds(holds{"story": client.HoldSent})
+		settle(start, ann, bob)
+		ann.restart()
+	}
 	bob.wantVersions("story", 3)
+	ann.awaitHolds(holds{"story": client.HoldSent})
+	ann.discard("story")
+	settle(named, ann, bob)
 }
 
 func TestACopyThatStallsAfterItsMarkerUndoesNothing(t *testing.T) {

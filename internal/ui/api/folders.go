@@ -11,6 +11,7 @@ func folderRoutes() []route {
 			func(c *call) ([]client.Folder, error) { return c.peer.Folders(), nil }),
 		post("/v1/folders", "Keep a directory in step with a scope", (*peer.Peer).AddFolder),
 		command("/v1/folders/remove", "Stop syncing a directory", (*peer.Peer).RemoveFolder),
-		post("/v1/folders/allow", "Send files that were held back from a wider audience", (*peer.Peer).AllowFile),
+		post("/v1/folders/allow", "Send changes that a folder holds back", (*peer.Peer).AllowFile),
+		post("/v1/folders/discard", "Drop changes that a folder holds back, and get what the scope has", (*peer.Peer).DiscardFile),
 	}
 }

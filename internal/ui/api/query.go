@@ -72,6 +72,7 @@ func (c *call) writeOptions() (opts client.WriteOptions, err error) {
 	opts.Create = c.flag(&err, "create")
 	opts.Confirmed = c.flag(&err, "confirmed")
 	opts.KeepMetadata = c.flag(&err, "keep_metadata")
+	opts.BringBack = c.flag(&err, "bring_back")
 	opts.Executable = c.flag(&err, "executable")
 	parse(c, &err, "size", "1048576", &opts.Size, func(s string) (int64, error) { return strconv.ParseInt(s, 10, 64) })
 	parse(c, &err, "timeout", "30s", &opts.Timeout, time.ParseDuration)

@@ -43,6 +43,7 @@ var consentParams = []param{
 func writeRoutes() []route {
 	version := param{"version", "A version's ID, or a unique start of it.", true}
 	base := param{"base", "If another version than this is current, the answer is a conflict.", false}
+	bringBack := param{"bring_back", "true: also import the files that would be left out as held.", false}
 	changeParams := with(with(docParams, waitParams...), base)
 	writeParams, guardedParams := with(writeParams, consentParams...), with(changeParams, consentParams...)
 	return []route{
@@ -68,7 +69,7 @@ func writeRoutes() []route {
 				}
 				return c.peer.Documents.Commit(c.ctx, c.doc(), pieces, opts)
 			}),
-		waiting(http.MethodPost, "/v1/import", "Write many files", with(with(waitParams, scopeParam), consentParams...),
+		waiting(http.MethodPost, "/v1/import", "Write many files", with(with(waitParams, scopeParam, bringBack), consentParams...),
 			body{client.ContentFrames, new(client.File)},
 			func(c *call, opts client.WriteOptions) (client.Imported, error) {
 				return c.peer.Documents.Import(c.ctx, c.query.Get("scope"), readFiles(c.r.Body), opts)

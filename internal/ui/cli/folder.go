@@ -8,10 +8,11 @@ import (
 )
 
 type folderCmd struct {
-	Add    folderAddCmd    `cmd:"" help:"Start syncing a directory. Files that are already there are sent."`
-	List   folderListCmd   `cmd:"" default:"1" help:"List the folders, and the files that need attention."`
-	Remove folderRemoveCmd `cmd:"" help:"Stop syncing a directory. Its files and the documents stay."`
-	Allow  folderAllowCmd  `cmd:"" help:"Send files that the folder holds back."`
+	Add     folderAddCmd     `cmd:"" help:"Start syncing a directory. Files that are already there are sent."`
+	List    folderListCmd    `cmd:"" default:"1" help:"List the folders, and the files that need attention."`
+	Remove  folderRemoveCmd  `cmd:"" help:"Stop syncing a directory. Its files and the documents stay."`
+	Allow   folderAllowCmd   `cmd:"" help:"Send files that the folder holds back."`
+	Discard folderDiscardCmd `cmd:"" help:"Drop files that the folder holds back, and get what the scope has."`
 }
 
 type folderAddCmd struct {
@@ -94,4 +95,24 @@ func (a folderAllowCmd) Run(ctx context.Context, e *env, c *client.Client) error
 		return err
 	}
 	return e.result(allowed, func() { e.say("Sending %s.", count(allowed.Files, "file")) })
+}
+
+type folderDiscardCmd struct {
+	Path string `arg:"" type:"path" help:"A held file, or a directory of them."`
+	Yes  bool   `short:"y" help:"Do not ask."`
+}
+
+func (d folderDiscardCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if !d.Yes && !isTerminal(e.Stdin) {
+		return usage("pass --yes to delete the held files, with whatever only they have", "nothing was changed: there is no terminal to confirm at")
+	} else if !d.Yes {
+		if err := e.confirm(ctx, "Delete the held files, with whatever only they have?"); err != nil {
+			return err
+		}
+	}
+	dropped, err := c.DiscardFile(ctx, d.Path)
+	if err != nil {
+		return err
+	}
+	return e.result(dropped, func() { e.say("Discarded %s.", count(dropped.Files, "change")) })
 }

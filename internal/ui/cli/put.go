@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"harborline/client"
@@ -43,10 +45,11 @@ func describeState(s client.State) string {
 }
 
 type putCmd struct {
-	File string   `arg:"" help:"A file, a folder, or - for stdin."`
-	Doc  placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. If PATH is empty or ends in /, a file keeps its name."`
-	Base string   `xor:"base" placeholder:"VERSION" help:"Fail if the document has changed since this version."`
-	New  bool     `xor:"base" help:"Fail if this device has a document at the path. It does not wait for a catch-up."`
+	File      string   `arg:"" help:"A file, a folder, or - for stdin."`
+	Doc       placeArg `arg:"" complete:"doc" help:"SCOPE:PATH. If PATH is empty or ends in /, a file keeps its name."`
+	Base      string   `xor:"base" placeholder:"VERSION" help:"Fail if the document has changed since this version."`
+	New       bool     `xor:"base" help:"Fail if this device has a document at the path. It does not wait for a catch-up."`
+	BringBack bool     `help:"For a folder: do not ask about files that may bring back what was removed, or undo later work."`
 	consentFlags
 	waitFlags
 
@@ -135,16 +138,10 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 	if err := files.scan(e); err != nil {
 		return fileError("read", err)
 	}
-	imported, err := withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Imported, error) {
-		opts, bar := p.options(), e.progress("Importing "+count(len(files.names), "file"), files.total)
-		defer bar.stop()
-		opts.Consent = consent
-		imported, err := c.Import(ctx, p.Doc.Scope, files.read(bar), opts)
-		if len(imported.LeftOut) > 0 { // They are reported below.
-			err = opts.Explain(imported.State, imported.Trouble)
-		}
-		return imported, err
-	})
+	imported, err := p.importFiles(ctx, e, c, &files)
+	if stands(err) && isTerminal(e.Stdin) {
+		imported, err = p.askAboutHeld(ctx, e, c, &files, imported, err)
+	}
 	if !stands(err) {
 		return err
 	}
@@ -154,7 +151,8 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 			e.note("Left out %q: %s", file.Path, file.Reason)
 		}
 		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest imported", count(len(imported.LeftOut), "name")).
-			WithHint("each has its reason above; deal with that, and run this again or put the file by itself")
+			WithHint("each has its reason above; deal with that, and run this again or put the file by itself%s",
+				when(slices.ContainsFunc(imported.LeftOut, isHeld), ". To import all that may undo something, pass --bring-back"))
 	}
 	result := struct {
 		client.Imported
@@ -166,4 +164,42 @@ func (p putCmd) importFolder(ctx context.Context, e *env, c *client.Client) erro
 	return cmp.Or(e.result(result, func() {
 		e.say("%s, %s: %s", count(len(imported.Documents), "document"), size(files.total), describeState(imported.State))
 	}), err)
+}
+
+func (p putCmd) importFiles(ctx context.Context, e *env, c *client.Client, files *importer) (client.Imported, error) {
+	return withConsent(ctx, e, p.consentFlags, func(consent client.Consent, _ string) (client.Imported, error) {
+		opts, bar := p.options(), e.progress("Importing "+count(len(files.names), "file"), files.total)
+		defer bar.stop()
+		opts.Consent, opts.BringBack = consent, p.BringBack
+		imported, err := c.Import(ctx, p.Doc.Scope, files.read(bar), opts)
+		if len(imported.LeftOut) > 0 { // The caller reports them.
+			err = opts.Explain(imported.State, imported.Trouble)
+		}
+		return imported, err
+	})
+}
+
+func isHeld(file client.LeftOut) bool { return file.Held }
+
+// askAboutHeld asks once about all the files that an import has held, and adds them to it if the user agrees. The error is that import's.
+func (p putCmd) askAboutHeld(ctx context.Context, e *env, c *client.Client, files *importer, first client.Imported, late error) (client.Imported, error) {
+	files.names = nil
+	for _, file := range first.LeftOut {
+		if file.Held {
+			e.note("%q: %s", file.Path, file.Reason)
+			files.names = append(files.names, strings.TrimPrefix(file.Path, files.prefix))
+		}
+	}
+	if len(files.names) == 0 {
+		return first, late
+	} else if p.BringBack, _ = e.decide(ctx, "Import "+count(len(files.names), "such file")+" all the same?"); !p.BringBack { // No answer is a no.
+		return first, late
+	}
+	all, err := p.importFiles(ctx, e, c, files)
+	all.Documents, all.Removed = append(first.Documents, all.Documents...), append(first.Removed, all.Removed...)
+	all.LeftOut = append(slices.DeleteFunc(first.LeftOut, isHeld), all.LeftOut...)
+	if !first.State.Reached(all.State) {
+		all.State = first.State
+	}
+	return all, cmp.Or(err, late)
 }

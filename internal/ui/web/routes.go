@@ -117,6 +117,9 @@ func (s *Server) documentOperations() Operations {
 		"allow": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
 			return c.AllowFile(ctx, r.Path)
 		}),
+		"discard": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
+			return c.DiscardFile(ctx, r.Path)
+		}),
 
 		"publish":              call(c.Publish),
 		"publication":          call(c.PublicCopy),

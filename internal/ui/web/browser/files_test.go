@@ -4,6 +4,7 @@ package browser
 
 import (
 	"bytes"
+	"fmt"
 	"image"
 	"image/png"
 	"net/http"
@@ -142,6 +143,40 @@ func TestAFileMovedToAWiderFolderWaitsForConsent(t *testing.T) {
 	b.see("tip.md would reach more people")
 	b.click("Share it with")
 	n.reporter.AwaitText("Courier:tip.md", story)
+}
+
+func TestASaveThatWouldUndoACutIsAnsweredUnderReview(t *testing.T) {
+	t.Parallel()
+	const named, cut = "The source is Robin.", "The source is a clerk."
+	n, file := newNewsroom(t), filepath.Join(t.TempDir(), "tip.md")
+	awaitFile := func(want string) {
+		testnet.Eventually(t, "the file", func() error {
+			if got, err := os.ReadFile(file); string(got) != want {
+				return fmt.Errorf("it has %q (%w)", got, err)
+			}
+			return nil
+		})
+	}
+	must(n.editor.AddFolder(t.Context(), filepath.Dir(file), "Courier"))(t)
+	n.editor.Write("Courier:tip.md", named, client.Saved)
+	n.editor.Write("Courier:tip.md", cut, client.Saved)
+	b := open(t, n.editor)
+	b.click("To review")
+	saveAgain := func() {
+		awaitFile(cut)
+		b.see("Nothing waits for you")
+		if err := os.WriteFile(file, []byte(named+" More."), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		b.see("tip.md may bring back what was removed")
+		b.see("“Robin”")
+	}
+	saveAgain()
+	b.click("Discard my file")
+	b.click("Discard")
+	saveAgain()
+	b.click("Send it anyway")
+	n.reporter.AwaitText("Courier:tip.md", named+" More.")
 }
 
 func TestChoosingBetweenFilesThatCannotMerge(t *testing.T) {

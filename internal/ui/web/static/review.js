@@ -14,7 +14,7 @@ import { docHref, explain, place, scopeHref } from './words.js';
 /** The newest set-aside version of each document that the user can decide on. */
 const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write', v.scope)), (v) => v.resource).values()].map(([newest]) => newest);
 
-/** Files that a synced folder holds back, because they came from somewhere with fewer readers. */
+/** Changes that a synced folder holds back until the user decides. */
 const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).filter((p) => p.kind === 'held').map((p) => ({ folder, ...p })));
 
 const registered = () => reviewKinds.flatMap((kind) => kind.pick());
@@ -72,14 +72,38 @@ function setAsideCard(version) {
     read);
 }
 
-function heldCard({ folder, path, message }) {
+/**
+ * The title of each question that is not about readers, and its answers: to allow the change, and to discard it.
+ * @type {Record<string, [string, string, string]>}
+ */
+const heldQuestions = {
+  undoing: [' may bring back what was removed', 'Send it anyway', 'Discard my file'],
+  deletion: [' is missing from your folder', 'Delete it for everyone', 'Get it back'],
+  sent: [' went back to an earlier version', 'Keep it so', 'Take that back'],
+};
+
+/** @param {{folder: {dir: string, scope: string}, path: string, message: string, hold: string}} held */
+function heldCard({ folder, path, message, hold }) {
+  const answer = (/** @type {string} */ how) => () => call(how, { path: `${folder.dir}/${path}` }).then(changed);
+  if (heldQuestions[hold]) {
+    const [title, allow, discard] = heldQuestions[hold];
+    const confirm = () => dialog({
+      title: ['Discard ', named(path), '?'],
+      body: h('p', 'Whatever only this file has is lost. The folder gets the current text, if there is one.'),
+      action: 'Discard',
+      danger: true,
+      submit: answer('discard'),
+    });
+    return card([named(path), title], h('p', 'In the folder ', named(folder.dir), '. ', explain({ message })),
+      button(discard, hold === 'undoing' ? confirm : answer('discard')), button(allow, answer('allow')));
+  }
   const toSource = store.source_spaces.includes(folder.scope);
   return card([named(path), toSource ? ' would reach a source as it is' : ' would reach more people'],
     h('p', 'It was put in the folder ', named(folder.dir), toSource
       ? [', and has not been sent. ', explain({ message }), ' To send a cleaned copy, use Send files under Conversation.']
       : ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
     link(scopeHref(folder.scope, 'access'), 'Who would see it', '.button'),
-    primary(['Share it with ', named(place(folder.scope))], () => call('allow', { path: `${folder.dir}/${path}` }).then(changed)));
+    primary(['Share it with ', named(place(folder.scope))], answer('allow')));
 }
 
 function draftCard(draft) {

@@ -37,31 +37,36 @@ func committed(t *testing.T, first, later files) (ann, bob *desk, old backup) {
 	return ann, bob, old
 }
 
-func TestACheckoutThatBringsAnOlderMarkerIsAnEdit(t *testing.T) {
-	first := files{"story": "The council met."}
+func TestWhatGitDoesToAFolderWithItsMarkerWaitsForTheUser(t *testing.T) {
+	first, later := files{"story": "The council met."}, files{"story": "The council met in secret.", "added": "1"}
 	for how, commands := range map[string][][]string{
 		"checkout": {{"commit", "-am", "Second"}, {"checkout", "HEAD~1"}},
 		"reset":    {{"reset", "--hard"}},
 		"stash":    {{"stash"}},
+		"restore":  {{"restore", "--staged", "--worktree", "."}},
 	} {
 		t.Run(how, func(t *testing.T) {
-			ann, bob, _ := committed(t, first, files{"story": "The council met in secret.", "added": "1"})
+			ann, bob, _ := committed(t, first, later)
 			ann.git("add", "-A")
 			for _, command := range commands {
 				ann.git(command...)
 			}
 			ann.Start()
-			settle(first, bob)
+			ann.awaitHolds(holds{"story": client.HoldUndoing, "added": client.HoldDeletion})
 			ann.awaitFile("story", first["story"])
+			settle(later, bob)
+			ann.allow(".")
+			settle(first, bob)
 		})
 	}
 }
 
-func TestABackupUndoesNothingThoughGitLooksAtIt(t *testing.T) {
+func TestABackupUndoesNothingUnderVersionControl(t *testing.T) {
 	for how, commands := range map[string][][]string{
 		"status":       {{"status"}},
 		"commit":       {{"add", "-A"}, {"commit", "--allow-empty", "-m", "Restored"}},
 		"a new branch": {{"checkout", "-b", "restored"}, {"status"}},
+		"a reset":      {{"reset", "--hard"}},
 	} {
 		t.Run(how, func(t *testing.T) {
 			redacted := files{"story": "A clerk told us."}
@@ -71,10 +76,26 @@ func TestABackupUndoesNothingThoughGitLooksAtIt(t *testing.T) {
 				ann.git(command...)
 			}
 			ann.Start()
-			ann.awaitProblem(client.ProblemRestored, "story")
+			ann.awaitHolds(holds{"story": client.HoldUndoing})
+			ann.discard(".")
 			ann.awaitFile("story", redacted["story"])
 			settle(redacted, bob)
 			bob.wantVersions("story", 2)
 		})
 	}
+}
+
+func TestAMarkerThatGitPutsBackAfterARedactionDoesNotUndoThat(t *testing.T) {
+	first := files{"story": "The council met."}
+	ann, bob, _ := committed(t, first, files{"story": "The council met. Robin told us."})
+	ann.save(first)
+	ann.Start()
+	settle(first, bob)
+	ann.awaitUnsaved(0)
+	ann.git("restore", folder.MarkerName)
+	ann.awaitHolds(holds{"story": client.HoldSent})
+	ann.allow("story")
+	ann.awaitHolds(holds{})
+	settle(first, bob)
+	bob.wantVersions("story", 3)
 }

@@ -1,0 +1,315 @@
+// Package revival asks the one question that synced folders and imports put to a file: would it bring back what was removed?
+//
+// A backup, a checkout, a stale editor and a deliberate edit can leave the same bytes. So nothing here asks where a file
+// comes from. It goes by what the file would do, and the user decides if:
+//
+//  1. It has words that were taken out of its document.
+//  2. It is like another document, and has words that were taken out of that, or that has been deleted.
+//  3. It adds something, and the past that it would have to be compared with is erased or out of reach.
+package revival
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"harborline/internal/app/ancestry"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// The reasons to ask.
+const (
+	TakenOut    = "it would bring back what has been taken out"
+	Gone        = "it is like a document that has been deleted, moved or renamed, and would bring that back"
+	MayBeErased = "it may bring back what has been erased, of which nothing is left to compare it with"
+	MayBeMoved  = "it may bring back what was taken out before a move, which cannot be compared with it here"
+	Unreadable  = "it may bring back what has been taken out, and not all earlier versions are here to compare it with"
+	GoesBack    = "it is an earlier version, and would undo what has been done since"
+	Replaces    = "it is from before someone else's change, and lacks some of the current text"
+)
+
+// Question is why a file waits for its user.
+type Question struct {
+	Reason string
+	// Resource is the document that the file was compared with, if any.
+	Resource item.ResourceID
+	// Words are some that would come back. They may be erased later, so they must not be stored.
+	Words string
+}
+
+func (q *Question) String() string {
+	if q.Words == "" {
+		return q.Reason
+	}
+	return q.Reason + ", such as “" + q.Words + "”"
+}
+
+// File is one that is about to be written. It is not safe for concurrent use.
+type File struct {
+	Size int64
+	// Dated is its time of change, or zero. No date excuses words that are known to have been removed.
+	Dated time.Time
+	// Is reports whether content of that size has the file's bytes.
+	Is func(content io.Reader) bool
+	// Content returns its bytes, or nil. It is not called for a file of over [MaxCompared].
+	Content func() []byte
+
+	read  bool
+	words text
+}
+
+func (f *File) text(ctx context.Context) text {
+	if !f.read && f.Size <= MaxCompared {
+		f.read, f.words = true, textOf(ctx, f.Content())
+	}
+	return f.words
+}
+
+// Scope is where files are about to be written.
+type Scope struct {
+	In    vault.Scope
+	Vault *vault.Vault
+	Node  *replicate.Node
+}
+
+// Edit says what a file is about to replace.
+type Edit struct {
+	Resource item.ResourceID
+	// Over is the version that it replaces.
+	Over item.ID
+	// Cut is the latest version whose removals count: Over, or an ancestor of it.
+	Cut item.ID
+	// Saver is a device that may put back what it took out by saving a file, or zero.
+	Saver identity.DeviceID
+}
+
+// Ask applies rule 1. It returns nil if there is nothing to ask.
+func (s Scope) Ask(ctx context.Context, file *File, e Edit) *Question {
+	return s.ask(ctx, file, e, func(text) bool { return true })
+}
+
+// AskBeside applies rule 2, to a file that would not be a version of the document.
+func (s Scope) AskBeside(ctx context.Context, file *File, resource item.ResourceID) *Question {
+	now, err := s.Vault.Stat(s.In, resource, item.ID{})
+	if errors.Is(err, vault.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return &Question{Reason: Unreadable, Resource: resource}
+	}
+	q := s.ask(ctx, file, Edit{Resource: resource, Over: now.Version, Cut: now.Version}, func(old text) bool { return file.text(ctx).hasMostOf(old) })
+	if q != nil && now.Deleted {
+		q.Reason, q.Words = Gone, ""
+	}
+	return q
+}
+
+func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text) bool) *Question {
+	earlier := s.before(e.Resource, e.Cut)
+	if file.Size == 0 || len(earlier) == 0 || s.Equals(file, e.Resource, e.Cut) {
+		return nil
+	}
+	mine := file.text(ctx)
+	over, err := s.textOf(ctx, e.Resource, e.Over)
+	cut := over
+	if err == nil && e.Cut != e.Over {
+		cut, err = s.textOf(ctx, e.Resource, e.Cut)
+	}
+	if err != nil || !mine.known || !over.known || !cut.known { // Without words, any change may have taken something out.
+		if s.isAmong(file, e.Resource, earlier) {
+			return &Question{Reason: TakenOut, Resource: e.Resource}
+		} else if err != nil {
+			return &Question{Reason: Unreadable, Resource: e.Resource}
+		}
+		return nil
+	}
+	added := mine.addedTo(over, cut)
+	if len(added.words) == 0 {
+		return nil
+	}
+	picked := s.worthReading(file, e.Resource, earlier, mine.parsed)
+	for _, version := range picked {
+		old, err := s.textOf(ctx, e.Resource, version)
+		if err != nil && !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, vault.ErrNotFound) {
+			return &Question{Reason: Unreadable, Resource: e.Resource}
+		}
+		switch words := added.returnedFrom(old); {
+		case words == "" || !counts(old):
+		case s.savedOver(e, version, picked):
+			added.excuse(old)
+		default:
+			return &Question{TakenOut, e.Resource, words}
+		}
+	}
+	return nil
+}
+
+// savedOver reports whether all that was made from a version has been read, and is a file that the edit's saver saved.
+func (s Scope) savedOver(e Edit, version item.ID, read []item.ID) (own bool) {
+	ancestry.Of(&s.Node.Reader, s.In.Space, e.Resource).Walk([]item.ID{e.Cut}, []item.ID{version}, func(r replicate.Revision) ancestry.Next {
+		if !slices.Contains(r.Parents, version) {
+			return ancestry.Follow
+		}
+		child, err := s.Vault.Stat(s.In, e.Resource, r.ID)
+		if own = err == nil && isFile(child) && r.Author == e.Saver && len(r.Parents) == 1 && !r.AfterGap && (r.ID == e.Cut || slices.Contains(read, r.ID)); !own {
+			return ancestry.Stop
+		}
+		return ancestry.Follow
+	})
+	return own
+}
+
+// AskErased applies rule 3 to an edit that may have been made from an erased version.
+func (s Scope) AskErased(ctx context.Context, file *File, e Edit) *Question {
+	if adds, _ := s.compare(ctx, file, e.Resource, e.Over); adds {
+		return &Question{Reason: MayBeErased, Resource: e.Resource}
+	}
+	return nil
+}
+
+// AskUnrelated applies rules 1 and 3 to a file that is not known to have been made from the text that it would replace.
+// The user is also asked if it is an earlier version, or lacks words and is dated before someone else's change.
+func (s Scope) AskUnrelated(ctx context.Context, file *File, now vault.Entry, device identity.DeviceID) *Question {
+	if q := s.Ask(ctx, file, Edit{Resource: now.Resource, Over: now.Version, Cut: now.Version}); q != nil {
+		return q
+	}
+	log, err := s.Vault.Log(s.In, now.Resource)
+	lacking := s.whyLacking(now.Resource, log, err)
+	if lacking != MayBeErased && now.Author == device && isFile(now) && file.Dated.After(now.Time) {
+		lacking = "" // The user has answered for the file that this one follows.
+	}
+	overtaken := !file.Dated.IsZero() && slices.ContainsFunc(log, func(r vault.Revision) bool {
+		return (r.Author != device && r.Action != document.Renamed || r.Action == document.Mirrored) && file.Dated.Before(r.Written)
+	})
+	switch {
+	case lacking != "":
+		return &Question{Reason: lacking, Resource: now.Resource}
+	case s.isIn(file, now.Resource, log):
+		return &Question{Reason: GoesBack, Resource: now.Resource}
+	case overtaken:
+		if _, drops := s.compare(ctx, file, now.Resource, now.Version); drops {
+			return &Question{Reason: Replaces, Resource: now.Resource}
+		}
+	}
+	return nil
+}
+
+// isFile reports whether a folder or an import wrote a version. Only a file brings a date of its own.
+func isFile(version vault.Entry) bool {
+	return version.Action == document.Saved && len(version.Edits) == 0 && !version.Time.Equal(version.Written)
+}
+
+func (s Scope) isIn(file *File, resource item.ResourceID, log []vault.Revision) bool {
+	return slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Size == file.Size && s.Equals(file, resource, r.Version) })
+}
+
+// AskFormer applies rules 2 and 3 to a file that has the name which a document has left. A copy of any version counts too.
+func (s Scope) AskFormer(ctx context.Context, file *File, resource item.ResourceID) *Question {
+	if q := s.AskBeside(ctx, file, resource); q != nil || file.Size == 0 {
+		return q
+	}
+	log, err := s.Vault.Log(s.In, resource)
+	if lacking := s.whyLacking(resource, log, err); lacking != "" {
+		return &Question{Reason: lacking, Resource: resource}
+	} else if s.isIn(file, resource, log) {
+		return &Question{Reason: Gone, Resource: resource}
+	} else if now, err := s.textOf(ctx, resource, item.ID{}); err == nil && len(now.words) > 0 && file.text(ctx).hasMostOf(now) {
+		return &Question{Reason: Gone, Resource: resource}
+	}
+	return nil
+}
+
+// whyLacking says why a document's log is not all of its past, or returns "".
+func (s Scope) whyLacking(resource item.ResourceID, log []vault.Revision, failure error) string {
+	switch {
+	case s.Erasures(resource) > 0:
+		return MayBeErased
+	case slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Action == document.MovedHere }):
+		return MayBeMoved
+	case failure != nil || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.AfterGap || r.Locked }):
+		return Unreadable
+	}
+	return ""
+}
+
+// Erasures counts those of a document's versions.
+func (s Scope) Erasures(resource item.ResourceID) int {
+	return s.Node.Eraser.CountFor(s.In.Space, s.In.ID, resource)
+}
+
+// compare reports whether a file may have words that a version lacks, and whether it may lack some.
+func (s Scope) compare(ctx context.Context, file *File, resource item.ResourceID, version item.ID) (adds, drops bool) {
+	mine := file.text(ctx)
+	other, err := s.textOf(ctx, resource, version)
+	if err != nil || !mine.known || !other.known {
+		return file.Size > 0, true
+	}
+	return mine.exceeds(other), other.exceeds(mine)
+}
+
+// before returns the ancestors of a version, the newest first.
+func (s Scope) before(resource item.ResourceID, version item.ID) (earlier []item.ID) {
+	if version == (item.ID{}) {
+		return nil
+	}
+	ancestry.Of(&s.Node.Reader, s.In.Space, resource).Walk([]item.ID{version}, nil, func(r replicate.Revision) ancestry.Next {
+		if r.ID != version {
+			earlier = append(earlier, r.ID)
+		}
+		if len(earlier) == maxVersions {
+			return ancestry.Stop
+		}
+		return ancestry.Follow
+	})
+	return earlier
+}
+
+// worthReading picks from a long history: the newest versions, others at even steps back to the oldest, and one that the file equals.
+func (s Scope) worthReading(file *File, resource item.ResourceID, earlier []item.ID, parsed bool) []item.ID {
+	most := int(min(maxRead, maxReadBytes/file.Size))
+	if parsed {
+		most = min(most, maxParsed)
+	}
+	if len(earlier) <= most {
+		return earlier
+	}
+	half := most / 2
+	picked, rest := slices.Clone(earlier[:half]), earlier[half:]
+	for i := range half {
+		picked = append(picked, rest[(i+1)*len(rest)/half-1])
+	}
+	if i := slices.IndexFunc(rest, func(version item.ID) bool { return s.Equals(file, resource, version) }); i >= 0 {
+		picked = append(picked, rest[i])
+	}
+	return picked
+}
+
+func (s Scope) isAmong(file *File, resource item.ResourceID, versions []item.ID) bool {
+	return slices.ContainsFunc(versions, func(version item.ID) bool { return s.Equals(file, resource, version) })
+}
+
+// Equals reports whether a version is known to have a file's bytes.
+func (s Scope) Equals(file *File, resource item.ResourceID, version item.ID) bool {
+	if entry, err := s.Vault.Stat(s.In, resource, version); err != nil || entry.Deleted || entry.Size != file.Size {
+		return false
+	}
+	content, err := s.Vault.Open(s.In, resource, version)
+	return err == nil && file.Is(content)
+}
+
+func (s Scope) textOf(ctx context.Context, resource item.ResourceID, version item.ID) (text, error) {
+	if entry, err := s.Vault.Stat(s.In, resource, version); err != nil || entry.Deleted || entry.Size > MaxCompared {
+		return text{known: entry.Deleted}, err
+	}
+	content, err := s.Vault.Open(s.In, resource, version)
+	if err != nil {
+		return text{}, err
+	}
+	data, err := io.ReadAll(content)
+	return textOf(ctx, data), err
+}

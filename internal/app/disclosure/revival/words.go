@@ -1,0 +1,195 @@
+package revival
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"harborline/internal/content/filetext"
+)
+
+// text is the words of a file, in order.
+type text struct {
+	// known is false if the file has none that can be read, and parsed is set if reading them took a parser.
+	known, parsed bool
+	words         []string
+	// names are the words that have a capital within a sentence.
+	names map[string]bool
+}
+
+func textOf(ctx context.Context, content []byte) text {
+	if content == nil {
+		return text{}
+	} else if bytes.IndexByte(content, 0) < 0 {
+		return split(string(content))
+	} else if _, gap, err := filetext.Load(bytes.NewReader(content), int64(len(content))); gap != "" || err != nil {
+		return text{}
+	}
+	read, err := filetext.Extract(ctx, content)
+	if err != nil || read[0].Words == "" {
+		return text{}
+	}
+	t := split(read[0].Words)
+	t.parsed = true
+	return t
+}
+
+// standsAlone reports whether a letter is of a script that has no spaces. Each then counts as a word.
+func standsAlone(r rune) bool {
+	return r >= 0xe00 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar)
+}
+
+func split(s string) text {
+	t := text{known: true, names: map[string]bool{}}
+	start, within := -1, false
+	end := func(at int) {
+		if start < 0 {
+			return
+		}
+		word := s[start:at]
+		if first, size := utf8.DecodeRuneInString(word); within && size < len(word) && unicode.IsUpper(first) {
+			t.names[word] = true
+		}
+		t.words, start, within = append(t.words, word), -1, true
+	}
+	for at, r := range s {
+		switch {
+		case standsAlone(r):
+			end(at)
+			start = at
+			end(at + utf8.RuneLen(r))
+		case !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r):
+			end(at)
+			within = within && !strings.ContainsRune(".!?\n", r)
+		case start < 0:
+			start = at
+		}
+	}
+	end(len(s))
+	return t
+}
+
+// phrase is three words in a row. Beyond the ends of a text they are empty.
+type phrase [3]string
+
+// around returns the phrase whose middle is at i.
+func (t text) around(i int) (p phrase) {
+	for j := range p {
+		if at := i + j - 1; at >= 0 && at < len(t.words) {
+			p[j] = t.words[at]
+		}
+	}
+	return p
+}
+
+// tally counts each word and each phrase of a text.
+type tally struct {
+	words   map[string]int
+	phrases map[phrase]int
+}
+
+// count tallies the words that are wanted, and the phrases that have one.
+func (t text) count(wanted func(word string) bool) tally {
+	all, next := tally{map[string]int{}, map[phrase]int{}}, 0
+	for i, word := range t.words {
+		if !wanted(word) {
+			continue
+		}
+		all.words[word]++
+		for next = max(next, i-1); next <= i+1 && next < len(t.words); next++ {
+			all.phrases[t.around(next)]++
+		}
+	}
+	return all
+}
+
+// surplus returns the words that a text has more often than another.
+func (t text) surplus(other text) map[string]bool {
+	counts, more := map[string]int{}, map[string]bool{}
+	for _, word := range other.words {
+		counts[word]++
+	}
+	for _, word := range t.words {
+		if counts[word]--; counts[word] < 0 {
+			more[word] = true
+		}
+	}
+	return more
+}
+
+func (t text) exceeds(other text) bool { return len(t.surplus(other)) > 0 }
+
+// hasMostOf reports whether a text has three quarters of another's pairs of words.
+func (t text) hasMostOf(other text) bool {
+	if len(other.words) < 2 {
+		return slices.Equal(t.words, other.words)
+	}
+	pairs, shared := map[[2]string]bool{}, 0
+	for i := 1; i < len(t.words); i++ {
+		pairs[[2]string(t.words[i-1:])] = true
+	}
+	for i := 1; i < len(other.words); i++ {
+		if pairs[[2]string(other.words[i-1:])] {
+			shared++
+		}
+	}
+	return 4*shared >= 3*(len(other.words)-1)
+}
+
+// addition is what a file has, and the text that it replaces has not.
+type addition struct {
+	file text
+	// words are those that the file has more often. The tallies count only them.
+	words           map[string]bool
+	mine, over, cut tally
+}
+
+// addedTo compares a file with the text that it replaces. What cut lacks of an older text has been taken out.
+func (t text) addedTo(over, cut text) addition {
+	a := addition{file: t, words: t.surplus(over)}
+	a.mine, a.over, a.cut = t.count(a.has), over.count(a.has), cut.count(a.has)
+	return a
+}
+
+func (a addition) has(word string) bool { return a.words[word] }
+
+// returnedFrom quotes the first words that were taken out of an older text and that the file has again, or returns "".
+// Common words come and go by chance. So a word counts only in a phrase that went with it, or if it is a name that is gone altogether.
+func (a addition) returnedFrom(older text) string {
+	old := older.count(a.has)
+	returned := func(i int) bool {
+		word := a.file.words[i]
+		if old.words[word] <= a.cut.words[word] {
+			return false
+		}
+		for middle := i - 1; middle <= i+1; middle++ {
+			if p := a.file.around(middle); old.phrases[p] > a.cut.phrases[p] && a.mine.phrases[p] > a.over.phrases[p] {
+				return true
+			}
+		}
+		return (a.file.names[word] || older.names[word]) && a.cut.words[word]+a.over.words[word] == 0
+	}
+	var quoted []string
+	for i := 0; i < len(a.file.words) && len(quoted) < maxQuoted; i++ {
+		if returned(i) {
+			quoted = append(quoted, a.file.words[i])
+		} else if len(quoted) > 0 {
+			break
+		}
+	}
+	return strings.Join(quoted, " ")
+}
+
+// excuse takes what an older text had for never having been taken out.
+func (a addition) excuse(older text) {
+	old := older.count(a.has)
+	for word, n := range old.words {
+		a.cut.words[word] = max(a.cut.words[word], n)
+	}
+	for p, n := range old.phrases {
+		a.cut.phrases[p] = max(a.cut.phrases[p], n)
+	}
+}

@@ -1,0 +1,153 @@
+package folder
+
+import (
+	"errors"
+	"io"
+	"path"
+	"slices"
+
+	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// Every save is put to package revival, whatever program made it. The folder adds only what it knows for a fact: which version
+// the file last equalled, and which versions the user saved in this very file. What they took out there, they may put back.
+
+// reversal is the document that a held file would bring something back from. Whatever is made from that file is compared with it too.
+type reversal struct {
+	_        struct{} `cbor:",toarray"`
+	Resource item.ResourceID
+	// Version is not read, and keeps the stored form.
+	Version item.ID
+}
+
+func (f *folder) revival() revival.Scope {
+	return revival.Scope{In: f.scope, Vault: f.vault(), Node: f.node()}
+}
+
+// question gives each upload that would bring something back its question.
+func (f *folder) question(batch []*upload) {
+	lately, erasedAt := f.replaced, f.erasedByLength(batch)
+	if len(batch) >= bulkFrom { // No editor saves so many.
+		lately = nil
+	}
+	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
+		file := &revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum), Content: func() (data []byte) {
+			if data = u.data; data == nil {
+				err = in.stream(base, u.stamp, u.growing, func(content io.Reader) (err error) {
+					data, err = io.ReadAll(content)
+					return err
+				})
+			}
+			return data
+		}}
+		if u.asked == nil && u.was != nil {
+			u.asked = f.askOfEdit(u, file)
+		}
+		if u.asked == nil {
+			u.asked = f.askOfOthers(u, file, lately)
+		}
+		if u.asked == nil && f.isLikeErased(u, erasedAt[u.stamp.Size]) {
+			if u.asked = (&revival.Question{Reason: revival.MayBeErased}); u.was != nil {
+				u.asked.Resource = u.was.Resource
+			}
+		}
+		return errors.Join(err, f.ctx.Err())
+	})
+}
+
+// askOfEdit compares a file with the past of its own document.
+func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
+	was, scope := u.was, f.revival()
+	edit := revival.Edit{Resource: was.Resource, Over: u.parent(), Cut: u.parent()}
+	suspect := u.doubtful || slices.Contains(u.suspects, was.Resource)
+	if !suspect {
+		edit.Saver = f.device()
+	}
+	own := was.Saved && !suspect
+	if own {
+		edit.Cut = was.Given
+		if fate, ancestor := f.node().Eraser.Fate(f.scope.Space, f.scope.ID, was.Resource, was.Given); fate != replicate.Untouched {
+			edit.Cut = ancestor
+		}
+	}
+	if q := scope.Ask(f.ctx, file, edit); q != nil {
+		return q
+	} else if erasures := scope.Erasures(was.Resource); !own && (erasures > was.Erasures || erasures > 0 && suspect) {
+		return scope.AskErased(f.ctx, file, edit)
+	}
+	return nil
+}
+
+// askOfOthers compares a file with the other documents that it may have been made from: those of the held files that it is like,
+// and for a new one those that had its name, or whose files this folder has lately replaced or removed.
+func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.ResourceID) *revival.Question {
+	others := slices.Clone(u.suspects)
+	if u.was == nil {
+		others = slices.Concat(others, lately, slices.DeleteFunc(f.vault().Namesakes(f.scope, u.name), f.deletedHere))
+		if r := f.index.records[departed][key(u.sum[:])]; r != nil && !f.deletedHere(r.Resource) {
+			if others = append(others, r.Resource); f.wasRenamedFrom(r, u.name) { // The name may be what had to go.
+				return &revival.Question{Reason: revival.Gone, Resource: r.Resource}
+			}
+		}
+	}
+	done := set[item.ResourceID]{{}: {}, u.target().Resource: {}}
+	for _, resource := range others {
+		if done.has(resource) {
+			continue
+		}
+		done.add(resource)
+		// A file that is in the folder as it is, such as a template, brings nothing back.
+		if q := f.revival().AskBeside(f.ctx, file, resource); q != nil && !f.index.hasSum(u.sum) {
+			return q
+		}
+	}
+	return nil
+}
+
+// wasRenamedFrom reports whether another device has given a departed file's document another name than this, which it had.
+func (f *folder) wasRenamedFrom(r *record, name string) bool {
+	doc := f.catalog.docs[r.Resource]
+	if doc == nil || doc.path == name || r.Name != path.Base(name) {
+		return false
+	}
+	log, err := f.vault().Log(f.scope, r.Resource)
+	for i := len(log) - 1; i > 0; i-- {
+		if log[i-1].Path == name {
+			return log[i].Author != f.device() || log[i].Action == document.Renamed
+		}
+	}
+	return err != nil
+}
+
+// deletedHere reports whether this device deleted a document. Its user may take the file out of the trash again.
+func (f *folder) deletedHere(resource item.ResourceID) bool {
+	now, err := f.vault().Stat(f.scope, resource, item.ID{})
+	return err == nil && now.Deleted && now.Author == f.device() && now.Action != document.Mirrored
+}
+
+// noteReplaced remembers a document whose old text an editor may still have, and save under another name.
+func (f *folder) noteReplaced(resource item.ResourceID) {
+	f.replaced = slices.DeleteFunc(f.replaced, func(other item.ResourceID) bool { return other == resource })
+	f.replaced = append(f.replaced[max(0, len(f.replaced)+1-maxReplaced):], resource)
+}
+
+// inherit gives a file's new record what the question needs of its old one, which may be nil. With saved, the user has written the file.
+func (f *folder) inherit(r, was *record, saved bool) {
+	switch {
+	case saved:
+		if r.Saved, r.Erasures = true, f.revival().Erasures(r.Resource); was != nil && was.Saved {
+			r.Given = was.Given
+		} else if was != nil {
+			r.Given = was.Version
+		}
+	case was != nil:
+		if r.Erasures = was.Erasures; r.Sum == was.Sum {
+			r.Saved, r.Given = was.Saved, was.Given
+		}
+	case f.index.records[earlier][key(r.Resource[:])] == nil: // This folder has had none of its versions.
+		r.Erasures = f.revival().Erasures(r.Resource)
+	}
+}
