@@ -1,4 +1,4 @@
-# Merging: the sentence is the unit
+# Merging: the paragraph is the unit
 
 ## The problem
 
@@ -39,6 +39,29 @@ Keeping both sides of every such insertion was not built: a diff joins an added 
 Lifting the loser's new paragraphs out before the merge, and putting them back after it, was built and replaced: any other failed check still dropped all of the loser's edits.
 Now each sentence of the base is followed into both texts, and decided alone. An addition that is in doubt stays in the copy, and the dialog offers it.
 The dialog compares the kept text with the same blend in the loser's favour, so the two differ only where they clash. Blending the loser with the kept text failed the property test, since the two then paired their sentences differently.
+
+## From sentences to paragraphs
+
+The sections above chose the sentence. That was wrong in one way that no rule mended: nothing tells "the secret. General" from "the secret. Police came". Four patches and a list of 19,900 words each left another abbreviation that mixed two changes.
+
+| Option | Mixes two changes | Undoes a removal |
+|---|---|---|
+| Sentences, with more rules | Rarely | No |
+| Every stop is unsure, and neighbours clash | If a sentence has two abbreviations | In neighbouring sentences |
+| Paragraphs, and the winner's stands | No | Whenever both took words out of one paragraph |
+| Paragraphs, with the loser's cuts blanked in the winner's | No | No |
+
+The last was built; the others were judged by reasoning. A correction of "3" to "4" and a redaction of a name look the same, so no count of words can say which side to prefer. A blank makes no claim, and shows that someone has to look.
+The cost is in the first table: two to three times the conflicts. **Compare wordings** suggests the paragraph with both changes, which a person can take with one click.
+
+What failed on the way:
+
+- Refusing any merge that had a word which one side had dropped from the whole text. An ordinary word in a colleague's new paragraph would have clashed. It takes a pair of words from the old text now, so a name that someone types afresh in another sentence stays.
+- Blanking every word of a cut paragraph in the one that had taken its place, which left "[...] was councillor [...] the". A paragraph is blanked only if it has some word more often than the cutter's text does.
+- Blanking a Word file that was called `story.md`.
+
+A sentence that both sides added used to be kept once, wherever each had put it. Two interviews then shared their "No.", and one person's answers stood under the other's questions.
+Passages are now one only if they are at the same place, and one is all of the other or its beginning.
 
 ## Who merges
 

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	draft    = "The port was sold. Workers struck. Ships waited.\n"
-	anasEdit = "The port was leased. Workers struck. Ships waited.\n"
-	bensEdit = "The port was sold. Workers struck. Ships left.\n"
-	bothEdit = "The port was leased. Workers struck. Ships left.\n"
+	draft    = "The port was sold.\n\nWorkers struck.\n\nShips waited.\n"
+	anasEdit = "The port was leased.\n\nWorkers struck.\n\nShips waited.\n"
+	bensEdit = "The port was sold.\n\nWorkers struck.\n\nShips left.\n"
+	bothEdit = "The port was leased.\n\nWorkers struck.\n\nShips left.\n"
 )
 
 // colleagues is Ana's space "news", in which Ben and Cat write. All have its story.
@@ -191,7 +191,7 @@ func TestTypedVersionsAreJoinedForEveryReaderWithNoPageOpen(t *testing.T) {
 
 func TestTypedVersionsThatClashKeepBothWordingsAndAllTheRest(t *testing.T) {
 	c := newColleagues(t)
-	const loser = "The port was not sold. Workers struck. Ships left.\n"
+	const loser = "The port was not sold.\n\nWorkers struck.\n\nShips left.\n"
 	must(c.ana.Running.Type(c.story, loser, c.story.Version))(t)
 	time.Sleep(time.Millisecond)
 	must(c.ana.Running.Type(c.story, anasEdit, c.story.Version))(t)
@@ -206,7 +206,7 @@ func TestReviewKeepsLaterEditsAndCanDeclineAnything(t *testing.T) {
 		c.ana.Write("news:"+name, draft, client.Saved)
 		c.ben.AwaitText("news:"+name, draft)
 	}
-	const clashing = "The port was not sold. Workers struck. Ships left.\n"
+	const clashing = "The port was not sold.\n\nWorkers struck.\n\nShips left.\n"
 	c.apart(func() {
 		must(c.ana.Revoke(ctx, client.RevokeRequest{Who: c.ben.Self.Card, Scope: "news"}))(t)
 		for _, name := range []string{"story.md", "clash.md", "kept.md"} {

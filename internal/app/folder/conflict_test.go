@@ -18,15 +18,15 @@ import (
 )
 
 func TestEditsToSeparatePartsMerge(t *testing.T) {
-	n, ann, bob := pair(t, files{"a.md": "The mayor said no. The council met late.\n", "b.csv": "caf\xe9\r\n2\r\n3\r\n4\r\n5"})
+	n, ann, bob := pair(t, files{"a.md": "The mayor said no.\n\nThe council met late.\n", "b.csv": "caf\xe9\r\n2\r\n3\r\n4\r\n5"})
 	cat := n.writer("Cat")
 	converge(func(got files) bool { return len(got) == 2 }, cat)
 	n.apart(map[*desk]func(*desk){
-		ann: saving(files{"a.md": "The mayor said yes. The council met late.\n", "b.csv": "th\xe9\r\n2\r\n3\r\n4\r\n5"}),
-		bob: saving(files{"a.md": "The mayor said no. The council met early.\n", "b.csv": "caf\xe9\r\n2\r\n3\r\n4\r\nfive"}),
+		ann: saving(files{"a.md": "The mayor said yes.\n\nThe council met late.\n", "b.csv": "th\xe9\r\n2\r\n3\r\n4\r\n5"}),
+		bob: saving(files{"a.md": "The mayor said no.\n\nThe council met early.\n", "b.csv": "caf\xe9\r\n2\r\n3\r\n4\r\nfive"}),
 		cat: saving(files{"b.csv": "caf\xe9\r\n2\r\nthree\r\n4\r\n5"}),
 	})
-	settle(files{"a.md": "The mayor said yes. The council met early.\n", "b.csv": "th\xe9\r\n2\r\nthree\r\n4\r\nfive"}, ann, bob, cat)
+	settle(files{"a.md": "The mayor said yes.\n\nThe council met early.\n", "b.csv": "th\xe9\r\n2\r\nthree\r\n4\r\nfive"}, ann, bob, cat)
 }
 
 func TestPeersThatNoticeOneConflictMakeOneCopy(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
 	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
@@ -146,11 +147,27 @@ func (j *joiner) clash(joined, base, next *draft, done []item.ID) (replaced bool
 	doneInPart, errDone := j.isTakenInPart(done, []item.ID{next.Version})
 	ours, errOurs := j.claim(joined, base, next, nextInPart)
 	theirs, errTheirs := j.claim(next, base, joined, doneInPart)
+	loser := *next
 	if err := cmp.Or(errNext, errDone, errOurs, errTheirs); err != nil {
 		return false, err
 	} else if replaced = theirs.beats(ours); replaced {
-		ours = theirs
+		ours, loser = theirs, *joined
 	}
-	joined.adopt(&ours.draft)
-	return replaced, nil
+	if joined.adopt(&ours.draft); ours.words == 0 {
+		return replaced, nil
+	}
+	return replaced, j.blank(joined, base, &loser)
+}
+
+// blank is for a clash in which each side has words that the other took out. It takes the loser's out of the winner, if that is prose.
+func (j *joiner) blank(winner, base, loser *draft) error {
+	texts, err := j.texts(base, loser, winner)
+	if err != nil {
+		return unlessUnmergeable(err)
+	}
+	rest, err := confined.Without(j.ctx, winner.Path, texts[0], texts[1], texts[2])
+	if err == nil && !bytes.Equal(rest, texts[2]) {
+		winner.merged, winner.text, winner.Size = true, rest, int64(len(rest))
+	}
+	return err
 }

@@ -70,7 +70,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //  1. Each side's change of name or mode is kept. If both changed it, the later save's is.
 //  2. Texts merge if [merge.Files] can merge them.
 //  3. Otherwise one wins as [claim.beats] says, or else the later save, and the other is a loser. A loser that was
-//     typed may be hours of work, and a guest is shown no conflict copy, so their changes to other sentences are kept too.
+//     typed may be hours of work, and a guest is shown no conflict copy, so their changes to other paragraphs are kept too.
 //  4. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
@@ -256,12 +256,9 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 		joined.adopt(next)
 		return same, err
 	}
-	var texts [3][]byte
-	for i, d := range []*draft{base, joined, next} {
-		var err error
-		if texts[i], err = j.text(d); err != nil {
-			return false, unlessUnmergeable(err)
-		}
+	texts, err := j.texts(base, joined, next)
+	if err != nil {
+		return false, unlessUnmergeable(err)
 	}
 	text, clean, err := confined.Files(j.ctx, joined.Path, texts[0], texts[1], texts[2], partly)
 	if err != nil || !clean && !partly {
@@ -269,6 +266,17 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 	}
 	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
 	return clean, nil
+}
+
+func (j *joiner) texts(drafts ...*draft) (texts [][]byte, _ error) {
+	for _, d := range drafts {
+		text, err := j.text(d)
+		if err != nil {
+			return nil, err
+		}
+		texts = append(texts, text)
+	}
+	return texts, nil
 }
 
 var (

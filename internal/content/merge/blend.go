@@ -2,89 +2,80 @@ package merge
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"strings"
 )
 
-// blend takes the changes of one text, theirs, into another, ours, a whole sentence at a time. So a clash costs only its own sentence.
+// blend takes the changes of one text, theirs, into another, ours, a whole paragraph at a time. So a clash costs only its own paragraph.
 //
-//  1. A sentence that only one side cut or reworded is as that side has it, wherever either has moved it.
-//  2. One that both changed clashes. So do all the changes to a stretch in which it is unsure where a sentence ends, or whose a repeated one is.
-//  3. A sentence that they added follows the one that it follows in their text. It clashes if it may carry on a wording that we took out.
+//  1. A paragraph that only one side cut or reworded is as that side has it, wherever either has moved it.
+//  2. One that both changed clashes. So do all the changes to a stretch in which it is unsure where a paragraph ends, or whose a repeated one is.
+//  3. A passage that they added follows the paragraph that it follows in their text, after any of ours there. It is taken whole
+//     or clashes whole, which it does if it may carry on a wording that we took out.
 //
 // Where they clash, ours stay. With yield, theirs are taken, and nothing else differs.
 type blend struct {
 	base, ours, theirs *prose
 	yield              bool
-	// tied are the sentences of base in the stretches of rule 2, and tiedPlaces the places where additions are part of one.
+	// tied are the paragraphs that clash along with others, and tiedPlaces the places where additions are part of a stretch of rule 2.
 	tied, tiedPlaces map[int]bool
-	// dropped are the words of base that we no longer have.
+	// dropped are the words and the paragraphs of base that we no longer have.
 	dropped map[string]bool
 }
 
-func blended(base, ours, theirs string, yield bool) string {
-	b := blend{base: proseOf(base), ours: proseOf(ours), theirs: proseOf(theirs), yield: yield, dropped: map[string]bool{}}
+func newBlend(base, ours, theirs string) *blend {
+	b := &blend{base: proseOf(base), ours: proseOf(ours), theirs: proseOf(theirs), dropped: map[string]bool{}}
 	b.ours.trace(b.base, len(b.base.list))
 	b.theirs.trace(b.base, len(b.base.list)+len(b.ours.list))
-	b.matchNew()
-	if b.tie(); yield && len(b.tiedPlaces) > 0 {
-		return theirs // no mixture of two lists of records is safe
+	b.matchPassages()
+	b.tie()
+	for _, token := range append(distinctWords(base), b.base.texts()...) {
+		b.dropped[token] = true
 	}
-	for _, word := range distinctWords(base) {
-		b.dropped[word] = true
+	for _, token := range append(distinctWords(ours), b.ours.texts()...) {
+		delete(b.dropped, token)
 	}
-	for _, word := range distinctWords(ours) {
-		delete(b.dropped, word)
-	}
-	b.tieTheirs()
-	return b.write(b.arrange())
+	b.tiePassages()
+	return b
 }
 
-// matchNew makes one sentence of a new one that both sides have.
-func (b *blend) matchNew() {
-	inBase, inTheirs, inOurs, ours := count(b.base.texts()), count(b.theirs.texts()), count(b.ours.texts()), map[string]*sentence{}
-	for _, s := range b.ours.list {
-		ours[s.text] = s
-	}
-	for _, s := range b.theirs.list {
-		same := ours[s.text]
-		if inBase[s.text] > 0 || inTheirs[s.text] != 1 || inOurs[s.text] != 1 || same.id == s.id {
-			continue
-		} else if old := b.base.find(s.id); old != nil && inBase[old.text] > 1 {
-			continue // the same answer in two records
+// passages returns the runs of paragraphs that a side added, or wrote in the place of others that they are not like.
+func (b *blend) passages(side *prose) (runs [][]*paragraph) {
+	start := 0
+	for i, p := range side.list {
+		if !b.isAdded(p) && !p.unlike {
+			start = i + 1
+		} else if next := side.list[i+1:]; len(next) == 0 || !b.isAdded(next[0]) && !next[0].unlike {
+			runs = append(runs, side.list[start:i+1])
 		}
-		if other := b.theirs.find(same.id); other != nil {
-			other.id, b.theirs.place[s.id] = s.id, b.theirs.place[same.id]
-		}
-		s.id, s.moved = same.id, false
 	}
-	b.matchRepeated(slices.All(b.theirs.list), 1)
-	b.matchRepeated(slices.Backward(b.theirs.list), -1)
+	return runs
+}
+
+// matchPassages makes one of two passages at one place, if one is all of the other or its beginning.
+func (b *blend) matchPassages() {
+	ours := map[int][]*paragraph{}
+	for _, passage := range b.passages(b.ours) {
+		ours[b.ours.idBefore(passage[0])] = passage
+	}
+	for _, passage := range b.passages(b.theirs) {
+		same := ours[b.theirs.idBefore(passage[0])]
+		n := min(len(passage), len(same))
+		if slices.EqualFunc(passage[:n], same[:n], func(x, y *paragraph) bool {
+			return x.text == y.text && (x.id == y.id || b.isAdded(x) && b.isAdded(y))
+		}) {
+			for i := range n {
+				passage[i].id = same[i].id
+			}
+		}
+	}
 	b.theirs.index()
 }
 
-// matchRepeated matches the new sentences that repeat, by the new one that is next to them on both sides.
-func (b *blend) matchRepeated(theirs iter.Seq2[int, *sentence], step int) {
-	taken := map[int]bool{}
-	for _, s := range b.theirs.list {
-		taken[s.id] = true
-	}
-	for i, s := range theirs {
-		at, shared := b.ours.place[s.id]
-		if i, at = i+step, at+step; !shared || !b.isAdded(s) || min(i, at) < 0 || i >= len(b.theirs.list) || at >= len(b.ours.list) {
-			continue
-		}
-		if next, same := b.theirs.list[i], b.ours.list[at]; b.isAdded(next) && b.ours.find(next.id) == nil && !taken[same.id] && next.text == same.text {
-			next.id, taken[same.id] = same.id, true
-		}
-	}
-}
-
-// changed reports whether a side has cut or reworded a sentence of base.
+// changed reports whether a side has cut or reworded a paragraph of base.
 func (b *blend) changed(side *prose, id int) bool {
-	s := side.find(id)
-	return s == nil || s.text != b.base.list[id].text
+	p := side.find(id)
+	return p == nil || p.text != b.base.list[id].text
 }
 
 // tie finds the stretches of rule 2.
@@ -99,10 +90,9 @@ func (b *blend) tie() {
 	}
 	touched := func(id int) bool { return b.changed(b.ours, id) || b.changed(b.theirs, id) }
 	start, byUs, byThem := 0, false, false
-	for id, s := range b.base.list {
+	for id, p := range b.base.list {
 		byUs, byThem = byUs || b.changed(b.ours, id), byThem || b.changed(b.theirs, id)
-		if next := b.base.find(id + 1); next != nil &&
-			(mayRunOn(s.text, next.gap, next.text) || isWrapped(s.text, next.gap, next.text) && touched(id) && touched(id+1)) {
+		if next := b.base.find(id + 1); next != nil && mayRunOn(p.text, next.gap, next.text) && touched(id) && touched(id+1) {
 			continue
 		}
 		for part := start; byUs && byThem && id > start && part <= id; part++ {
@@ -112,22 +102,20 @@ func (b *blend) tie() {
 	}
 }
 
-// tieTheirs leaves out the whole of what may be one sentence of theirs, if a part of it clashes.
-func (b *blend) tieTheirs() {
-	start, refused := 0, false
-	for i, s := range b.theirs.list {
-		refused = refused || b.isAdded(s) && b.ours.find(s.id) == nil && !b.takesAddition(s) || !b.isAdded(s) && b.changed(b.theirs, s.id) && b.clashes(s.id)
-		if next := b.theirs.list[i+1:]; len(next) > 0 && mayRunOn(s.text, next[0].gap, next[0].text) {
-			continue
+// tiePassages leaves out the whole of a passage of theirs, if a part of it clashes.
+func (b *blend) tiePassages() {
+	for _, passage := range b.passages(b.theirs) {
+		if slices.ContainsFunc(passage, func(p *paragraph) bool {
+			return b.isAdded(p) && b.ours.find(p.id) == nil && !b.takesAddition(p) || !b.isAdded(p) && b.clashes(p.id)
+		}) {
+			for _, part := range passage {
+				b.tied[part.id] = true
+			}
 		}
-		for _, part := range b.theirs.list[start : i+1] {
-			b.tied[part.id] = b.tied[part.id] || refused && i > start
-		}
-		start, refused = i+1, false
 	}
 }
 
-// clashes reports whether rule 2 applies to a sentence of base.
+// clashes reports whether rule 2 applies to a paragraph of base.
 func (b *blend) clashes(id int) bool {
 	ours, theirs := b.ours.find(id), b.theirs.find(id)
 	switch {
@@ -136,39 +124,39 @@ func (b *blend) clashes(id int) bool {
 	case b.tied[id], b.changed(b.ours, id) && b.changed(b.theirs, id):
 		return true
 	}
-	return theirs != nil && b.changed(b.theirs, id) && b.absorbs(theirs)
+	return theirs != nil && b.changed(b.theirs, id) && (b.absorbs(theirs) || theirs.unlike && ours.moved)
 }
 
-// absorbs reports whether their rewording has taken in words from a sentence next to it that they no longer have:
-// words that we dropped, or any if that sentence stays in a wording of ours.
-func (b *blend) absorbs(s *sentence) bool {
-	own := distinctWords(b.base.list[s.id].text)
-	return slices.ContainsFunc([]int{s.id - 1, s.id + 1}, func(id int) bool {
+// absorbs reports whether their rewording has taken in words that we dropped elsewhere, or any from a
+// paragraph next to it that they no longer have and that stays in a wording of ours.
+func (b *blend) absorbs(p *paragraph) bool {
+	own := count(distinctWords(b.base.list[p.id].text))
+	added := slices.DeleteFunc(distinctWords(p.text), func(word string) bool { return own[word] > 0 })
+	return slices.ContainsFunc(added, func(word string) bool { return b.dropped[word] }) || slices.ContainsFunc([]int{p.id - 1, p.id + 1}, func(id int) bool {
 		other := b.base.find(id)
-		stays := other != nil && b.ours.find(id) != nil && b.changed(b.ours, id)
-		return other != nil && b.theirs.find(id) == nil && slices.ContainsFunc(distinctWords(s.text), func(word string) bool {
-			return (stays || b.dropped[word]) && !slices.Contains(own, word) && slices.Contains(distinctWords(other.text), word)
-		})
+		if other == nil || b.theirs.find(id) != nil || b.ours.find(id) == nil || !b.changed(b.ours, id) {
+			return false
+		}
+		there := count(distinctWords(other.text))
+		return slices.ContainsFunc(added, func(word string) bool { return there[word] > 0 })
 	})
 }
 
-func (b *blend) isAdded(s *sentence) bool { return s.id >= len(b.base.list) }
+func (b *blend) isAdded(p *paragraph) bool { return p.id >= len(b.base.list) }
 
 // takesAddition applies rule 3.
-func (b *blend) takesAddition(s *sentence) bool {
-	if b.tied[s.id] || b.tiedPlaces[s.at] || slices.ContainsFunc(distinctWords(s.text), func(word string) bool { return b.dropped[word] }) {
-		return false
+func (b *blend) takesAddition(p *paragraph) bool {
+	for _, near := range b.base.list[max(p.at-1, 0):min(p.at+2, len(b.base.list))] {
+		if b.clashes(near.id) && b.changed(b.theirs, near.id) && strings.Contains(near.text, p.text) { // They split that paragraph.
+			return false
+		}
 	}
-	if i := slices.IndexFunc(b.base.list, func(old *sentence) bool { return old.text == s.text }); i >= 0 && !slices.Contains(b.ours.texts(), s.text) {
-		return false
-	}
-	kin := slices.DeleteFunc(slices.Clone(b.theirs.paragraphOf(s)), b.isAdded)
-	return len(kin) == 0 || slices.ContainsFunc(kin, func(other *sentence) bool { return b.ours.find(other.id) != nil }) &&
-		!slices.ContainsFunc(kin, func(other *sentence) bool { return other.id >= s.at-1 && other.id <= s.at+1 && b.clashes(other.id) })
+	return !b.tied[p.id] && !b.tiedPlaces[p.at] && !b.dropped[p.text] &&
+		!slices.ContainsFunc(distinctWords(p.text), func(word string) bool { return b.dropped[word] })
 }
 
-// wording returns the sentence that stands for an id in the result, or nil.
-func (b *blend) wording(id int) *sentence {
+// wording returns the paragraph that stands for an id in the result, or nil.
+func (b *blend) wording(id int) *paragraph {
 	ours, theirs := b.ours.find(id), b.theirs.find(id)
 	switch added := id >= len(b.base.list); {
 	case added && ours != nil:
@@ -183,57 +171,51 @@ func (b *blend) wording(id int) *sentence {
 	return ours
 }
 
-// takesMove reports whether a sentence that we have goes to the place that they gave it. One that clashes does so only along with its paragraph.
+// takesMove reports whether a paragraph that we have goes to the place that they gave it.
 func (b *blend) takesMove(id int) bool {
-	theirs := b.theirs.find(id)
-	if theirs == nil || !theirs.moved || b.ours.find(id).moved || b.tied[id] || b.tiedPlaces[theirs.at] {
-		return false
-	}
-	return !b.clashes(id) || slices.ContainsFunc(b.theirs.paragraphOf(theirs), func(other *sentence) bool {
-		return other.moved && !b.clashes(other.id)
-	})
+	ours, theirs := b.ours.find(id), b.theirs.find(id)
+	return theirs != nil && theirs.moved && !ours.moved && !ours.unlike && !b.tied[id] && !b.tiedPlaces[theirs.at] && !b.clashes(id)
 }
 
-// arrange returns the ids of the result in order: ours, with each of theirs beside its neighbour.
+// arrange returns the ids of the result in order: ours, with each of theirs after its neighbour.
 func (b *blend) arrange() (order []int) {
-	const top = -1
-	stays := map[int]bool{}
-	for _, s := range b.ours.list {
-		stays[s.id] = !b.takesMove(s.id)
+	stays, inside := map[int]bool{}, map[int]bool{}
+	for _, p := range b.ours.list {
+		stays[p.id] = !b.takesMove(p.id)
 	}
-	// before and after have what joins one of our sentences in its paragraph, and below the paragraphs that follow.
-	before, after, below := map[int][]int{}, map[int][]int{}, map[int][]int{}
-	last := top
-	for _, s := range b.theirs.list {
-		if stays[s.id] {
-			last = s.id
-			continue
+	for _, passage := range b.passages(b.ours) {
+		for _, p := range passage[1:] {
+			inside[p.id] = true
 		}
-		paragraph := b.theirs.paragraphOf(s)
-		switch first := slices.IndexFunc(paragraph, func(other *sentence) bool { return stays[other.id] }); {
-		case first < 0:
-			below[last] = append(below[last], s.id)
-		case last != top && b.theirs.find(last).paragraph == s.paragraph:
-			after[last] = append(after[last], s.id)
-		default:
-			before[paragraph[first].id] = append(before[paragraph[first].id], s.id)
+	}
+	below, last := map[int][]int{}, top
+	for _, p := range b.theirs.list {
+		if stays[p.id] {
+			last = p.id
+		} else {
+			below[last] = append(below[last], p.id)
 		}
 	}
 	waiting := below[top]
-	for i, s := range b.ours.list {
-		if b.theirs.find(s.id) != nil && (i == 0 || b.ours.list[i-1].paragraph != s.paragraph || b.theirs.find(b.ours.list[i-1].id) != nil) {
+	for _, p := range b.ours.list {
+		theirs := b.theirs.find(p.id)
+		if theirs != nil && !inside[p.id] {
 			order, waiting = append(order, waiting...), nil // after what we added there
 		}
-		if stays[s.id] {
-			order = append(order, slices.Concat(before[s.id], []int{s.id}, after[s.id])...)
-			waiting = append(waiting, below[s.id]...)
+		if stays[p.id] {
+			order, waiting = append(order, p.id), append(waiting, below[p.id]...)
+		}
+		if stays[p.id] && theirs != nil && theirs.unlike && b.wording(p.id) == theirs { // The rest of their passage follows at once.
+			order, waiting = append(order, waiting...), nil
 		}
 	}
 	return slices.DeleteFunc(append(order, waiting...), func(id int) bool { return b.wording(id) == nil })
 }
 
-func (b *blend) write(order []int) string {
+// text returns the result.
+func (b *blend) text() string {
 	var text strings.Builder
+	order := b.arrange()
 	for i, id := range order {
 		if i > 0 {
 			text.WriteString(b.gap(order[i-1], id))
@@ -245,7 +227,7 @@ func (b *blend) write(order []int) string {
 	return text.String() + b.ours.end
 }
 
-// gap returns the space between two sentences of the result.
+// gap returns the space between two paragraphs of the result.
 func (b *blend) gap(first, second int) string {
 	old, inBase := b.base.gapBetween(first, second)
 	ours, inOurs := b.ours.gapBetween(first, second)
@@ -258,44 +240,21 @@ func (b *blend) gap(first, second int) string {
 	case inTheirs:
 		return theirs
 	}
-	together := b.shareParagraph(b.ours, b.theirs, first, second) || b.shareParagraph(b.theirs, b.ours, first, second)
+	var near []string
 	for _, side := range []*prose{b.ours, b.theirs} {
-		for _, near := range []struct{ id, offset int }{{second, 0}, {first, 1}} {
-			if i, found := side.place[near.id]; found && i+near.offset > 0 && i+near.offset < len(side.list) {
-				if gap := side.list[i+near.offset].gap; strings.Contains(gap, "\n") != together {
-					return gap
-				}
-			}
+		if i := side.place[second]; i > 0 {
+			near = append(near, side.list[i].gap)
+		}
+		if i, found := side.place[first]; found && i+1 < len(side.list) {
+			near = append(near, side.list[i+1].gap)
 		}
 	}
-	if together {
-		return " "
+	byLines := func(x, y string) int { return strings.Count(x, "\n") - strings.Count(y, "\n") }
+	switch {
+	case len(near) == 0:
+		return cmp.Or(b.ours.firstGap(), b.theirs.firstGap(), "\n")
+	case begins(listItem, b.wording(first).text) && begins(listItem, b.wording(second).text):
+		return slices.MinFunc(near, byLines)
 	}
-	return cmp.Or(b.ours.paragraphGap(), b.theirs.paragraphGap(), "\n")
-}
-
-// shareParagraph reports whether side has two sentences in one paragraph, or for one that it lacks, any that other has beside that.
-func (b *blend) shareParagraph(side, other *prose, first, second int) bool {
-	paragraph := func(id int) int {
-		if s := side.find(id); s != nil {
-			return s.paragraph
-		}
-		for _, beside := range other.paragraphOf(other.find(id)) {
-			if s := side.find(beside.id); s != nil {
-				return s.paragraph
-			}
-		}
-		return -1 - id
-	}
-	return paragraph(first) == paragraph(second) && isStopped(b.wording(first).text)
-}
-
-// paragraphGap returns the space between the first two paragraphs, if there are two.
-func (p *prose) paragraphGap() string {
-	if len(p.list) > 0 {
-		if n := len(p.paragraphOf(p.list[0])); n < len(p.list) {
-			return p.list[n].gap
-		}
-	}
-	return ""
+	return slices.MaxFunc(near, byLines)
 }

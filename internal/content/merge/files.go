@@ -16,8 +16,8 @@ import (
 // base. It reports false, with no text, unless all of these hold:
 //
 //  1. All three are text, in a format that can be edited piece by piece.
-//  2. No sentence, and outside prose no line, was changed by both in different ways.
-//     It is sure where each of those sentences ends, and which of several like lines each change is to.
+//  2. No paragraph, and outside prose no line, was changed by both in different ways.
+//     It is sure where each of those paragraphs ends, and which of several like lines each change is to.
 //  3. Nothing that one side cut would come back through the other side's changes.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
 func Files(name string, base, a, b []byte) (text []byte, clean bool) {
@@ -46,12 +46,12 @@ func files(name string, base, a, b []byte, favourA bool) (text []byte, clean boo
 	ext := extension(name)
 	var merged string
 	if isProse(name) && favourA {
-		merged, clean = blended(string(base), string(a), string(b), false), true
+		merged, clean = newBlend(string(base), string(a), string(b)).text(), true
 	} else if isProse(name) { // 2 and 3
-		merged, clean = bySentences(string(base), string(a), string(b))
+		merged, clean = byParagraphs(string(base), string(a), string(b))
 	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
 		// Any other file may hold prose that is wrapped over several lines.
-		_, clean = bySentences(string(base), string(a), string(b))
+		_, clean = byParagraphs(string(base), string(a), string(b))
 	}
 	text = []byte(merged)
 	if !clean || !sameEncoding(base, a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
@@ -85,22 +85,17 @@ func byLines(base, a, b string) (string, bool) {
 	})
 }
 
-// bySentences merges whole sentences, and never makes one that neither side has.
-func bySentences(base, a, b string) (string, bool) {
-	old, ofA, ofB := sentences(base), sentences(a), sentences(b)
-	merged, clean := weave(old, withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA), func(first, second change) bool {
-		if first.isInsertion() || second.isInsertion() {
-			return first.isInsertion() && second.isInsertion()
-		}
-		// Two lines with no stop between them may be one sentence.
-		last := old[first.end-1]
-		return !isGap(last) && strings.HasSuffix(last, "\n")
-	})
-	if !clean {
+// byParagraphs merges whole paragraphs, and never makes one that neither side has.
+func byParagraphs(base, a, b string) (string, bool) {
+	old, ofA, ofB := paragraphs(base), paragraphs(a), paragraphs(b)
+	fromA, fromB := withoutCutMoves(old, ofA, ofB), withoutCutMoves(old, ofB, ofA)
+	merged, clean := weave(old, fromA, fromB, func(first, second change) bool { return first.isInsertion() && second.isInsertion() })
+	if !clean || changesNeighbours(old, bothChanges(old, fromA, fromB)) {
 		return "", false
 	}
-	written := count(slices.Concat(wholeSentences(a), wholeSentences(b)))
-	return merged, !slices.ContainsFunc(wholeSentences(merged), func(sentence string) bool {
-		return !isGap(sentence) && written[strings.TrimSpace(sentence)] == 0
+	inA, inB, cutByA, cutByB := count(ofA), count(ofB), cutPhrases(base, a), cutPhrases(base, b)
+	return merged, !slices.ContainsFunc(paragraphs(merged), func(paragraph string) bool {
+		key := strings.TrimSpace(paragraph)
+		return key != "" && (inA[key] == 0 && (inB[key] == 0 || cutByA.anyIn(key)) || inB[key] == 0 && cutByB.anyIn(key))
 	})
 }

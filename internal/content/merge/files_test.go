@@ -60,6 +60,9 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 		{"Smith told the govern. Office and a depart. Head that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Smith told the publ. She Magazine that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Smith told the ret. His Honour Judge Lund that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the secret. General that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith told the secret.\nGeneral that he was innocent.", "Smith", "Jones", "innocent", "guilty"},
+		{"Smith\ntold the mag.\nIn Touch that he\nwas innocent.", "Smith", "Jones", "innocent", "guilty"},
 		{"Schmidt nannte den stellv. Minister unschuldig.", "Schmidt", "Meier", "unschuldig", "schuldig"},
 		{"Ruiz vive en la avda. Diagonal desde ayer.", "Ruiz", "Gil", "ayer", "mayo"},
 		{"They paid est. $40 million to three firms, incl. Acme, last year.", "paid", "owed", "last", "this"},
@@ -85,18 +88,17 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 	}
 }
 
-func TestEditsToSeparateSentencesMerge(t *testing.T) {
+func TestEditsToSeparateParagraphsMerge(t *testing.T) {
 	check(t,
-		example{"a.md", "The port was sold. Workers struck.\n", "The port was leased. Workers struck.\n", "The port was sold. Nobody struck.\n", "The port was leased. Nobody struck.\n"},
-		example{"a.md", "It left the dock. Police came.", "It hit the dock. Police came.", "It left the dock. Police left.", "It hit the dock. Police left."},
-		example{"a.md", "He denied it. Police came.", "She denied it. Police came.", "He denied it. Police left.", "She denied it. Police left."},
-		example{"a.md", "He met investors. Police came.", "She met investors. Police came.", "He met investors. Police left.", "She met investors. Police left."},
-		example{"a.md", "He met a man. The police came.", "She met a man. The police came.", "He met a man. The police left.", "She met a man. The police left."},
-		example{"a.md", "Der Zug kam. Die Leute gingen.", "Der Bus kam. Die Leute gingen.", "Der Zug kam. Die Leute blieben.", "Der Bus kam. Die Leute blieben."},
-		example{"a.md", "港口关闭。工人罢工。", "港口开放。工人罢工。", "港口关闭。工人复工。", "港口开放。工人复工。"},
+		example{"a.md", "The port was sold.\n\nWorkers struck.\n", "The port was leased.\n\nWorkers struck.\n", "The port was sold.\n\nNobody struck.\n", "The port was leased.\n\nNobody struck.\n"},
+		example{"a.md", "It left the dock.\n\nPolice came.", "It hit the dock.\n\nPolice came.", "It left the dock.\n\nPolice left.", "It hit the dock.\n\nPolice left."},
+		example{"a.md", "He denied it.\n\nPolice came.", "She denied it.\n\nPolice came.", "He denied it.\n\nPolice left.", "She denied it.\n\nPolice left."},
+		example{"a.md", "He met investors.\n\nPolice came.", "She met investors.\n\nPolice came.", "He met investors.\n\nPolice left.", "She met investors.\n\nPolice left."},
+		example{"a.md", "He met a man.\n\nThe police came.", "She met a man.\n\nThe police came.", "He met a man.\n\nThe police left.", "She met a man.\n\nThe police left."},
+		example{"a.md", "Der Zug kam.\n\nDie Leute gingen.", "Der Bus kam.\n\nDie Leute gingen.", "Der Zug kam.\n\nDie Leute blieben.", "Der Bus kam.\n\nDie Leute blieben."},
+		example{"a.md", "港口关闭。\n\n工人罢工。", "港口开放。\n\n工人罢工。", "港口关闭。\n\n工人复工。", "港口开放。\n\n工人复工。"},
 		example{"a.md", "It rained.\n", "It snowed.\n", "It rained.\n\nShips waited.\n", "It snowed.\n\nShips waited.\n"},
-		example{"a.md", "It rained.\n", "It snowed.\n", "It rained. Ships waited.\n", "It snowed. Ships waited.\n"},
-		example{"a.md", "It rained. Ships waited.\n", "Ships waited.\n", "It rained. Ships left.\n", "Ships left.\n"},
+		example{"a.md", "It rained.\n\nShips waited.\n", "Ships waited.\n", "It rained.\n\nShips left.\n", "Ships left.\n"},
 		example{"a.md", "# Port\nIt rained.\n", "# Harbour\nIt rained.\n", "# Port\nIt snowed.\n", "# Harbour\nIt snowed.\n"},
 		example{"a.md", "- milk\n- eggs\n", "- cream\n- eggs\n", "- milk\n- bread\n", "- cream\n- bread\n"},
 		example{"a.txt", "one\ntwo\nthree\n", "1\ntwo\nthree\n", "one\ntwo\n3\n", "1\ntwo\n3\n"},
@@ -114,9 +116,14 @@ func TestWhatIsCutDoesNotComeBackThroughAMove(t *testing.T) {
 	for _, gap := range []string{"\n\n", " ", "\n"} {
 		text := func(parts ...string) string { return strings.Join(parts, gap) + "\n" }
 		base, cut := text(one, secret, two, three, "Prices rose."), text(one, two, three, "Prices rose.")
+		moved, movedAndEdited := cut, text(one, two, three, "Prices fell.")
+		if gap == " " { // It is all one paragraph.
+			moved, movedAndEdited = conflict, conflict
+		}
 		check(t,
-			example{"a.md", base, cut, text(one, two, three, "Prices rose.", secret), cut},
-			example{"a.md", base, cut, text(one, two, three, secret, "Prices fell."), text(one, two, three, "Prices fell.")},
+			example{"a.md", base, cut, text(one, two, three, "Prices rose.", secret), moved},
+			example{"a.md", base, cut, text(one, two, three, secret, "Prices fell."), movedAndEdited},
+			example{"a.md", base, cut, text(one, secret, two, three, "Prices rose. "+secret), conflict},
 			example{"a.md", base, cut, text(one, two, three, "Prices rose.", "Our main source is the town clerk."), conflict},
 			example{"a.md", base, cut, text(one, secret, two, three, "Prices rose.", secret), conflict},
 			example{"a.md", base, text(one, "Our source is a resident.", two, three, "Prices rose."), text(one, two, three, "Prices rose.", secret), conflict},
@@ -223,11 +230,11 @@ func FuzzFiles(f *testing.F) {
 		for _, name := range []string{"a.md", "a.csv", "a.yaml", "a.toml", "a.c"} {
 			merged(t, name, base, a, b)
 		}
-		Choices("a.md", []byte(base), []byte(a), Favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b))
-		if rest := Without("a.md", []byte(base), []byte(a), []byte(b)); len(rest) > len(b) {
+		Choices("a.md", []byte(base), []byte(a), Favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b), []byte(base))
+		if rest := Without("a.md", []byte(base), []byte(a), []byte(b)); len(bytes.ReplaceAll(rest, []byte(Blank), nil)) > len(b) {
 			t.Fatalf("%q is left of %q", rest, b)
 		}
-		if got := join(wholeSentences(a)); got != a {
+		if got := join(paragraphs(a)); got != a {
 			t.Fatalf("the sentences give %q, want %q", got, a)
 		}
 		got := base
@@ -241,10 +248,10 @@ func FuzzFiles(f *testing.F) {
 }
 
 func TestFavouringKeepsWhatConflictsWithNothing(t *testing.T) {
-	const base, winner = "It rained. Ships waited. Prices rose.", "It snowed. Ships waited. Prices rose."
+	const base, winner = "It rained.\n\nShips waited.\n\nPrices rose.", "It snowed.\n\nShips waited.\n\nPrices rose."
 	for other, want := range map[string]string{
-		"It froze. Ships waited. Prices fell.":        "It snowed. Ships waited. Prices fell.",
-		"Ships waited. Prices rose. Later it rained.": winner,
+		"It froze.\n\nShips waited.\n\nPrices fell.":        "It snowed.\n\nShips waited.\n\nPrices fell.",
+		"Ships waited.\n\nPrices rose.\n\nLater it rained.": winner,
 	} {
 		if got := Favouring("a.md", []byte(base), []byte(winner), []byte(other)); string(got) != want {
 			t.Errorf("with %q: got %q, want %q", other, got, want)
@@ -257,7 +264,7 @@ func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 		"at the end":             {"It rained.|End.", "It snowed.|End.|Ann wrote.", "It froze.|End.|Bob wrote.|And more", "It snowed.|End.|Ann wrote.|Bob wrote.|And more"},
 		"after the clash":        {"It rained.", "It snowed.|Ann wrote.", "It froze.|Bob wrote.", "It snowed.|Ann wrote.|Bob wrote."},
 		"at the start":           {"It rained.", "It snowed.", "Bob wrote.|It froze.", "Bob wrote.|It snowed."},
-		"between two changes":    {"It rained.|Ships waited.", "It snowed.|Ships waited.", "It froze.|Bob wrote.|Ships left.", "It snowed.|Bob wrote.|Ships left."},
+		"between two changes":    {"It rained.|- Ships waited.", "It snowed.|- Ships waited.", "It froze.|Bob wrote.|- Ships left.", "It snowed.|Bob wrote.|- Ships left."},
 		"on the same subject":    {"The mayor was cleared.|End.", "The mayor was fined.|End.", "The mayor was jailed.|End.|The mayor declined.", "The mayor was fined.|End.|The mayor declined."},
 		"one that both have":     {"It rained.", "It snowed.|Both wrote.", "It froze.|Both wrote.|Bob wrote.", "It snowed.|Both wrote.|Bob wrote."},
 		"no whole rewording":     {"Guilty.|End.", "Cleared.|End.", "Acquitted.|End.", "Cleared.|End."},
@@ -271,16 +278,10 @@ func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 				t.Errorf("%s: got %q, want %q", name, got, text(c.want))
 			}
 			// Only the clash is left to choose about.
-			if choices := Choices("a.md", text(c.base), text(c.winner), got, text(c.other)); len(choices) != 1 || strings.Contains(choices[0].Text, "wrote") {
+			if choices := Choices("a.md", text(c.base), text(c.winner), got, text(c.other), got); len(choices) != 1 || strings.Contains(choices[0].Text, "wrote") {
 				t.Errorf("%s: %+v stand against %q", name, choices, got)
 			}
 		}
-	}
-}
-
-func TestTheListOfWholeWordsCanBeSearched(t *testing.T) {
-	if !slices.IsSorted(wholeWords()) || !isWhole("dock") || isWhole("dep") {
-		t.Error("words.txt is not a sorted list of whole words")
 	}
 }
 
@@ -300,20 +301,20 @@ func TestSectionsThatShareALineAreNotShuffledIntoOne(t *testing.T) {
 	}
 }
 
-func TestWithoutDropsTheWholeSentencesThatKeepACutWord(t *testing.T) {
+func TestWithoutBlanksWhatWasCut(t *testing.T) {
 	for _, c := range []struct{ name, base, cutter, text, want string }{ // With no text, it is the base.
-		{"a.md", "Robin told us.\n\nIt was sold.\n", "A clerk told us.\n\nIt was sold.\n", "", "It was sold.\n"},
-		{"a.md", "It was sold. She told Robin so. They left.\n", "It was sold. She told us so. They left.\n", "", "It was sold. They left.\n"},
-		{"a.md", "It was sold. She told Robin so.\n\nThey left.\n", "It was sold.\n\nThey left. More.\n", "", "It was sold.\n\nThey left.\n"},
-		{"a.md", "It was sold.\n\nRobin told us.\n\nThey left.\n", "It was sold.\n\nNew words.\n\nThey left.\n", "", "It was sold.\n\nThey left.\n"},
-		{"a.md", "It was sold. She told\nRobin so. They left.\n", "It was sold. She told\nus so. They left.\n", "", "It was sold. They left.\n"},
-		{"a.md", "Robin told the Calif.\nSenate so. They left.\n", "She told the Calif.\nSenate so. They left.\n", "", "They left.\n"},
-		{"a.md", "Robin told us today.\n\nRobin is mayor.\n", "She told us today.\n\nRobin is mayor.\n", "Robin told us later.\n\nRobin is the mayor.\n", "Robin is the mayor.\n"},
-		{"a.md", "We heard it today from Robin.\n\nRobin is mayor.\n", "We heard it today.\n\nRobin is mayor.\n", "We heard it later. It was Robin.\n\nRobin is mayor.\n", "We heard it later.\n\nRobin is mayor.\n"},
-		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nThank Robin.\n", "He told us.\n\nOne.\n\nTwo.\n"},
+		{"a.md", "Robin told us.\n\nIt was sold.\n", "A clerk told us.\n\nIt was sold.\n", "", "[...] told us.\n\nIt was sold.\n"},
+		{"a.md", "It was sold. She told Robin so. They left.\n", "It was sold. She told us so. They left.\n", "", "It was sold. She told [...] so. They left.\n"},
+		{"a.md", "It was sold. She told Robin so.\n\nThey left.\n", "It was sold.\n\nThey left. More.\n", "", "It was sold. [...].\n\nThey left.\n"},
+		{"a.md", "It was sold.\n\nRobin told us.\n\nThey left.\n", "It was sold.\n\nNew words.\n\nThey left.\n", "", "It was sold.\n\n[...].\n\nThey left.\n"},
+		{"a.md", "It was sold. She told\nRobin so. They left.\n", "It was sold. She told\nus so. They left.\n", "", "It was sold. She told\n[...] so. They left.\n"},
+		{"a.md", "Robin told the Calif.\nSenate so. They left.\n", "She told the Calif.\nSenate so. They left.\n", "", "[...] told the Calif.\nSenate so. They left.\n"},
+		{"a.md", "Robin told us today.\n\nRobin is mayor.\n", "She told us today.\n\nRobin is mayor.\n", "Robin told us later.\n\nRobin is the mayor.\n", "[...] told us later.\n\nRobin is the mayor.\n"},
+		{"a.md", "We heard it today from Robin.\n\nRobin is mayor.\n", "We heard it today.\n\nRobin is mayor.\n", "We heard it later. It was Robin.\n\nRobin is mayor.\n", "We heard it later. It was [...].\n\nRobin is mayor.\n"},
+		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nSo Robin told them.\n", "He told us.\n\nOne.\n\nTwo.\n\nSo [...] told them.\n"},
 		{"a.md", "It was sold.\n", "It was sold to Robin.\n", "It was sold today.\n", "It was sold today.\n"},
-		{"a.md", "One.\n\nFrom Robin.\n\nTwo.\n\nFrom Robin.\n", "One.\n\nTwo.\n\nFrom Robin.\nNew.\n", "", "One.\n\nTwo.\n\nFrom Robin.\n"},
-		{"a.md", "Robin told us.\n", "She told us.\n", "", ""},
+		{"a.md", "One.\n\nFrom Robin.\n\nTwo.\n\nFrom Robin.\n", "One.\n\nTwo.\n\nFrom Robin.\nNew.\n", "", "One.\n\n[...].\n\nTwo.\n\nFrom Robin.\n"},
+		{"a.md", "Robin told us.\n", "She told us.\n", "", "[...] told us.\n"},
 		{"a.json", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", "", "[\n1,\n2\n]\n"},
 		{"notes", "[\n1,\n2\n]\n", "[\n1,\n3\n]\n", "", "[\n1,\n2\n]\n"},
 	} {

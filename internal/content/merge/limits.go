@@ -7,11 +7,7 @@ const (
 	maxSettings = 256 << 10
 	// maxIndent is how far into a line the start of a block is looked for.
 	maxIndent = 64
-	// maxAbbreviationBytes is more than any word that could be an abbreviation.
-	maxAbbreviationBytes = 32
-	// Whole words are listed up to maxListed letters. One of under minWhole is too often short for another, as "man." is.
-	maxListed, minWhole = 7, 4
-	// maxSharers is how many new sentences may have a word that is still to tell which of them rewords an old one.
+	// maxSharers is how many new paragraphs may have a word that is still to tell which of them rewords an old one.
 	maxSharers = 64
 	// maxAnchorDepth bounds how often a gap between anchors is searched for more.
 	maxAnchorDepth = 16

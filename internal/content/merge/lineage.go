@@ -8,37 +8,35 @@ import (
 	"unicode"
 )
 
-// sentence is one sentence of a text, or all on one line that may be one, and where it comes from.
-type sentence struct {
+// paragraph is one paragraph of a text, and where it comes from.
+type paragraph struct {
 	// gap is the space before it.
 	gap, text string
-	paragraph int
-	// id is its number in the base, if it is that sentence or a rewording of it. An added one has a higher number.
+	// id is its number in the base, if it is that paragraph or a rewording of it. An added one has a higher number.
 	id int
 	// at is the place in the base where it stands, and moved is set if it comes from another.
 	at    int
 	moved bool
+	// unlike is set if little but its place makes it a rewording.
+	unlike bool
 }
 
-// prose is a text as sentences, and the space after the last.
+// prose is a text as paragraphs, and the space after the last.
 type prose struct {
-	list []*sentence
+	list []*paragraph
 	end  string
-	// place has the position of each sentence, by its id.
+	// place has the position of each paragraph, by its id.
 	place map[int]int
 }
 
 func proseOf(text string) *prose {
-	p, paragraph := new(prose), 0
-	for _, token := range runsOf(text, false) {
+	p := new(prose)
+	for _, token := range paragraphs(text) {
 		if isGap(token) {
 			p.end += token
 			continue
 		}
-		if strings.Contains(p.end, "\n") {
-			paragraph++
-		}
-		s := &sentence{gap: p.end, text: strings.TrimRightFunc(token, unicode.IsSpace), paragraph: paragraph, id: len(p.list), at: len(p.list)}
+		s := &paragraph{gap: p.end, text: strings.TrimRightFunc(token, unicode.IsSpace), id: len(p.list), at: len(p.list)}
 		p.list, p.end = append(p.list, s), token[len(s.text):]
 	}
 	p.index()
@@ -52,8 +50,8 @@ func (p *prose) index() {
 	}
 }
 
-// find returns nil if the text lacks a sentence.
-func (p *prose) find(id int) *sentence {
+// find returns nil if the text lacks a paragraph.
+func (p *prose) find(id int) *paragraph {
 	if i, found := p.place[id]; found {
 		return p.list[i]
 	}
@@ -68,7 +66,7 @@ func (p *prose) texts() []string {
 	return texts
 }
 
-// gapBetween returns the space between two sentences, if one follows the other.
+// gapBetween returns the space between two paragraphs, if one follows the other.
 func (p *prose) gapBetween(first, second int) (string, bool) {
 	if i := p.place[second]; i > 0 && p.list[i-1].id == first {
 		return p.list[i].gap, true
@@ -76,19 +74,29 @@ func (p *prose) gapBetween(first, second int) (string, bool) {
 	return "", false
 }
 
-// paragraphOf returns the sentences of the paragraph that has one.
-func (p *prose) paragraphOf(s *sentence) []*sentence {
-	byNumber := func(s *sentence, number int) int { return s.paragraph - number }
-	from, _ := slices.BinarySearchFunc(p.list, s.paragraph, byNumber)
-	to, _ := slices.BinarySearchFunc(p.list, s.paragraph+1, byNumber)
-	return p.list[from:to]
+// top stands for the id of what is before the first paragraph.
+const top = -1
+
+func (p *prose) idBefore(s *paragraph) int {
+	if i := p.place[s.id]; i > 0 {
+		return p.list[i-1].id
+	}
+	return top
 }
 
-// trace finds out which sentence of base each one is, and numbers the added ones from firstNew.
-// A new sentence is a rewording of one that has gone if they have half of their words in common, or if it stands in its place.
+// firstGap returns the space between the first two paragraphs, if there are two.
+func (p *prose) firstGap() string {
+	if len(p.list) < 2 {
+		return ""
+	}
+	return p.list[1].gap
+}
+
+// trace finds out which paragraph of base each one is, and numbers the added ones from firstNew.
+// A new paragraph is a rewording of one that has gone if they have half of their words in common, or if it stands in its place.
 func (p *prose) trace(base *prose, firstNew int) {
-	// gone and came give the number of the change that took out a sentence of base, or put in one of p.
-	gone, came := map[int]int{}, map[*sentence]int{}
+	// gone and came give the number of the change that took out a paragraph of base, or put in one of p.
+	gone, came := map[int]int{}, map[*paragraph]int{}
 	found, from, rest := changes(base.texts(), p.texts()), 0, p.list
 	for number, c := range append(found, change{start: len(base.list), end: len(base.list)}) {
 		for ; from < c.start; from, rest = from+1, rest[1:] {
@@ -102,22 +110,22 @@ func (p *prose) trace(base *prose, firstNew int) {
 			firstNew, rest = firstNew+1, rest[1:]
 		}
 	}
-	pair := func(old int, s *sentence) {
+	pair := func(old int, s *paragraph, share float64) {
 		_, isGone := gone[old]
 		if _, isNew := came[s]; isGone && isNew {
-			s.id = old
+			s.id, s.unlike = old, share < 0.5
 			delete(gone, old)
 			delete(came, s)
 		}
 	}
 	for _, like := range p.likenesses(base, gone, came) {
-		pair(like.old, like.now)
+		pair(like.old, like.now, like.share)
 	}
 	next := map[int]int{}
 	for _, s := range p.list {
 		if number, isNew := came[s]; isNew {
 			for c := found[number]; c.start+next[number] < c.end && s.id >= len(base.list); next[number]++ {
-				pair(c.start+next[number], s)
+				pair(c.start+next[number], s, 0)
 			}
 		}
 	}
@@ -125,16 +133,16 @@ func (p *prose) trace(base *prose, firstNew int) {
 	p.markMoves(len(base.list))
 }
 
-// likeness is the share of their words that a sentence which has gone and a new one have in common.
+// likeness is the share of their words that a paragraph which has gone and a new one have in common.
 type likeness struct {
 	old   int
-	now   *sentence
+	now   *paragraph
 	share float64
 	// inPlace is set if one change took out the first and put in the second.
 	inPlace bool
 }
 
-// identical is the share of a sentence that has only moved.
+// identical is the share of a paragraph that has only moved.
 const identical = 3
 
 // score puts a fair likeness in the same place before a better one elsewhere.
@@ -146,8 +154,8 @@ func (l likeness) score() float64 {
 }
 
 // likenesses returns the pairs that may be rewordings, the likeliest first.
-func (p *prose) likenesses(base *prose, gone map[int]int, came map[*sentence]int) (found []likeness) {
-	byText, byWord, sizes := map[string][]*sentence{}, map[string][]*sentence{}, map[*sentence]int{}
+func (p *prose) likenesses(base *prose, gone map[int]int, came map[*paragraph]int) (found []likeness) {
+	byText, byWord, sizes := map[string][]*paragraph{}, map[string][]*paragraph{}, map[*paragraph]int{}
 	for _, s := range p.list {
 		if _, isNew := came[s]; isNew {
 			byText[s.text] = append(byText[s.text], s)
@@ -157,7 +165,7 @@ func (p *prose) likenesses(base *prose, gone map[int]int, came map[*sentence]int
 		}
 	}
 	for old, number := range gone {
-		list, shared := distinctWords(base.list[old].text), map[*sentence]int{}
+		list, shared := distinctWords(base.list[old].text), map[*paragraph]int{}
 		for _, word := range list {
 			if len(byWord[word]) <= maxSharers {
 				for _, s := range byWord[word] {
@@ -182,7 +190,7 @@ func (p *prose) likenesses(base *prose, gone map[int]int, came map[*sentence]int
 	return found
 }
 
-// markMoves marks as few of the base's sentences as explain their order.
+// markMoves marks as few of the base's paragraphs as explain their order.
 func (p *prose) markMoves(inBase int) {
 	var before, after []string
 	for id := range inBase {
@@ -190,7 +198,7 @@ func (p *prose) markMoves(inBase int) {
 			before = append(before, strconv.Itoa(id))
 		}
 	}
-	old := slices.DeleteFunc(slices.Clone(p.list), func(s *sentence) bool { return s.id >= inBase })
+	old := slices.DeleteFunc(slices.Clone(p.list), func(s *paragraph) bool { return s.id >= inBase })
 	for _, s := range old {
 		s.moved, after = true, append(after, strconv.Itoa(s.id))
 	}
@@ -199,8 +207,12 @@ func (p *prose) markMoves(inBase int) {
 	}
 }
 
+func lowerWords(text string) []string {
+	return slices.DeleteFunc(words(strings.ToLower(text)), func(word string) bool { return !isWord(word) })
+}
+
 func distinctWords(text string) []string {
-	list := slices.DeleteFunc(words(strings.ToLower(text)), func(word string) bool { return !strings.ContainsFunc(word, isWordRune) })
+	list := lowerWords(text)
 	slices.Sort(list)
 	return slices.Compact(list)
 }

@@ -16,7 +16,7 @@ func count(tokens []string) map[string]int {
 	return n
 }
 
-// withoutCutMoves returns text without the sentences that it moved, word for word, and that other cut.
+// withoutCutMoves returns text without the paragraphs that it moved, word for word, and that other cut.
 func withoutCutMoves(base, text, other []string) []string {
 	inBase, inText, inOther := count(base), count(text), count(other)
 	moved := map[string]bool{}
@@ -62,6 +62,42 @@ func repeatsCut(base, cutter, added []string) bool {
 	})
 }
 
+// phrases are pairs of words in a row, in lower case. A sentence that is copied into another paragraph is no token, so only they show it.
+// Each says which of its two words have gone.
+type phrases map[[2]string][2]bool
+
+// cutPhrases returns the pairs of base with a word that cutter no longer has anywhere.
+func cutPhrases(base, cutter string) phrases {
+	left, cut := countWords(cutter), phrases{}
+	for _, paragraph := range paragraphs(base) {
+		for _, pair := range wordPairs(paragraph) {
+			if gone := [2]bool{left[pair[0]] == 0, left[pair[1]] == 0}; gone[0] || gone[1] {
+				cut[pair] = gone
+			}
+		}
+	}
+	return cut
+}
+
+// find reports for each token whether it is a word that has gone, in one of the phrases.
+func (p phrases) find(tokens []string) []bool {
+	found, last := make([]bool, len(tokens)), -1
+	for i, token := range tokens {
+		if !isWord(token) {
+			continue
+		} else if last >= 0 {
+			gone := p[[2]string{strings.ToLower(tokens[last]), strings.ToLower(token)}]
+			found[last], found[i] = found[last] || gone[0], gone[1]
+		}
+		last = i
+	}
+	return found
+}
+
+func (p phrases) anyIn(paragraph string) bool {
+	return len(p) > 0 && slices.Contains(p.find(words(paragraph)), true)
+}
+
 // echoes reports whether one of the added tokens may be a rewording of some that were cut:
 // it has two of their words in a row.
 func echoes(cut, added []string) bool {
@@ -78,9 +114,7 @@ func echoes(cut, added []string) bool {
 
 // wordPairs returns each two words in a row, in lower case. A lone word is paired with nothing.
 func wordPairs(text string) (pairs [][2]string) {
-	list := slices.DeleteFunc(words(strings.ToLower(text)), func(word string) bool {
-		return !strings.ContainsFunc(word, isWordRune)
-	})
+	list := lowerWords(text)
 	if len(list) == 1 {
 		list = append(list, "")
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,9 @@ var shapes = []string{
 	"Witness%d %s on Yahoo! Finance that Dr. Lund had met %s bidders.",
 	"It was councillor%d who %s that the vote had %s abstentions.",
 }
+
+// mixed matches a claim with the changes of both sides.
+var mixed = regexp.MustCompile(`denied (that the port paid|to the Calif\. Senate that|after|on Yahoo! Finance that Dr\. Lund had met|that the vote had) under`)
 
 func (c claim) String() string { return fmt.Sprintf(shapes[c.shape], c.subject, c.verb, c.figure) }
 
@@ -92,21 +96,19 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 			}
 		}
 		a, b := base.edit(r, 200, func(c *claim) { c.verb = "denied" }), base.edit(r, 300, func(c *claim) { c.figure = fmt.Sprint("under ", c.subject) })
-		text, clean := Files("a.md", base.bytes(), a.bytes(), b.bytes())
+		text, clean := settled(base.bytes(), a.bytes(), b.bytes())
 		if clean {
 			merges++
-		} else {
-			text = Favouring("a.md", base.bytes(), a.bytes(), b.bytes())
 		}
-		var choices []Edit
+		var choices []Choice
 		if !clean {
-			choices = Choices("a.md", base.bytes(), a.bytes(), text, b.bytes())
+			choices = Choices("a.md", base.bytes(), a.bytes(), text, b.bytes(), text)
 		}
 		fail := func(why string, c any) {
 			t.Fatalf("seed %d, clean %v: %s: %v\nbase:\n%s\na:\n%s\nb:\n%s\nresult:\n%s\nchoices: %+v", seed, clean, why, c, base.bytes(), a.bytes(), b.bytes(), text, choices)
 		}
 		offered := func(c claim) bool {
-			return slices.ContainsFunc(choices, func(e Edit) bool { return strings.Contains(e.Text, c.String()) })
+			return slices.ContainsFunc(choices, func(e Choice) bool { return strings.Contains(e.Text, c.String()) })
 		}
 		written := slices.Concat(slices.Concat(a...), slices.Concat(b...))
 		for _, c := range written {
@@ -120,18 +122,21 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 				if n > 0 {
 					fail("it was cut or reworded, and is back", c)
 				}
+			case n == 0 && inA && c == ofA && !clean && slices.ContainsFunc(lines(string(text)), func(p string) bool {
+				return strings.Contains(p, Blank) && (c == old || strings.Contains(p, c.verb)) && (inBase || strings.Contains(p, fmt.Sprint(c.subject)))
+			}): // Its paragraph shows that the loser took words out, and the winner's own are all there.
 			case n == 0 && (inA && c == ofA || !inB || !offered(c)):
 				fail("it is neither there nor offered", c)
 			}
 		}
-		// Whatever is chosen, the text is made of whole sentences that someone wrote, each once, and loses none that both have.
+		// Whatever is chosen, the text is made of whole sentences that someone wrote, each once, or shows where it is not, and loses none that both have.
 		texts := []string{string(text)}
 		for _, e := range choices {
 			texts = append(texts, string(text[:e.Start])+e.Text+string(text[e.End:]))
 		}
 		for _, rest := range texts {
 			for _, c := range slices.Concat(b...) {
-				if ofA, _ := a.find(c.subject); ofA == c && !strings.Contains(rest, c.String()) {
+				if ofA, _ := a.find(c.subject); ofA == c && strings.Contains(string(text), c.String()) && !strings.Contains(rest, c.String()) {
 					fail("a choice drops it", c)
 				}
 			}
@@ -141,7 +146,8 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 					seen[c], rest = true, strings.Replace(rest, c.String(), "", 1)
 				}
 			}
-			if strings.TrimSpace(rest) != "# Harbour board under fire" {
+			paragraphs := slices.DeleteFunc(strings.Split(rest, "\n"), func(p string) bool { return strings.Contains(p, Blank) })
+			if mixed.MatchString(rest) || strings.TrimSpace(join(paragraphs)) != "# Harbour board under fire" {
 				fail("nobody wrote this, or it is doubled", rest)
 			}
 		}
@@ -231,7 +237,7 @@ func TestNoMergeGivesOneRecordsChangeToAnother(t *testing.T) {
 	}
 }
 
-func TestAClashCostsOnlyItsOwnSentence(t *testing.T) {
+func TestAClashCostsOnlyItsOwnParagraph(t *testing.T) {
 	const first = "The port paid 3 million for the dredging. The mayor denied any role in it.\n\n"
 	const base = "# Harbour board under fire\n\n" + first + "A source named Karl Berg handed us the invoices last week.\n\nThe audit is due in May. Councillors will vote after the summer.\n"
 	edit := func(text string, pairs ...string) string { return strings.NewReplacer(pairs...).Replace(text) }
@@ -240,7 +246,7 @@ func TestAClashCostsOnlyItsOwnSentence(t *testing.T) {
 		"a redaction":               {"named Karl Berg", "in the port"},
 		"a headline":                {"Harbour board under fire", "Who paid for the dredging?"},
 		"a new paragraph":           {"last week.", "last week.\n\nNobody has checked them."},
-		"the next sentence is cut":  {" The mayor denied any role in it.", ""},
+		"a later sentence is cut":   {" last week.", "."},
 		"the next paragraph is cut": {"A source named Karl Berg handed us the invoices last week.\n\n", ""},
 	} {
 		loser := edit(edit(base, pairs...), "3 million", "4 million")
@@ -248,7 +254,7 @@ func TestAClashCostsOnlyItsOwnSentence(t *testing.T) {
 		if want := edit(winner, pairs...); string(got) != want {
 			t.Errorf("%s: got %q, want %q", what, got, want)
 		}
-		if choices := Choices("a.md", []byte(base), []byte(winner), got, []byte(loser)); len(choices) != 1 || choices[0].Text != "The port paid 4 million for the dredging." {
+		if choices := Choices("a.md", []byte(base), []byte(winner), got, []byte(loser), got); len(choices) != 1 || choices[0].Text != "The port paid 4 million for the dredging. The mayor denied any role in it." {
 			t.Errorf("%s: the choices are %+v", what, choices)
 		}
 	}
@@ -256,7 +262,7 @@ func TestAClashCostsOnlyItsOwnSentence(t *testing.T) {
 	reworded, want := []byte(edit(base, "denied", "admitted")), edit(moved(base), "denied", "admitted")
 	for _, sides := range [][2][]byte{{reworded, []byte(moved(base))}, {[]byte(moved(base)), reworded}} {
 		got := Favouring("a.md", []byte(base), sides[0], sides[1])
-		if choices := Choices("a.md", []byte(base), sides[0], got, sides[1]); string(got) != want || len(choices) > 0 {
+		if choices := Choices("a.md", []byte(base), sides[0], got, sides[1], got); string(got) != want || len(choices) > 0 {
 			t.Errorf("a moved paragraph gives %q, and the choices %+v", got, choices)
 		}
 	}

@@ -44,6 +44,13 @@ func inWord(r rune) bool {
 	return isWordRune(r)
 }
 
+func isWord(token string) bool { return strings.ContainsFunc(token, isWordRune) }
+
+// isWordRune takes bytes that are not UTF-8 for letters of another encoding.
+func isWordRune(r rune) bool {
+	return r == utf8.RuneError || unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r)
+}
+
 // inNumber reports whether the byte at i is a separator between two digits, as in 4.2.
 func inNumber(text string, i int) bool {
 	isDigit := func(i int) bool { return i < len(text) && '0' <= text[i] && text[i] <= '9' }

@@ -1,79 +1,93 @@
 package merge
 
-import (
-	"bytes"
-	"slices"
-	"strings"
-	"unicode"
-)
+import "strings"
 
-// Without returns prose less the whole sentences that keep a word which cutter took out of base. It adds nothing.
+// Blank stands in a text for words that someone has taken out, until a person has chosen the wording.
+const Blank = "[...]"
+
+// Without returns prose with a [Blank] in the place of what cutter took out of base, where it stood and wherever text has moved or repeated it.
+// It adds no word, so it cannot make a claim that nobody wrote.
 // A text of any other format, or one that this would leave ill formed, is returned as it is.
 func Without(name string, base, cutter, text []byte) []byte {
-	if !isProse(name) {
+	if !isProse(name) || !Mergeable(base) || !Mergeable(cutter) || !Mergeable(text) {
 		return text
 	}
-	starts := keepers(string(base), string(cutter), string(text))
-	if len(starts) == 0 {
-		return text
+	old, cut, kept := proseOf(string(base)), proseOf(string(cutter)), proseOf(string(text))
+	cut.trace(old, len(old.list))
+	kept.trace(old, len(old.list)+len(cut.list))
+	phrases, written, times := cutPhrases(string(base), string(cutter)), count(cut.texts()), count(kept.texts())
+	inBase, inCutter, inText := countWords(string(base)), countWords(string(cutter)), countWords(string(text))
+	isBack := func(token string) bool {
+		word := strings.ToLower(token)
+		return min(inBase[word], inText[word]) > inCutter[word]
 	}
-	var rest []byte
-	gap, end, dropped := "", 0, false
-	for _, token := range wholeSentences(string(text)) {
-		end += len(token)
-		switch {
-		case isGap(token) && dropped && (len(rest) == 0 || strings.Contains(gap, "\n\n") || !strings.Contains(token, "\n")):
-		case isGap(token) && dropped:
-			gap = strings.TrimRight(gap, " \t") + token
-		case isGap(token):
-			gap += token
-		case len(starts) > 0 && starts[0] < end:
-			next, _ := slices.BinarySearch(starts, end)
-			starts, dropped = starts[next:], true
-		default:
-			rest, gap, dropped = append(append(rest, gap...), token...), "", false
+	var rest strings.Builder
+	for _, p := range kept.list {
+		tokens := words(p.text)
+		goes := phrases.find(tokens)
+		if source := old.find(p.id); source != nil && written[p.text] < times[p.text] {
+			left := ""
+			if now := cut.find(p.id); now != nil {
+				left = now.text
+			}
+			markCuts(goes, words(source.text), words(left), tokens)
+		}
+		back := false
+		for i, token := range tokens {
+			back = back || goes[i] && isBack(token)
+		}
+		if rest.WriteString(p.gap); back {
+			rest.WriteString(blanked(tokens, goes))
+		} else { // The cutter has only moved those words, or this paragraph only resembles the one that was cut.
+			rest.WriteString(p.text)
 		}
 	}
-	if dropped { // The text ends as it did.
-		gap = string(text[len(bytes.TrimRightFunc(text, unicode.IsSpace)):])
+	if out := []byte(rest.String() + kept.end); wellFormed(extension(name), text, text, out) {
+		return out
 	}
-	if len(rest) == 0 {
-		gap = ""
-	}
-	if rest = append(rest, gap...); !wellFormed(extension(name), text, text, rest) {
-		return text
-	}
-	return rest
+	return text
 }
 
-// keepers returns the offsets of the sentences of text that cutter lacks, and that have a word which it took out:
-// out of that sentence, out of those in whose place an added one stands, or out of the whole text.
-func keepers(base, cutter, text string) (starts []int) {
-	old, cut, kept := proseOf(base), proseOf(cutter), proseOf(text)
-	cut.trace(old, len(old.list))
-	kept.trace(old, len(old.list))
-	inBase, inCutter, written := count(distinctWords(base)), count(distinctWords(cutter)), count(cut.texts())
-	takenOut := make([]map[string]int, len(old.list))
-	for id, s := range old.list {
-		takenOut[id] = count(distinctWords(s.text))
-		if now := cut.find(id); now != nil {
-			for _, word := range distinctWords(now.text) {
-				delete(takenOut[id], word)
-			}
+// markCuts marks the tokens of text that cutter took out of a paragraph: by their places, and by themselves if it kept none like them.
+func markCuts(goes []bool, base, cutter, text []string) {
+	isCut := make([]bool, len(base))
+	for _, c := range changes(base, cutter) {
+		for i := c.start; i < c.end; i++ {
+			isCut[i] = true
 		}
 	}
-	at, times := 0, count(kept.texts())
-	for _, s := range kept.list {
-		from := takenOut[max(s.at-1, 0):min(s.at+2, len(old.list))]
-		if s.id < len(old.list) {
-			from = takenOut[s.id : s.id+1]
+	from, to := 0, 0
+	for _, c := range append(changes(base, text), change{start: len(base)}) {
+		for ; from < c.start; from, to = from+1, to+1 {
+			goes[to] = goes[to] || isCut[from]
 		}
-		if at += len(s.gap); written[s.text] < times[s.text] && slices.ContainsFunc(distinctWords(s.text), func(word string) bool {
-			return inBase[word] > 0 && inCutter[word] == 0 || slices.ContainsFunc(from, func(words map[string]int) bool { return words[word] > 0 })
-		}) {
-			starts = append(starts, at)
-		}
-		at += len(s.text)
+		from, to = c.end, to+len(c.with)
 	}
-	return starts
+	had, left := countWords(join(base)), countWords(join(cutter))
+	for i, token := range text {
+		if word := strings.ToLower(token); had[word] > 0 && left[word] == 0 {
+			goes[i] = true
+		}
+	}
+}
+
+func countWords(text string) map[string]int { return count(lowerWords(text)) }
+
+// blanked puts one [Blank] for each run of the words that go.
+func blanked(tokens []string, goes []bool) string {
+	var out []string
+	last := -1 // the latest blank, if nothing that stays has followed it
+	for i, token := range tokens {
+		switch {
+		case isGap(token), goes[i] && !isWord(token):
+			out = append(out, token)
+		case !goes[i]:
+			out, last = append(out, token), -1
+		case last >= 0:
+			out = out[:last+1]
+		default:
+			out, last = append(out, Blank), len(out)
+		}
+	}
+	return join(out)
 }

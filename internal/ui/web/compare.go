@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -17,6 +18,8 @@ type compareRequest struct {
 	To   string `json:"to"`
 	// Clash is for a version To that lost a conflict, which From settled. It leaves out what only the winner changed.
 	Clash bool `json:"clash"`
+	// Now is the text in the editor, for a clash.
+	Now *string `json:"now"`
 }
 
 // span is a stretch of text, and how to show it: "", "del" or "ins".
@@ -28,8 +31,10 @@ type span struct {
 type comparison struct {
 	Readable bool   `json:"readable"`
 	Spans    []span `json:"spans"`
-	// Passages are for a clash. They make up the text of From, and each that has a marked span is a choice.
+	// Passages are for a clash. They make up the text as it is now, and each that has a marked span is a choice.
 	Passages [][]span `json:"passages,omitempty"`
+	// Suggestions has some of those choices with the changes of both sides, by their places in Passages.
+	Suggestions map[int]string `json:"suggestions,omitempty"`
 }
 
 func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, error) {
@@ -49,24 +54,30 @@ func (s *Server) compare(ctx context.Context, req compareRequest) (comparison, e
 		return comparison{}, nil // They may differ where they were not read.
 	}
 	if req.Clash {
-		return comparison{Readable: true, Spans: []span{}, Passages: s.passages(ctx, req, texts[0], texts[1])}, nil
+		return s.choices(ctx, req, texts[0], texts[1]), nil
 	}
 	return comparison{Readable: true, Spans: differences(ctx, texts[0], texts[1])}, nil
 }
 
-// passages cuts the kept text at the places where the loser's wording can be chosen.
-func (s *Server) passages(ctx context.Context, req compareRequest, kept, lost string) (passages [][]span) {
+// choices cuts the present text at the places where the loser's wording can still be chosen.
+func (s *Server) choices(ctx context.Context, req compareRequest, kept, lost string) comparison {
 	name, base, winner := s.sidesOf(ctx, req)
-	done := 0
-	for i, choice := range confined.Choices(ctx, name, base, winner, kept, lost) {
-		marked := []span{{"del", kept[choice.Start:choice.End]}, {"ins", choice.Text}}
+	out := comparison{Readable: true, Spans: []span{}, Suggestions: map[int]string{}}
+	now, done := asInEditor(*cmp.Or(req.Now, &kept)), 0
+	for i, choice := range confined.Choices(ctx, name, base, winner, asInEditor(kept), asInEditor(lost), now) {
+		marked := []span{{"del", now[choice.Start:choice.End]}, {"ins", choice.Text}}
 		if i < maxMarkedChoices {
-			marked = differences(ctx, kept[choice.Start:choice.End], choice.Text)
+			marked = differences(ctx, now[choice.Start:choice.End], choice.Text)
 		}
-		passages, done = append(passages, []span{{Text: kept[done:choice.Start]}}, marked), choice.End
+		if out.Passages, done = append(out.Passages, []span{{Text: now[done:choice.Start]}}, marked), choice.End; choice.Both != "" {
+			out.Suggestions[len(out.Passages)-1] = choice.Both
+		}
 	}
-	return append(passages, []span{{Text: kept[done:]}})
+	out.Passages = append(out.Passages, []span{{Text: now[done:]}})
+	return out
 }
+
+func asInEditor(text string) string { return strings.ReplaceAll(text, "\r\n", "\n") }
 
 // maxMarkedChoices is how many choices have the words that differ picked out. Each takes a process.
 const maxMarkedChoices = 32
@@ -91,7 +102,7 @@ func (s *Server) sidesOf(ctx context.Context, req compareRequest) (name string, 
 		if err != nil || !words.Readable {
 			return "", nil, nil
 		}
-		texts[i] = []byte(words.Text)
+		texts[i] = []byte(asInEditor(words.Text))
 	}
 	return log[0].Path, texts[0], texts[1]
 }

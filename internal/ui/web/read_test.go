@@ -36,7 +36,7 @@ func TestTheWordsOfAVersionAreRead(t *testing.T) {
 	t.Parallel()
 	a := alone(t)
 	for content, want := range map[string]wording{
-		zipped(t, "word/document.xml", wordBody): {Text: "Dredging bids\n\n", Readable: true},
+		zipped(t, "word/document.xml", wordBody): {Text: "Dredging bids\n\nStruck out: secret \n\n", Readable: true},
 		"<html><p>as it is written":              {Text: "<html><p>as it is written", Readable: true},
 		"\xff\xfeh\x00i\x00":                     {Text: "hi", Readable: true},
 		"\xff\xd8\xff\x00":                       {},

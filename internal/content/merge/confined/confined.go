@@ -23,8 +23,8 @@ type texts struct {
 	Base, A, B []byte
 	// Partly asks for [merge.Favouring] if the texts do not merge.
 	Partly bool
-	// Kept is what A and B came to, for [merge.Choices].
-	Kept []byte
+	// Kept is what A and B came to, and Now what has become of it, for [merge.Choices].
+	Kept, Now []byte
 }
 
 type merged struct {
@@ -72,7 +72,7 @@ func (in texts) encode() []byte {
 var (
 	mergeJob  job[merged]
 	diffJob   job[[]merge.Edit]
-	choiceJob job[[]merge.Edit]
+	choiceJob job[[]merge.Choice]
 	cutJob    job[[]byte]
 )
 
@@ -85,7 +85,7 @@ func init() {
 		return out
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
-	choiceJob = newJob("choices", func(in texts) []merge.Edit { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B) })
+	choiceJob = newJob("choices", func(in texts) []merge.Choice { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B, in.Now) })
 	cutJob = newJob("cut", func(in texts) []byte { return merge.Without(in.Name, in.Base, in.A, in.B) })
 }
 
@@ -148,13 +148,17 @@ func Diff(ctx context.Context, before, after string) []merge.Edit {
 	return edits
 }
 
-// Choices is [merge.Choices]. The edits are always in order and within kept: failing all else, one replaces the whole.
-func Choices(ctx context.Context, name string, base, winner []byte, kept, lost string) []merge.Edit {
-	edits, err := choiceJob.ask(ctx, texts{Name: name, Base: base, A: winner, B: []byte(lost), Kept: []byte(kept)})
-	if _, fit := apply(edits, kept); err != nil || !fit {
-		return []merge.Edit{{End: len(kept), Text: lost}}
+// Choices is [merge.Choices]. The edits are always in order and within now: failing all else, one replaces the whole.
+func Choices(ctx context.Context, name string, base, winner []byte, kept, lost, now string) []merge.Choice {
+	choices, err := choiceJob.ask(ctx, texts{Name: name, Base: base, A: winner, B: []byte(lost), Kept: []byte(kept), Now: []byte(now)})
+	edits := make([]merge.Edit, len(choices))
+	for i, choice := range choices {
+		edits[i] = choice.Edit
 	}
-	return edits
+	if _, fit := apply(edits, now); err != nil || !fit {
+		return []merge.Choice{{Edit: merge.Edit{End: len(now), Text: lost}}}
+	}
+	return choices
 }
 
 // turns reports whether edits are in order, within before, and make after of it.

@@ -15,10 +15,10 @@ import (
 // The file's name and its texts are in Latin-1.
 const (
 	name   = "caf\xe9.md"
-	base   = "The caf\xe9 shut. It rained. Nobody came.\n"
-	first  = "The caf\xe9 opened. It rained. Nobody came.\n"
-	last   = "The caf\xe9 shut. It rained. All came.\n"
-	rivals = "The caf\xe9 burned. It rained. All came.\n"
+	base   = "The caf\xe9 shut.\n\nIt rained.\n\nNobody came.\n"
+	first  = "The caf\xe9 opened.\n\nIt rained.\n\nNobody came.\n"
+	last   = "The caf\xe9 shut.\n\nIt rained.\n\nAll came.\n"
+	rivals = "The caf\xe9 burned.\n\nIt rained.\n\nAll came.\n"
 )
 
 func TestTheAnswersAreThoseOfPackageMerge(t *testing.T) {

@@ -30,7 +30,7 @@ func TestParagraphsAddedBesideAClashAreNoPartOfTheChoice(t *testing.T) {
 			b.see("Replicated")
 			mend()
 			for _, who := range people {
-				who.see("changed the same sentence while apart", "The director will appeal.", "Protesters cheered.")
+				who.see("while apart that do not merge", "The director will appeal.", "Protesters cheered.")
 			}
 			b.click("Compare wordings")
 			b.seeIn("dialog", "was not cleared")
@@ -80,10 +80,11 @@ func TestAClashAndItsChoicesLeaveTheRestAlone(t *testing.T) {
 	}{
 		"a redaction and a headline": {slices.Concat(four, redaction, headline), five, slices.Concat(five, redaction, headline), "Use the copy’s wording", []string{"5 million", "4 million"}},
 		"a new paragraph": {slices.Concat(four, paragraph), slices.Concat(five, june), slices.Concat(five, june, paragraph), "Keep both",
-			[]string{"dredging.", "dredging. The port paid 4 million for the dredging."}},
-		"a cut paragraph":                {cut, []string{"last week.", "last month."}, []string{"last week.", "last month."}, "Use the copy’s wording", []string{strings.Replace(cut[0], "week", "month", 1), ""}},
+			[]string{"role in it.", "role in it.\n\n" + strings.Replace(opening, "3", "4", 1)}},
+		"a cut paragraph":                {cut, []string{"last week.", "last month."}, cut, "Use the copy’s wording", []string{"The audit", strings.Replace(cut[0], "week", "month", 1) + "The audit"}},
 		"a paragraph to bring back":      {[]string{"last week.", "last month."}, cut, cut, "Use the copy’s wording", []string{"The audit", strings.Replace(cut[0], "week", "month", 1) + "The audit"}},
-		"an addition to a cut paragraph": {cut, []string{"last week.", "last week. Two are forged."}, []string{invoices, "Two are forged."}, "", nil},
+		"an addition to a cut paragraph": {cut, []string{"last week.", "last week. Two are forged."}, cut, "Use the copy’s wording", []string{"The audit", invoices + " Two are forged.\n\nThe audit"}},
+		"two sentences of a paragraph":   {four, []string{"denied", "admitted"}, []string{"3 million", "[...] million", "denied", "admitted"}, "Use both changes", []string{"[...]", "4"}},
 		"a moved paragraph":              {move, []string{"denied", "admitted"}, append(slices.Clone(move), "denied", "admitted"), "", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,13 +106,14 @@ func TestAClashAndItsChoicesLeaveTheRestAlone(t *testing.T) {
 			bo.editorReads(edited(harbour, c.met))
 			bo.click("Compare wordings")
 			if c.choice == "" {
-				bo.seeIn("dialog", "nothing to choose")
+				bo.seeIn("dialog", "nothing left to choose")
 			} else {
 				bo.seeIn("dialog", "In the copy")
 				if shown := bo.text("dialog"); strings.Count(shown, "In the copy") != 1 {
 					t.Errorf("the choices are %q", shown)
 				}
 				bo.click(c.choice)
+				bo.seeIn("dialog", "nothing left to choose") // so it cannot be made twice
 			}
 			bo.submit("Finish, and delete the copy")
 			n.editor.AwaitText(draft, edited(edited(harbour, c.met), c.chosen))

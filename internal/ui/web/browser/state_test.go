@@ -199,7 +199,7 @@ func TestAClashAmongPeopleWhoTypeOnMakesOneCopy(t *testing.T) {
 		})
 	}
 	typing.Wait()
-	people[0].see("changed the same sentence while apart")
+	people[0].see("while apart that do not merge")
 	n.agree(t, people)
 	var texts []string
 	for _, doc := range must(people[0].peer.List(t.Context(), "Courier", client.ListOptions{}))(t) {

@@ -128,7 +128,7 @@ func TestEditsMadeApartToOneSentenceAreAConflict(t *testing.T) {
 	b.see("Replicated")
 	mend()
 	for _, who := range people {
-		who.see("changed the same sentence while apart")
+		who.see("while apart that do not merge")
 	}
 	wordings := []string{"# Verdict\n\nThe director was not cleared.\n\nMore to come.\n", "# Verdict\n\nThe director was convicted.\n\nMore to come.\n"}
 	kept := slices.Index(wordings, a.editorText())
@@ -170,8 +170,8 @@ func TestALinkThatDiesInSilenceCountsAsApart(t *testing.T) {
 	b.write("billion")
 	time.Sleep(4 * time.Second) // people who hear of each other within 3 are typing together
 	mend()
-	b.see("changed the same sentence while apart")
-	if text := n.agree(t, people); text != "It cost 40 million.\n" && text != "It cost 4 billion.\n" {
+	b.see("while apart that do not merge")
+	if text := n.agree(t, people); text != "It cost 40 [...].\n" && text != "It cost [...] billion.\n" {
 		t.Errorf("the text is %q", text)
 	}
 }

@@ -1,5 +1,5 @@
 // @ts-check
-// Shows the wordings of a sentence that two people changed while apart, and lets a person choose.
+// Shows the wordings of a paragraph that two people changed while apart, and lets a person choose.
 import { call, ref } from './api.js';
 import { banner, fill, h, link, named, spans } from './dom.js';
 import { settled } from './files.js';
@@ -12,6 +12,7 @@ import { baseName, docHref } from './words.js';
  * @typedef {import('./draft.js').Draft} Draft
  * @typedef {{ kind?: string, text: string }} Span
  * @typedef {import('./sheet.js').Passage} Passage
+ * @typedef {{ here: Span[], there: Span[], suggestion?: string, passage: Passage }} Choice
  * @typedef {(passage: Passage, wording: string) => boolean} Reword changes a passage, if it is still there
  */
 
@@ -31,7 +32,7 @@ export function conflictBanners(el, signal, draft, reword) {
     load: async () => (await Promise.all(all().map(async (conflict) => ({ ...conflict, copy: await call('document', ref(conflict.copy)).catch((error) => (error.erased ? { deleted: true } : Promise.reject(error))) })))).filter(({ copy }) => !copy.deleted),
     failed: () => {}, // the editor reports for itself
     draw: (/** @type {Conflict[]} */ open) => fill(el, open.map((conflict) => banner('warn',
-      'Two people changed the same sentence while apart. One wording is here, and the other is in a copy.',
+      'Two people made changes while apart that do not merge. One wording is here, and the other is in a copy. Words that either took out show as [...].',
       button('Compare wordings', () => decide(draft, conflict, reword))))),
   });
   return () => known !== (known = draft.conflicts.size) && reload();
@@ -47,41 +48,64 @@ function both({ lead, text, trail }, other) {
   return text.trimEnd() + (isParagraph ? '\n\n' : ' ') + other.trim() + text.slice(text.trimEnd().length);
 }
 
+const words = (/** @type {Span[]} */ side) => side.map((span) => span.text).join('');
+
+/**
+ * Returns what there is to choose in the draft as it is now.
+ * @param {Draft} draft
+ * @param {string} kept the version that settled the conflict
+ * @param {string} other the version that lost it
+ * @returns {Promise<Choice[]>}
+ */
+async function openChoices(draft, kept, other) {
+  /** @type {{passages?: Span[][], suggestions?: Record<number, string>}} */
+  const { passages = [], suggestions = {} } = await call('compare', { ...ref(draft.doc), from: kept, to: other, clash: true, now: draft.text });
+  const without = (/** @type {Span[]} */ passage, /** @type {string} */ kind) => passage.filter((span) => span.kind !== kind).map((span) => ({ text: span.text, kind: span.kind && 'mark' }));
+  const texts = passages.map((passage) => words(without(passage, 'ins')));
+  return passages.flatMap((passage, i) => (passage.some((span) => span.kind) ? {
+    here: without(passage, 'ins'),
+    there: without(passage, 'del'),
+    suggestion: suggestions[i],
+    passage: { lead: texts.slice(0, i).join(''), text: texts[i], trail: texts.slice(i + 1).join('') },
+  } : []));
+}
+
 /**
  * @param {Draft} draft
  * @param {Conflict} conflict
  * @param {Reword} [reword]
  */
 async function decide(draft, { kept, other, copy }, reword) {
-  const compare = () => call('compare', { ...ref(draft.doc), from: kept, to: other, clash: true });
-  /** @type {Span[][]} */
-  const passages = (await compare()).passages ?? [];
-  const without = (/** @type {Span[]} */ passage, /** @type {string} */ kind) => passage.filter((span) => span.kind !== kind).map((span) => ({ text: span.text.replaceAll('\r', ''), kind: span.kind && 'mark' }));
-  const words = (/** @type {Span[]} */ side) => side.map((span) => span.text).join('');
-  const chosen = passages.map((passage) => words(without(passage, 'ins')));
-  const choices = passages.flatMap((passage, i) => {
-    if (!passage.some((span) => span.kind)) return [];
-    const [here, there] = [without(passage, 'ins'), without(passage, 'del')];
-    const choose = (/** @type {(passage: Passage) => string} */ wording) => () => {
-      const now = { lead: chosen.slice(0, i).join(''), text: chosen[i], trail: chosen.slice(i + 1).join('') };
-      const done = reword?.(now, wording(now));
-      if (done) chosen[i] = wording(now);
-      use?.replaceWith(h('small', done ? 'It is in the document now.' : 'That passage is no longer as it was. Copy the words in by hand.'));
+  const list = h('');
+  /** @param {Choice[]} choices @param {string} [news] */
+  const draw = (choices, news) => fill(list, news && h('p', { role: 'status' }, news), choices.map(offer),
+    choices.length === 0 && h('p', 'There is nothing left to choose.'));
+  /** @param {Choice} choice */
+  function offer(choice) {
+    const [here, there] = [words(choice.here), words(choice.there)];
+    // A colleague may have chosen meanwhile, so the choice is looked up again.
+    const choose = (/** @type {(passage: Passage) => string} */ wording) => async () => {
+      const like = (await openChoices(draft, kept, other)).filter((now) => words(now.here) === here && words(now.there) === there);
+      const passage = (like.length === 1 ? like[0] : like.find((now) => now.passage.lead === choice.passage.lead))?.passage;
+      const done = passage && reword?.(passage, wording(passage));
+      draw(await openChoices(draft, kept, other), done ? 'It is in the document now.' : 'That passage has changed meanwhile.');
     };
-    /** @type {HTMLElement | undefined} */
-    const use = reword && h('.actions', button('Use the copy’s wording', choose(() => words(there))),
-      Boolean(words(here).trim() && words(there).trim()) && button('Keep both', choose((now) => both(now, words(there)))));
     const show = (/** @type {Span[]} */ side) => (words(side).trim() ? h('p', { dir: 'auto' }, spans(side)) : h('p.muted', 'Nothing'));
-    return h('.wordings', h('small', 'In the document'), show(here), h('small', 'In the copy'), show(there), use);
-  });
+    const { suggestion } = choice;
+    return h('.wordings', h('small', 'In the document'), show(choice.here), h('small', 'In the copy'), show(choice.there),
+      suggestion && [h('small', 'With both changes. Nobody wrote this, so check that it is true'), show([{ text: suggestion }])],
+      reword && h('.actions', suggestion && button('Use both changes', choose(() => suggestion)), button('Use the copy’s wording', choose(() => there)),
+        Boolean(here.trim() && there.trim()) && button('Keep both', choose((passage) => both(passage, there)))));
+  }
+  draw(await openChoices(draft, kept, other));
   await dialog({
     title: 'Which wording is right?',
-    body: [choices, passages.length > 0 && choices.length === 0 && h('p', 'The document has the changes of both, so there is nothing to choose.'), h('p', 'The copy is ', link(docHref(copy), named(baseName(copy.path))), '. Both wordings stay in the history.')],
+    body: [list, h('p', 'The copy is ', link(docHref(copy), named(baseName(copy.path))), '. Both wordings stay in the history.')],
     action: Boolean(reword) && 'Finish, and delete the copy',
     opened: ({ form, closed }) => {
       const close = () => form.closest('dialog')?.close();
       form.querySelector('a')?.addEventListener('click', close);
-      listen(closed, (/** @type {object} */ event) => aboutErasure(event) && compare().catch(close));
+      listen(closed, (/** @type {object} */ event) => aboutErasure(event) && openChoices(draft, kept, other).catch(close));
     },
     submit: () => settled(draft.doc).then(() => call('delete', ref(copy))),
   });

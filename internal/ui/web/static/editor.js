@@ -11,7 +11,7 @@ import { button, checkbox } from './ui.js';
 import { count, docHref, explain, stateChip } from './words.js';
 
 const notices = {
-  overlap: 'You and a colleague wrote at the same place. Both sets of changes were kept, so check how it reads.',
+  overlap: 'You and a colleague wrote in the same paragraph. Both sets of changes were kept, so check how it reads.',
   undercut: 'A colleague deleted the passage that you were typing in. Some of your words may be gone, or left on their own.',
 };
 
