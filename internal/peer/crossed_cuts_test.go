@@ -249,3 +249,32 @@ func TestAConflictCopyThatIsRenamedOrEditedIsADocumentOfItsOwn(t *testing.T) {
 		})
 	}
 }
+
+// withDesk gives Ana and Ben a group.
+func (c *colleagues) withDesk() {
+	must(c.ana.CreateGroup(c.Context(), "news/desk"))(c.T)
+	c.ana.Share(c.ben, "news/desk", client.Write)
+	c.ana.Write("news/desk:plan.md", "A plan.", client.Saved)
+	c.ben.AwaitText("news/desk:plan.md", "A plan.")
+}
+
+func TestACutFollowsAMoveThoughItsSentenceWasEditedThere(t *testing.T) {
+	n, extended := newColleagues(t), strings.Replace(namedStory, "today", "today, twice", 1)
+	n.withDesk()
+	n.begin(namedStory)
+	n.apart(func() { n.ana.Write("news:story.md", cutStory, client.Saved) }, func() {
+		must(n.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+		n.ben.Write("news/desk:story.md", extended, client.Local)
+	})
+	n.ben.AwaitText("news/desk:story.md", cutStory)
+}
+
+func TestARestoreThatCrossesAnErasureDoesNotUndoIt(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	named := n.begin(namedStory)
+	n.begin(cutStory)
+	n.apart(func() { must(n.ana.Erase(ctx, eraseOf("news:story.md", named)))(t) }, func() {
+		must(n.ben.Restore(ctx, testnet.Doc("news:story.md"), named, local))(t)
+	})
+	n.awaitTexts(n.cat, cutStory, "copy: "+namedStory)
+}

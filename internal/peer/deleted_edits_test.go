@@ -83,3 +83,17 @@ func TestAnEditThatWinsOverAnEarlierReleasesDeletionKeepsTheCutBeforeIt(t *testi
 	}, func() { n.ben.Write("news:story.md", namedStory+lastWords, client.Local) })
 	n.awaitTexts(n.cat, cutStory+lastWords)
 }
+
+func TestAMoveThatCrossesADeletionDoesNotUndoIt(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.withDesk()
+	n.apart(func() { must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t) }, func() {
+		must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+		n.ben.Write("news/desk:story.md", bensEdit, client.Local)
+	})
+	n.awaitPaths(n.ben, "news/desk", "plan.md")
+	until(t, "only his edit to wait for review", func() bool {
+		waiting := must(n.ana.SetAside(ctx, ""))(t)
+		return len(waiting) == 1 && waiting[0].CrossedDeletion
+	})
+}

@@ -229,7 +229,11 @@ func TestErasingTheOnlyVersionHereTakesNothingElse(t *testing.T) {
 	c.host.Start()
 	c.ben.Start()
 	until(t, "the erasure to be confirmed", func() bool { return must(c.ana.Erasures(ctx, "news"))(t)[0].Confirmed })
-	c.awaitTexts(c.ana, draft, "copy: There is a source.")
+	edit := c.awaitReview(c.ana, 1)[0]
+	c.awaitTexts(c.ana, draft)
+	must(c.ana.Accept(ctx, testnet.Doc("news:tip.md"), edit.Version, agreed))(t)
+	c.ana.AwaitText("news:tip.md", "There is a source.")
+	c.awaitReview(c.ana, 0)
 }
 
 func TestErasingTheVersionThatAMoveMadeLeavesTheEarlierHistory(t *testing.T) {

@@ -55,6 +55,9 @@ func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Vers
 
 func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells []item.ID, names schema.Names) []schema.Version {
 	current, _ := s.Vault.Stat(at.Scope, at.Resource, item.ID{}) // there is none if all are set aside or locked
+	if current.Version == (item.ID{}) {
+		current.LeftBehind = s.Vault.LeftBehind(at.Scope, at.Resource)
+	}
 	versions, authorOf := make([]schema.Version, 0, len(log)), s.Catalog.AuthorsIn(at.Scope.Space)
 	resource, scope := at.Resource.String(), at.Scope.ID.String()
 	for i, r := range slices.Backward(log) {
@@ -117,6 +120,9 @@ func (s *Service) toReview(in vault.Scope, doc replicate.Document, names schema.
 	var shown vault.Entry
 	if len(doc.Heads) > 1 {
 		shown, _ = s.Vault.Stat(in, doc.Resource, item.ID{}) // one that does not open has left nothing behind
+	}
+	if len(doc.Unseen) > 0 {
+		shown.LeftBehind = s.Vault.LeftBehind(in, doc.Resource)
 	}
 	if doc.SetAside == 0 && len(shown.LeftBehind) == 0 {
 		return nil, nil

@@ -14,19 +14,21 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// Follow carries some of the edits that a move left behind to where the document is now.
+// Follow carries some of the edits and deletions that a move left behind to where the document is now.
 // If anyone there could not read them here, or this device may not write there, they stay for review.
 func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.ResourceID, which func(edit vault.Entry) bool) error {
 	moved, err := s.Vault.Stat(in, resource, item.ID{})
 	if err != nil || len(moved.LeftBehind) == 0 || moved.Action != document.MovedAway {
 		return err
 	}
-	if there, found := s.Vault.Successor(moved); !found || s.Widens(in, there.Scope) || s.widensToGuests(in, there) {
+	there, found := s.Vault.Successor(moved)
+	if !found {
 		return nil
 	}
+	widens := s.Widens(in, there.Scope) || s.widensToGuests(in, there)
 	for _, version := range moved.LeftBehind {
 		edit, err := s.Vault.Stat(in, resource, version)
-		if err != nil || !which(edit) {
+		if err != nil || !which(edit) || widens && !edit.Deleted {
 			continue
 		}
 		if moved, err = s.Vault.Stat(in, resource, item.ID{}); err != nil {

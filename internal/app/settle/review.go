@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -106,20 +107,28 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 	} else if there.Locked {
 		return out, vault.ErrNoKey
 	}
+	if edit.Deleted {
+		return j.carryDeletion(moved, there, edit.Version)
+	}
 	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
 	if err != nil {
 		return out, err
 	}
-	joined, kept := &draft{Entry: there}, edit.Deleted
+	joined := &draft{Entry: there}
+	kept, err := j.takeContent(joined, base, edit, true)
+	if err != nil {
+		return out, err
+	}
+	loser := edit
 	if !kept {
-		if kept, err = j.takeContent(joined, base, edit, true); err != nil {
+		if loser, err = j.keepCuts(joined, &draft{Entry: there}, base, edit); err != nil {
 			return out, err
 		}
 	}
-	if out.Entry = there; !kept && !asked && (there.Deleted || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
+	if out.Entry = there; !kept && !asked && loser == edit && (there.Deleted || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
 		return out, nil
 	} else if !kept {
-		made, err := j.saveCopy(edit, there.Scope, there.Path)
+		made, err := j.saveCopy(loser, there.Scope, there.Path)
 		if err != nil {
 			return out, err
 		}
@@ -133,6 +142,32 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 		}
 	}
 	_, err = j.dismiss(j.ctx, moved, edit.Version)
+	return out, err
+}
+
+// keepCuts gives joined an edit's wording in place of the current one, if only that brings no words back. It returns the side that has lost.
+func (j *joiner) keepCuts(joined, current, base, edit *draft) (*draft, error) {
+	undone, _, err := j.bringsBack(joined, base, edit)
+	if undone == 0 {
+		return edit, err
+	}
+	theirs, err := j.claim(edit, base, current, true)
+	if err != nil || !theirs.harmless {
+		return edit, err
+	}
+	joined.adopt(&theirs.draft)
+	return current, nil
+}
+
+// carryDeletion deletes a document where it is now. One that was only folded into another of its scope takes nothing with it.
+func (j *joiner) carryDeletion(moved, there vault.Entry, deletion item.ID) (out Outcome, err error) {
+	if out.Entry = there; !there.Deleted && there.Scope != j.scope {
+		copied := ancestry.Of(&j.Node.Reader, there.Scope.Space, there.Resource).Oldest() // What was written there since is left behind.
+		if out.Entry, err = j.Vault.RemoveSeen(j.ctx, there.Scope, there.Resource, []item.ID{copied}); err != nil {
+			return out, err
+		}
+	}
+	_, err = j.dismiss(j.ctx, moved, deletion)
 	return out, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"slices"
 	"time"
 
@@ -86,8 +85,6 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 	j := s.joiner(ctx, in, resource)
 	shown, err := s.Vault.Stat(in, resource, item.ID{})
 	switch {
-	case errors.Is(err, vault.ErrNotFound) && copies && len(j.crossed()) > 0:
-		return j.endErased()
 	case err != nil || shown.Deleted || in.ID == in.Space.Public(): // Only a person publishes a text.
 		return err
 	case shown.Locked:
@@ -106,25 +103,6 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 		}
 	}
 	return j.conclude(joined, losers, heads)
-}
-
-// endErased deletes a document of which its eraser left no version. What was written meanwhile becomes conflict copies.
-func (j *joiner) endErased() error {
-	heads := j.crossed()[:min(len(j.crossed()), MaxHeads)]
-	if first, _ := j.history.Find(j.history.Oldest()); !first.AfterGap || !j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, first.ID) {
-		return vault.ErrWithheld // One is left, for those who may read it.
-	}
-	for _, head := range heads {
-		d, err := j.load(head)
-		if err == nil && !j.renamesErased(head) {
-			_, err = j.saveCopy(d, j.scope, d.Path)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	_, err := j.Vault.TidyAway(j.ctx, j.scope, j.resource, heads)
-	return err
 }
 
 // conclude saves the losers as conflict copies, and then makes a draft the successor of some versions.

@@ -165,9 +165,9 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		return 0, nil
 	}
 	shown, err := w.Vault.Stat(in, resource, item.ID{})
-	w.noteLeftBehind(about, len(shown.LeftBehind) > 0)
+	w.noteLeftBehind(about, len(shown.LeftBehind) > 0 || crossed && errors.Is(err, vault.ErrSetAside))
 	joins := crossed || len(shown.Crossed) > 0
-	if err != nil && !crossed || shown.Deleted && shown.Action != document.MovedAway {
+	if err != nil || shown.Deleted && shown.Action != document.MovedAway {
 		return 0, err
 	} else if !joins && len(heads) > 1 && !shown.Deleted {
 		if joins, err = w.needsJoin(ctx, about, heads, shown.Version); err != nil {
@@ -185,7 +185,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		if there, found := w.Vault.Successor(shown); found && !w.current(there.Scope) {
 			return turn, nil
 		}
-		return 0, w.Follow(ctx, in, resource, func(edit vault.Entry) bool { return edit.Author == w.Device })
+		return 0, w.Follow(ctx, in, resource, func(edit vault.Entry) bool { return edit.Author == w.Device || edit.Deleted })
 	}
 	if wait := w.Delay(in, resource, heads) - time.Since(state.changed); wait > 0 {
 		return wait, nil

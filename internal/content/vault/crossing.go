@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -60,7 +61,7 @@ func (s *scope) unseen(doc replicate.Document, heads []*version) ([]item.ID, err
 }
 
 // crossings returns the heads that have crossed an erasure, and the latest versions behind them that have not.
-// A version has if it is unseen, or all its parents have. One that deletes or restores, or that an eraser has spared, has not.
+// A version has if it is unseen, or all its parents have. One that an eraser has spared has not.
 func (s *scope) crossings(doc replicate.Document, open []*version) (heads, before []item.ID, _ error) {
 	unseen, err := s.unseen(doc, open)
 	if len(unseen) == 0 || s.public {
@@ -75,7 +76,7 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 		if isPassing(err) {
 			return nil, before, err
 		}
-		crossed[r.ID] = !errors.Is(err, ErrWithheld) && (err != nil || !ver.Deleted && ver.Action != document.Restored)
+		crossed[r.ID] = !errors.Is(err, ErrWithheld) && (err != nil || s.mayHaveErasedWords(ver, crossed))
 	}
 	heads = slices.DeleteFunc(slices.Clone(doc.Heads), func(id item.ID) bool { return !crossed[id] })
 	reached := slices.Clone(heads)
@@ -87,6 +88,31 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 		}
 	}
 	return heads, before, nil
+}
+
+// mayHaveErasedWords reports whether a version has taken them over unasked, given which earlier ones have.
+func (s *scope) mayHaveErasedWords(ver *version, crossed map[item.ID]bool) bool {
+	if ver.Action == document.Restored && len(ver.item.Needs) > 0 {
+		fate, _ := s.v.node.Eraser.Fate(s.Space, s.ID, ver.item.Resource, ver.item.Needs[0])
+		return fate == replicate.Erased || crossed[ver.item.Needs[0]]
+	}
+	return !ver.Deleted && (ver.Action != document.Accepted || len(ver.item.Parents) > 1)
+}
+
+// showForReview finishes show for a document of which its eraser left no version. What was written meanwhile is set aside.
+func (s *scope) showForReview(shown view, heads []*version) (view, error) {
+	for _, head := range heads {
+		if of, err := s.sourcesOf(head); err != nil {
+			return view{doc: shown.doc, unread: err}, err
+		} else if len(of.written) > 0 {
+			shown.version, shown.leftBehind = cmp.Or(shown.version, head), append(shown.leftBehind, head.item.ID)
+		}
+	}
+	if shown.version == nil {
+		return shown, ErrNotFound
+	}
+	shown.setAside, shown.doc.Heads, shown.doc.SetAside = true, nil, shown.doc.SetAside+len(shown.leftBehind)
+	return shown, nil
 }
 
 // leftBehind returns those of a deleted document's heads that have words which no deletion had seen.
@@ -104,6 +130,16 @@ func (s *scope) leftBehind(shown *view, heads []*version) (edits []item.ID, _ er
 		}
 	}
 	return edits, nil
+}
+
+// crossingDeletions returns the heads by which others deleted a document that was being moved away.
+func crossingDeletions(move *version, heads []*version) (deletions []item.ID) {
+	for _, head := range heads {
+		if head.rank() == final && head.item.Author != move.item.Author {
+			deletions = append(deletions, head.item.ID)
+		}
+	}
+	return deletions
 }
 
 func without(versions, others []item.ID) []item.ID {
@@ -161,12 +197,20 @@ func (s *scope) earliestCleanTip(since []authority.RecordID, anyWillDo bool) (ea
 	return earliest
 }
 
-// Crossed returns [Entry.Crossed], also for a document that has no other version to show.
+// Crossed returns [Entry.Crossed], also for a document that has no current version.
 func (v *Vault) Crossed(in Scope, resource item.ResourceID) []item.ID {
-	s, err := v.scope(in)
-	if err != nil {
-		return nil
+	return v.glance(in, resource).crossed
+}
+
+// LeftBehind does so for [Entry.LeftBehind].
+func (v *Vault) LeftBehind(in Scope, resource item.ResourceID) []item.ID {
+	return v.glance(in, resource).leftBehind
+}
+
+// glance returns as much of a document's view as can be read.
+func (v *Vault) glance(in Scope, resource item.ResourceID) (shown view) {
+	if s, err := v.scope(in); err == nil {
+		shown, _ = s.view(resource)
 	}
-	shown, _ := s.view(resource) // what cannot be read is not known to have crossed anything
-	return shown.crossed
+	return shown
 }

@@ -70,7 +70,7 @@ var ErrSetAside error = setAsideError{}
 type setAsideError struct{}
 
 func (setAsideError) Error() string {
-	return "it exists, but is set aside for review: it is not known to be from before its author's removal"
+	return "it exists, but is set aside for review: it is not known to be from before its author's removal, or was made from an erased version"
 }
 
 func (setAsideError) Unwrap() error { return ErrNotFound }
@@ -141,15 +141,15 @@ func (v *Vault) Namesakes(in Scope, path string) (resources []item.ResourceID) {
 
 // ListDeleted returns the deleted documents of a scope in no order, each under the name that LookupAny knows it by.
 func (v *Vault) ListDeleted(in Scope) ([]Entry, error) {
-	return v.listUnlisted(in, func(doc replicate.Document) bool { return len(doc.Heads) > 0 })
+	return v.listUnlisted(in, false)
 }
 
 // ListSetAside does so for the documents that have no version but those which are set aside.
 func (v *Vault) ListSetAside(in Scope) ([]Entry, error) {
-	return v.listUnlisted(in, func(doc replicate.Document) bool { return len(doc.Heads) == 0 })
+	return v.listUnlisted(in, true)
 }
 
-func (v *Vault) listUnlisted(in Scope, wanted func(replicate.Document) bool) (entries []Entry, _ error) {
+func (v *Vault) listUnlisted(in Scope, setAside bool) (entries []Entry, _ error) {
 	s, err := v.scope(in)
 	if err != nil {
 		return nil, err
@@ -168,12 +168,12 @@ func (v *Vault) listUnlisted(in Scope, wanted func(replicate.Document) bool) (en
 	}
 	for resource, name := range names {
 		doc, ok := v.node.Latest.Document(in.Space, resource)
-		if !ok || !wanted(doc) {
+		if !ok || len(doc.Unseen) == 0 && setAside != (len(doc.Heads) == 0) {
 			continue
 		}
 		if shown, err := s.show(doc); isPassing(err) {
 			return nil, err
-		} else if err == nil && !shown.live() {
+		} else if err == nil && !shown.live() && shown.setAside == setAside {
 			entries = append(entries, shown.entry())
 			entries[len(entries)-1].Path = name
 		}

@@ -195,7 +195,8 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 		s.v.node.Latest.Doubt(s.Space, doc.Resource) // Only its history tells what stands in place of that.
 		return view{doc: doc, locked: true}, ErrNoKey
 	}
-	if crossed, before, err := s.crossings(doc, open); err != nil {
+	crossed, before, err := s.crossings(doc, open)
+	if err != nil {
 		shown.unread = err
 	} else if shown.crossed = crossed; len(crossed) == len(doc.Heads) {
 		for _, id := range before[:min(len(before), maxVersionsTried)] {
@@ -212,6 +213,8 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 		return s.showBeside(shown, hidden)
 	case shown.version != nil:
 		return shown, nil
+	case len(shown.crossed) == len(doc.Heads) && len(before) == 0 && len(open) > 0:
+		return s.showForReview(shown, open)
 	case len(shown.crossed) > 0:
 		return shown, failure
 	case doc.Previewed: // What is here of its history is older than what is on its way.
@@ -252,10 +255,10 @@ func (s *scope) pick(shown *view, heads []*version, deletions []item.ID) {
 			shown.version = ver
 		}
 	}
-	if shown.version == nil || len(shown.edited) == 0 || !shown.Deleted {
+	if shown.version == nil || len(heads) < 2 || !shown.Deleted {
 		return
 	} else if shown.movedAway() {
-		shown.leftBehind = shown.edited
+		shown.leftBehind = slices.Concat(shown.edited, crossingDeletions(shown.version, heads))
 	} else if edits, err := s.leftBehind(shown, heads); err != nil {
 		shown.unread = err
 	} else if !s.public {

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"maps"
 	"slices"
 
 	"harborline/internal/authority"
@@ -71,15 +72,15 @@ func (er *Eraser) Unspared(space authority.SpaceID, scope authority.ScopeID, res
 	d := sc.s.documents[resource]
 	return slices.ContainsFunc(versions, func(id item.ID) bool {
 		e := d.find(id)
-		return e != nil && d.unspared(e, func(o *order) bool { return o.Extent == item.Listed })
+		return e != nil && d.unspared(id, d.parentsOf(e), func(o *order) bool { return o.Extent == item.Listed })
 	})
 }
 
-// unspared reports whether a version has a parent that some kind of order has erased, and no eraser of that had seen the version.
-func (d *document) unspared(e *entry, kind func(*order) bool) bool {
-	spares := func(o *order) bool { return slices.Contains(o.Spared, e.id) }
-	return slices.ContainsFunc(d.parentsOf(e), func(parent item.ID) bool {
-		return d.isGhost(parent) && slices.ContainsFunc(d.ghost(parent).by, kind) && !slices.ContainsFunc(d.ghost(parent).by, spares)
+// unspared reports whether some kind of order has erased one of the items that a version names, and no eraser of that had seen the version.
+func (d *document) unspared(version item.ID, named []item.ID, kind func(*order) bool) bool {
+	spares := func(o *order) bool { return slices.Contains(o.Spared, version) }
+	return slices.ContainsFunc(named, func(id item.ID) bool {
+		return d.isGhost(id) && slices.ContainsFunc(d.ghost(id).by, kind) && !slices.ContainsFunc(d.ghost(id).by, spares)
 	})
 }
 
@@ -89,8 +90,8 @@ func (d *document) unseen() (versions []item.ID) {
 	if !slices.ContainsFunc(d.orders, isFinal) {
 		return nil
 	}
-	for id := range d.signedParents {
-		if e := d.scope.s.items[id]; e != nil && e.supported && d.unspared(e, isFinal) {
+	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(d.signedParents)), maps.Keys(d.needs)) {
+		if e := d.scope.s.items[id]; e != nil && e.kind == item.Version && e.supported && d.unspared(id, slices.Concat(d.parentsOf(e), d.needs[id]), isFinal) {
 			versions = append(versions, id)
 		}
 	}
