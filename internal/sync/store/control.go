@@ -13,7 +13,7 @@ const (
 	controlName = "control"
 	magic       = "harborline store"
 	// format is raised whenever an earlier release would misread the entries. The layout of the files is the same in each.
-	format      = 2
+	format      = 3
 	sectorSize  = 512
 	atClosed    = 256 // between the copies, so that writing the header clears it
 	closedMark  = "closed"

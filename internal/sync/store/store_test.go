@@ -90,14 +90,14 @@ func TestNewerFormatIsRefusedUntouched(t *testing.T) {
 	r := newRig(t, 0)
 	r.add(3, 10)
 	r.must(r.Close())
-	r.overwrite(control, 16, []byte{3})
-	r.overwrite(control, 512+16, []byte{3})
+	r.overwrite(control, 16, []byte{4})
+	r.overwrite(control, 512+16, []byte{4})
 	r.disk.SetFault(func(op crashfs.Op, name string) error {
 		t.Errorf("%s of %s", op, name)
 		return nil
 	})
 	err := r.tryOpen()
-	if wantError(t, err, store.ErrFormat); !strings.Contains(err.Error(), "format 3") {
+	if wantError(t, err, store.ErrFormat); !strings.Contains(err.Error(), "format 4") {
 		t.Errorf("the error does not name the format: %v", err)
 	}
 }
