@@ -187,7 +187,12 @@ func TestARestoreWithRealToolsUndoesNothing(t *testing.T) {
 			ann.remove("dir")
 			settle(want, ann, bob)
 			check(t, exec.Command("sh", "-c", script, "sh", backup, bob.dir).Run())
-			bob.awaitProblem(client.ProblemRestored, "edited")
+			if how == "cp without hidden files" {
+				bob.awaitHolds(holds{"edited": client.HoldUndoing, "dir/deleted": client.HoldUndoing})
+				bob.discard(".")
+			} else {
+				bob.awaitProblem(client.ProblemRestored, "edited")
+			}
 			settle(want, bob, ann)
 			ann.wantVersions("edited", 2)
 			ann.wantVersions("added", 1)
