@@ -89,7 +89,12 @@ func (c *Client) AutoHosts(ctx context.Context, space string) ([]Host, error) {
 // Release tells a restarted host to serve a space without first hearing from
 // its other hosts. It is for operators who know that those are gone for good.
 func (c *Client) Release(ctx context.Context, space string) error {
-	return c.command(ctx, "/v1/hosts/release", ReleaseRequest{Space: space})
+	return c.ReleaseHosts(ctx, ReleaseRequest{Space: space})
+}
+
+// ReleaseHosts, on an owner's device, ends the wait of the space's restarted hosts. They go on with this device's records and their own.
+func (c *Client) ReleaseHosts(ctx context.Context, req ReleaseRequest) error {
+	return c.command(ctx, "/v1/hosts/release", req)
 }
 
 type (

@@ -121,4 +121,6 @@ type HostRequest struct {
 // ReleaseRequest picks a space.
 type ReleaseRequest struct {
 	Space string `json:"space"`
+	// Recovery is an owner's recovery code. A host's operator needs none.
+	Recovery string `json:"recovery,omitempty"`
 }

@@ -389,18 +389,3 @@ func (s *Service) dismissal(g *authority.Graph, hosts ...identity.DeviceID) (cut
 	}
 	return cuts, nil
 }
-
-// Release makes a host serve a space without the word of its other hosts, until most of them answer again.
-func (s *Service) Release(ctx context.Context, req schema.ReleaseRequest) error {
-	space, err := s.Names.Space(req.Space)
-	if err != nil {
-		return err
-	}
-	if s.Role != mesh.RoleCommunity { // or a stolen device could serve without a lease
-		return schema.Errorf(schema.CodeInvalid, "this is for a host's operator").WithHint("an owner can run `harborline host abandon`, which says what it gives up")
-	}
-	if err := s.Node.Cuts.Release(space); err != nil {
-		return err
-	}
-	return describe.DoneHere(s.Node.Sync(ctx))
-}

@@ -13,7 +13,7 @@ type hostCmd struct {
 	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host or a relay. For owners."`
 	Auto    hostAutoCmd    `cmd:"" help:"Have the hosts chosen automatically again, and replace each other. For owners."`
 	Abandon hostAbandonCmd `cmd:"" help:"Give up hosts that are gone for good, when too few are left to confirm it. For owners."`
-	Release hostReleaseCmd `cmd:"" help:"On a host, serve a space whose other hosts are gone for good."`
+	Release hostReleaseCmd `cmd:"" help:"End the wait of a host that has restarted, or whose other hosts are gone for good."`
 }
 
 type hostListCmd struct {
@@ -122,14 +122,25 @@ func listHosts(e *env, hosts []client.Host) error {
 }
 
 type hostReleaseCmd struct {
-	Space string `arg:"" complete:"scope"`
+	Space        string `arg:"" complete:"scope"`
+	RecoveryFile string `placeholder:"FILE" help:"On an owner's device: your recovery file, which a stolen device would lack. With -, type the secret."`
 }
 
 func (hostReleaseCmd) Help() string {
-	return "If this host's disk is older than a revocation, it will serve the revoked person until it hears better."
+	return "If a host's disk is older than a revocation, it will serve the revoked person until it hears better."
 }
 
 func (r hostReleaseCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if r.RecoveryFile != "" {
+		recovery, err := e.recoveryText(ctx, r.RecoveryFile)
+		if err != nil {
+			return err
+		}
+		if err := c.ReleaseHosts(ctx, client.ReleaseRequest{Space: r.Space, Recovery: recovery}); err != nil {
+			return err
+		}
+		return e.done("The hosts that were waiting now go on with this device's records and their own.")
+	}
 	if err := c.Release(ctx, r.Space); err != nil {
 		return err
 	}
