@@ -34,6 +34,14 @@ func (n *Node) reading(seconds int64, at time.Time) time.Time {
 	return time.Unix(seconds, 0).Add(n.now.Sub(at))
 }
 
+// lead returns how far the other end's clock is ahead of this node's, or zero if it has not told the time.
+func (x *channelClock) lead(n *Node) time.Duration {
+	if x.theirs.Now == 0 {
+		return 0
+	}
+	return n.reading(x.theirs.Now, x.heardAt).Sub(n.now)
+}
+
 // tellClock gives the other end the second opinions that it may need, when they have changed.
 func (c *channel) tellClock(ended authority.EndDate) {
 	s, x := c.space, &c.clock
@@ -42,11 +50,14 @@ func (c *channel) tellClock(ended authority.EndDate) {
 	}
 	hostless := len(s.graph.Hosts()) == 0
 	exact, dates := !c.host && (s.host || hostless), len(s.expiries.dates) > 0 && (c.host || hostless)
+	if dates && !s.n.cfg.HostsOnly && x.lead(s.n) < -clockSlack { // It would serve past a date. An alias keeps quiet, since a clock's error can identify it.
+		exact = true
+	}
 	var m protocol.Clock
 	if dates {
 		m.Ended = ended
 	}
-	stale := exact && (s.n.now.Sub(x.saidAt) > clockEvery || s.n.reading(x.ours.Now, x.saidAt).Sub(s.n.now).Abs() > clockSlack)
+	stale := exact != (x.ours.Now != 0) || exact && (s.n.now.Sub(x.saidAt) > clockEvery || s.n.reading(x.ours.Now, x.saidAt).Sub(s.n.now).Abs() > clockSlack)
 	if !stale && (!dates || !x.saidAt.IsZero() && m.Ended == x.ours.Ended) {
 		return
 	}

@@ -22,6 +22,7 @@ import (
 //
 // Its own clock may be the slow one, so a date has also come if an owner's device and another both say so.
 // On the word of anyone less it revokes nothing, but sends nothing to those whose time would be up, until someone else denies it.
+// A member tells the time to a host that is behind, so its word counts for the dates that come after it has left.
 type expiries struct {
 	space *space
 	// dated are the grants with an end date that this node has yet to see to, the earliest first.
@@ -38,6 +39,12 @@ type expiries struct {
 	unsigned authority.EndDate
 	// alleged is the latest that has come by a member's clock, and not by this node's. It outlasts that member's visit, and a restart.
 	alleged authority.EndDate
+	// ahead is the clock, of those that members have told, that is furthest ahead of this node's. It too outlasts the visit.
+	ahead   channelClock
+	aheadOf identity.DeviceID
+	// raised is the latest date that the members in reach have been asked about, and raisedAt when.
+	raised   authority.EndDate
+	raisedAt time.Time
 }
 
 func (x *expiries) note(r *authority.Record) {
@@ -87,11 +94,14 @@ func (x *expiries) bars(peer identity.DeviceID) bool {
 }
 
 // ended returns the latest date that has come, and books a tick for the next.
-func (x *expiries) ended() authority.EndDate {
+func (x *expiries) ended() authority.EndDate { return x.endedWith(0) }
+
+// endedWith is ended by a clock that has some lead over this node's.
+func (x *expiries) endedWith(lead time.Duration) authority.EndDate {
 	s := x.space
-	come, _ := slices.BinarySearch(x.dates, authority.EndDate(max(0, s.n.now.Unix())+1))
+	come, _ := slices.BinarySearch(x.dates, authority.EndDate(max(0, s.n.now.Add(lead).Unix())+1))
 	if come < len(x.dates) {
-		s.wakeAt(timeOf(x.dates[come]))
+		s.wakeAt(timeOf(x.dates[come]).Add(-lead))
 	}
 	if come == 0 {
 		return 0
@@ -111,21 +121,50 @@ func (x *expiries) attest() {
 	x.attested = min(byOwner, second)
 }
 
-// allege follows what the members in reach say of the dates. Only one whose own time would not be up can deny one.
+// latestClaimed returns the latest date that has come by any member's clock.
+func (x *expiries) latestClaimed() authority.EndDate {
+	s, date := x.space, x.alleged
+	for _, c := range s.channels {
+		if c.membership != authority.Member || c.clock.heardAt.IsZero() {
+			continue
+		}
+		if _, known := slices.BinarySearch(x.dates, c.clock.theirs.Ended); known {
+			date = max(date, c.clock.theirs.Ended)
+		}
+		if c.link.peer == x.aheadOf || c.clock.lead(s.n) > max(clockSlack, x.ahead.lead(s.n)) {
+			x.ahead, x.aheadOf = c.clock, c.link.peer
+		}
+	}
+	return max(date, x.endedWith(x.ahead.lead(s.n)))
+}
+
+// denies reports whether the other end says that a date has not come, and has nothing to gain by that.
+// What it said before the date was raised does not count, since it may have left just then.
+func (x *expiries) denies(c *channel, date authority.EndDate) bool {
+	if c.clock.theirs.Ended >= date || c.membership != authority.Member || c.clock.heardAt.IsZero() || !c.link.well() || x.space.graph.Overstays(c.link.peer, date) {
+		return false
+	}
+	if later(c.clock.heardAt, c.link.renewal.answeredAt).Before(x.raisedAt) {
+		c.link.renewal.askWithin(0)
+		x.space.wakeIn(retryEvery)
+		return false
+	}
+	return true
+}
+
+// allege follows what the members in reach say of the dates.
 func (x *expiries) allege() {
 	s := x.space
 	if x.alleged == 0 && !x.pending() {
 		return
 	}
-	date := x.alleged
-	for _, c := range s.channels {
-		if _, known := slices.BinarySearch(x.dates, c.clock.theirs.Ended); known && c.membership == authority.Member {
-			date = max(date, c.clock.theirs.Ended)
-		}
+	date := x.latestClaimed()
+	if date != x.raised {
+		x.raised, x.raisedAt = date, s.n.now
 	}
 	for _, c := range s.channels {
-		if c.clock.theirs.Ended < date && c.membership == authority.Member && !c.clock.heardAt.IsZero() && c.link.well() && !s.graph.Overstays(c.link.peer, date) {
-			date = c.clock.theirs.Ended
+		if date > x.ended() && x.denies(c, date) {
+			date, x.ahead = c.clock.theirs.Ended, channelClock{}
 		}
 	}
 	if date <= x.ended() || !x.pending() {
