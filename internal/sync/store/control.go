@@ -3,12 +3,11 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 )
 
 // The control file holds two copies of the header, each in a sector of its own,
-// the caller's flags, and then the intent of the latest erasure. It also carries the store's lock.
+// and then the intent of the latest erasure. It also carries the store's lock.
 const (
 	controlName = "control"
 	magic       = "harborline store"
@@ -17,7 +16,6 @@ const (
 	sectorSize  = 512
 	atClosed    = 256 // between the copies, so that writing the header clears it
 	closedMark  = "closed"
-	atFlags     = sectorSize + 256 // after the second copy
 	atIntent    = 2 * sectorSize
 	controlSize = 4096 // reserved, so that a full disk has room for an intent
 	maxRef      = 1 << 62
@@ -93,35 +91,6 @@ func (s *Store) markClosed() {
 
 func markedClosed(control []byte) bool {
 	return bytes.HasPrefix(control[min(atClosed, len(control)):], []byte(closedMark))
-}
-
-// Flags are some bits that the caller can keep outside the log. Their room is reserved, so a full disk takes them.
-type Flags [128]byte
-
-// Flags returns those that Open found.
-func (s *Store) Flags() Flags { return s.flags }
-
-// SetFlags durably replaces them.
-func (s *Store) SetFlags(flags Flags) error {
-	s.syncMu.Lock()
-	defer s.syncMu.Unlock()
-	if err := s.checkOpen(); err != nil {
-		return err
-	}
-	s.headMu.Lock()
-	_, err := s.control.WriteAt(appendSum(flags[:]), atFlags)
-	s.headMu.Unlock()
-	return errors.Join(err, s.control.Sync())
-}
-
-// parseFlags returns the flags in a control file. If they were never wholly written, none is set.
-func parseFlags(control []byte) (flags Flags) {
-	if end := atFlags + len(flags) + 4; end <= len(control) {
-		if b, sound := trimSum(control[atFlags:end]); sound {
-			copy(flags[:], b)
-		}
-	}
-	return flags
 }
 
 // intent says which entries an erasure removes. Once it is durable they are

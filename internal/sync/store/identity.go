@@ -3,7 +3,6 @@ package store
 import (
 	"crypto/rand"
 	"errors"
-	"math"
 	"slices"
 	"strings"
 )
@@ -52,21 +51,10 @@ func (s *Store) identityWith(anchor string) (FileID, error) {
 func (s *Store) Reanchor() error {
 	s.tidyMu.Lock()
 	defer s.tidyMu.Unlock()
-	if err := s.checkOpen(); err != nil || s.disowned {
-		return err
-	}
-	return s.reanchor()
-}
-
-// Disown makes the next Open take the store for a restored copy. It is for one that was put back in a way that leaves no trace.
-func (s *Store) Disown() error {
-	s.tidyMu.Lock()
-	defer s.tidyMu.Unlock()
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
-	s.disowned = true
-	return s.belongTo(FileID{Number: math.MaxUint64, Born: math.MaxUint64})
+	return s.reanchor()
 }
 
 // belongTo durably sets which files the header describes.

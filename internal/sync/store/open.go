@@ -61,7 +61,6 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
-	s.flags = parseFlags(control)
 	erasure := parseIntent(control)
 	if n := len(erasure.runs); n > 0 && known {
 		// The header may be older than the intent, and a killed process may have

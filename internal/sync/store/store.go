@@ -37,7 +37,6 @@ type Store struct {
 	pageSize    int
 	control     File
 	recovery    Recovery
-	flags       Flags
 	incarnation [16]byte
 	maxReserve  atomic.Int64
 
@@ -47,11 +46,10 @@ type Store struct {
 	flushMu sync.Mutex   // one writer at the end of the log
 	readMu  sync.RWMutex // excludes readers while entries are dropped or moved
 
-	tidyMu   sync.Mutex // one eraser, compactor or writer of indexes
-	doomed   []Ref      // dropped entries whose erasure is not yet recorded
-	erasing  bool       // an erasure is recorded and not yet finished
-	litter   []string   // files that it has yet to remove
-	disowned bool       // the header must not be matched to these files again
+	tidyMu  sync.Mutex // one eraser, compactor or writer of indexes
+	doomed  []Ref      // dropped entries whose erasure is not yet recorded
+	erasing bool       // an erasure is recorded and not yet finished
+	litter  []string   // files that it has yet to remove
 
 	headMu    sync.Mutex
 	head      header

@@ -369,22 +369,3 @@ func TestRealDisk(t *testing.T) {
 		}
 	}
 }
-
-func TestFlagsAreKeptOnAFullDiskAndThroughACrash(t *testing.T) {
-	r := newRig(t, 1)
-	for _, flags := range []store.Flags{{0: 1, 127: 0x80}, {}} {
-		r.disk.SetCapacity(0)
-		r.must(r.SetFlags(flags))
-		r.disk.SetCapacity(-1)
-		for range 2 {
-			_, err := r.Append([]byte("meta"))
-			r.must(err)
-			_, err = r.Sync()
-			r.must(err)
-			r.disk.Crash()
-			if r.open(); r.Flags() != flags {
-				t.Fatalf("they are %x, and were %x", r.Flags(), flags)
-			}
-		}
-	}
-}
