@@ -3,6 +3,8 @@ package schema
 // DrainRequest starts moving every space off a community peer, or stops that.
 type DrainRequest struct {
 	Cancel bool `json:"cancel,omitempty"`
+	// AllBack is the operator's word, after a restore, that every space which this peer hosted has come back.
+	AllBack bool `json:"all_back,omitempty"`
 }
 
 // Drain is how far a community peer has got with emptying itself.
@@ -11,6 +13,8 @@ type Drain struct {
 	Draining bool `json:"draining"`
 	// Safe is set once no space and no mailbox depends on it, so that it can be switched off.
 	Safe bool `json:"safe"`
+	// Restored is set from the loss or the restore of its store until [DrainRequest.AllBack]. It may host spaces that it does not know of, so it is not Safe.
+	Restored bool `json:"restored,omitempty"`
 	// Spaces counts those that still do, and Bytes what it holds of them.
 	Spaces int   `json:"spaces"`
 	Bytes  int64 `json:"bytes"`

@@ -155,6 +155,7 @@ func (p *Peer) openStore() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
+	p.life.LogFailure("noting a restore", operator.NoteRestored(p.home.Settings, p.store.Recovery()))
 	var old *archive.Archive
 	if _, leavesNoTrace := fs.(*scratchfs.FS); !leavesNoTrace && !p.Self.IsAlias { // an archive is a file of its own
 		old = archive.New(StoreDir(p.home.Dir()), p.home.Key())
@@ -170,7 +171,7 @@ func (p *Peer) openStore() (err error) {
 		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,
 		Dial:         p.reach.Dial,
-		Admit:        p.hostsFor,
+		Admit:        func(owners []identity.PersonID) bool { return operator.TakesOn(p.home.Settings.Get(), owners) },
 		Hosted:       func(space authority.SpaceID) bool { return slices.Contains(p.home.Settings.Get().Hosted, space) },
 		Budget:       p.home.Settings.Get().Budget,
 		Quota:        policy.Quota,

@@ -145,25 +145,16 @@ func TestAHostThatDeclinesItsOwnSpaceIsNotSafeToSwitchOff(t *testing.T) {
 		ana, host := testnet.Device(t, "Ana", peers...), peers[0]
 		space := newSpace(t, ana, "desk", peers[:named]...).Space
 		written := ana.Write("desk:a", "text", client.Replicated)
-		must(host.SetDrain(ctx, client.DrainRequest{}))(t)
-		host.Wipe()
-		// A backup that is older than the space does not list it.
-		path := filepath.Join(host.Config.Home, "settings.json")
-		var settings map[string]json.RawMessage
-		if err := json.Unmarshal(must(os.ReadFile(path))(t), &settings); err != nil {
-			t.Fatal(err)
-		}
-		delete(settings, "hosted")
-		if err := os.WriteFile(path, must(json.Marshal(settings))(t), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		setPolicy := func(policy client.Policy) { must(host.SetSettings(ctx, client.Settings{Policy: policy}))(t) }
+		setPolicy(client.Policy{Restricted: true})
+		restoreOlderThanItsSpaces(t, host)
 		host.Start()
 		until(t, "the drain to name the space", func() bool {
 			left := must(host.Drain(ctx))(t)
 			return !left.Safe && len(left.Stuck) == 1 && left.Stuck[0].Space == space && strings.Contains(left.Stuck[0].Reason, "declines it")
 		})
 		if named == 1 {
-			must(host.SetDrain(ctx, client.DrainRequest{Cancel: true}))(t)
+			setPolicy(client.Policy{})
 			until(t, "the space to come back", func() bool { return holds(t, host, written.Blobs[0]) })
 			continue
 		}
@@ -189,4 +180,50 @@ func TestARestoredHostNamesTheAdminsDeviceThatItWaitsFor(t *testing.T) {
 			return strings.Contains(strings.Join(s.Problems, "\n"), "out of reach: "+ana.Self.Device[:12])
 		})
 	})
+}
+
+// restoreOlderThanItsSpaces leaves a host stopped, with no store and no list of what it hosted.
+func restoreOlderThanItsSpaces(t *testing.T, host *testnet.Peer) {
+	t.Helper()
+	host.Wipe()
+	path := filepath.Join(host.Config.Home, "settings.json")
+	var settings map[string]json.RawMessage
+	if err := json.Unmarshal(must(os.ReadFile(path))(t), &settings); err != nil {
+		t.Fatal(err)
+	}
+	delete(settings, "hosted")
+	if err := os.WriteFile(path, must(json.Marshal(settings))(t), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestADrainAfterARestoreTakesItsSpacesBackAndAsksTheOperator(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 3)
+	ana, host := testnet.Device(t, "Ana", peers...), peers[2]
+	newSpace(t, ana, "desk", host)
+	written := ana.Write("desk:a", "text", client.Replicated)
+	if must(host.Drain(ctx))(t).Restored {
+		t.Fatal("a new peer takes itself for a restored one")
+	}
+	ana.Stop()
+	restoreOlderThanItsSpaces(t, host)
+	must(host.Start().SetDrain(ctx, client.DrainRequest{}))(t)
+	host.Stop()
+	host.Start()
+	emptyAndUnsafe := func() bool {
+		left := must(host.Drain(ctx))(t)
+		if left.Safe {
+			t.Fatal("it is called safe")
+		}
+		return left.Spaces+left.Mailboxes == 0
+	}
+	until(t, "the mail to move", emptyAndUnsafe)
+	ana.Start()
+	until(t, "the space to come back", func() bool { return holds(t, host, written.Blobs[0]) })
+	must(ana.AddHost(ctx, "desk", peers[0].Self.Card))(t)
+	must(ana.RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: host.Self.Device, Waiting: patiently}))(t)
+	until(t, "the space to move", emptyAndUnsafe)
+	must(host.SetDrain(ctx, client.DrainRequest{AllBack: true}))(t)
+	until(t, "it to be safe", func() bool { return must(host.Drain(ctx))(t).Safe })
 }

@@ -42,6 +42,8 @@ type Settings struct {
 	KnownDevices []identity.DeviceID `json:"known_devices,omitempty"`
 	// Hosted are the spaces that a community peer has taken on. It outlasts the store.
 	Hosted []authority.SpaceID `json:"hosted,omitempty"`
+	// Restored is set once a community peer has found its store lost or put back. Hosted may then lack spaces, until its operator says otherwise.
+	Restored bool `json:"restored,omitempty"`
 	schema.Settings
 }
 

@@ -57,7 +57,7 @@ func (d *Drain) Set(ctx context.Context, req schema.DrainRequest) (schema.Drain,
 		return schema.Drain{}, err
 	}
 	err := d.Settings.Update(func(s home.Settings) (home.Settings, error) {
-		s.Policy.Draining = !req.Cancel
+		s.Policy.Draining, s.Restored = !req.Cancel, s.Restored && !req.AllBack
 		return s, nil
 	})
 	return d.Progress(ctx), err
@@ -104,7 +104,8 @@ func (d *Drain) Progress(ctx context.Context) schema.Drain {
 	}
 	mail := d.Mesh.MailLeft()
 	out.Mailboxes, out.StuckMailboxes = mail.Boxes, mail.Stuck
-	out.Safe = out.Draining && out.Spaces == 0 && out.Mailboxes == 0
+	out.Restored = d.Settings.Get().Restored
+	out.Safe = out.Draining && !out.Restored && out.Spaces == 0 && out.Mailboxes == 0
 	return out
 }
 

@@ -6,7 +6,9 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/identity"
 	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 // NoteHosted writes down which spaces a community peer has taken on. A narrower policy is for new spaces only,
@@ -33,4 +35,23 @@ func NoteHosted(settings *home.File[home.Settings], node *replicate.Node) error 
 		s.Hosted = hosted
 		return s, nil
 	})
+}
+
+// NoteRestored follows the opening of the store. Only a peer that has run before remembers where it listened.
+func NoteRestored(settings *home.File[home.Settings], found store.Recovery) error {
+	old := settings.Get()
+	if lost := found.Restored || found.Created && old.Listen != ""; !old.Community || old.Restored || !lost {
+		return nil
+	}
+	return settings.Update(func(s home.Settings) (home.Settings, error) {
+		s.Restored = true
+		return s, nil
+	})
+}
+
+// TakesOn reports whether the peer takes a space that names it as a host. After a restore that may be one of its own, which a drain must not refuse.
+func TakesOn(settings home.Settings, owners []identity.PersonID) bool {
+	policy := settings.Policy
+	policy.Draining = policy.Draining && !settings.Restored
+	return Admits(policy, owners)
 }

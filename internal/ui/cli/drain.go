@@ -17,7 +17,8 @@ const (
 )
 
 type drainCmd struct {
-	Cancel bool `help:"Host again. Spaces that have moved stay where they are."`
+	Cancel  bool `help:"Host again. Spaces that have moved stay where they are."`
+	AllBack bool `help:"After a restore: you have checked that every space which this peer hosted has come back."`
 }
 
 func (drainCmd) Help() string {
@@ -25,7 +26,7 @@ func (drainCmd) Help() string {
 }
 
 func (d drainCmd) Run(ctx context.Context, e *env, c *client.Client) error {
-	progress, err := c.SetDrain(ctx, client.DrainRequest{Cancel: d.Cancel})
+	progress, err := c.SetDrain(ctx, client.DrainRequest{Cancel: d.Cancel, AllBack: d.AllBack})
 	if err != nil {
 		return err
 	}
@@ -34,7 +35,7 @@ func (d drainCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			e.say("The drain is cancelled.%s", when(progress.Draining, " Spaces go on leaving while this peer hosts for nobody: see `harborline settings`."))
 		})
 	}
-	for told, stuckLooks := 0, 0; progress.Draining && !progress.Safe && stuckLooks < drainStuckLooks; stuckLooks++ {
+	for told, stuckLooks := 0, 0; progress.Draining && progress.Spaces+progress.Mailboxes > 0 && stuckLooks < drainStuckLooks; stuckLooks++ {
 		if progress.Spaces != told {
 			told = progress.Spaces
 			e.note("Still to move: %s, with %s.", count(progress.Spaces, "space"), size(progress.Bytes))
@@ -50,7 +51,10 @@ func (d drainCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		}
 	}
 	var unfinished error
-	if !progress.Safe {
+	if progress.Restored && progress.Spaces+progress.Mailboxes == 0 {
+		unfinished = client.Errorf(client.CodeTimeout, "it may not be safe to switch off: this peer's store was lost or put back, so it may be a host of spaces that have not reached it since").
+			WithHint("keep it on until the owners who named it have been online, and then run `harborline drain --all-back`")
+	} else if !progress.Safe {
 		left := cmp.Or(when(progress.Spaces > 0, count(progress.Spaces, "space")), "people's mail")
 		unfinished = client.Errorf(client.CodeTimeout, "it is not safe to switch off: %s cannot move", left).
 			WithHint("keep this peer on, and run `harborline drain` again once that is mended")
