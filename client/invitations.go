@@ -17,9 +17,14 @@ func (c *Client) Invitations(ctx context.Context) ([]Invitation, error) {
 	return get[[]Invitation](ctx, c, "/v1/invitations", nil)
 }
 
-// WithdrawInvitation takes back an invitation that has admitted nobody.
+// WithdrawInvitation takes back an invitation that has admitted nobody. Until another peer has heard of that, the error has [CodeTimeout].
 func (c *Client) WithdrawInvitation(ctx context.Context, id string) (Invitation, error) {
-	return post[Invitation](ctx, c, "/v1/invitations/withdraw", InvitationRequest{ID: id})
+	return postChange[Invitation](ctx, c, "/v1/invitations/withdraw", InvitationRequest{ID: id})
+}
+
+// KeepInvitation lets an invitation that a restore has paused admit someone again.
+func (c *Client) KeepInvitation(ctx context.Context, id string) (Invitation, error) {
+	return post[Invitation](ctx, c, "/v1/invitations/keep", InvitationRequest{ID: id})
 }
 
 // InviteSource makes a space for one outside source and a fresh alias of this person, and the

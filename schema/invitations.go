@@ -44,6 +44,8 @@ type Invitation struct {
 	// QR is a PNG image of the link.
 	QR      []byte    `json:"qr,omitempty"`
 	Expires time.Time `json:"expires"`
+	// Paused marks an open one on a device that was put back from a backup. It may have been withdrawn since, so it admits nobody until it is kept.
+	Paused bool `json:"paused,omitempty"`
 	// Received marks one that this device accepted.
 	Received bool `json:"received,omitempty"`
 	// Source marks one between a reporter and an outside source.

@@ -287,7 +287,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Invitations = invitations.Service{
 		Device: p.device, Home: p.home, Joined: kept.joined, Mesh: p.mesh, Node: p.node, Role: p.role,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Joining: p.Joining,
-		Names: p.Names, Access: p.Access, IsOwnAlias: p.isOwnAlias, Table: kept.invitations,
+		Names: p.Names, Access: p.Access, IsOwnAlias: p.isOwnAlias, Table: kept.invitations, Store: p.store,
 	}
 	*p.Devices = devices.Service{
 		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Node: p.node, Restart: p.restart, Role: p.role,
@@ -302,6 +302,6 @@ func (p *Peer) wireParts(kept tables) {
 		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,
 		Settling: p.settling, Store: p.store, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
-		Names: p.Names, Access: p.Access, Devices: p.Devices, Monitor: p.Monitor, FolderProblems: p.folderProblems, Free: p.freeBytes,
+		Names: p.Names, Access: p.Access, Devices: p.Devices, Invitations: p.Invitations, Monitor: p.Monitor, FolderProblems: p.folderProblems, Free: p.freeBytes,
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/tools/testnet"
@@ -121,4 +123,38 @@ func TestAnInvitationOutlivesNewTermsButNotItsInvitersRemoval(t *testing.T) {
 	must(editor.Revoke(t.Context(), client.RevokeRequest{Who: admin.Self.Person, Scope: "paper"}))(t)
 	editor.Share(admin, "paper", client.Admin)
 	wantCode(t, joinPatiently(t, holder, late), client.CodeForbidden)
+}
+
+func TestAnInvitationThatWasWithdrawnOfflineAdmitsNobodyAfterARestore(t *testing.T) {
+	t.Parallel()
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	editor, sam, kim := testnet.Device(t, "editor", host), testnet.Device(t, "sam", host), testnet.Device(t, "kim", host)
+	newSpace(t, editor, "paper")
+	withdrawn := must(editor.Invite(ctx, client.InviteRequest{Scope: "paper"}))(t)
+	kept := must(editor.Invite(ctx, client.InviteRequest{Scope: "paper"}))(t)
+	putBack := snapshotHome(t, editor)
+	host.Stop()
+	if got, err := editor.WithdrawInvitation(ctx, withdrawn.ID); client.CodeOf(err) != client.CodeTimeout || got.State != client.InvitationWithdrawn {
+		t.Errorf("offline it is %s, with the error %v", got.State, err)
+	}
+	putBack()
+	host.Start()
+
+	for _, p := range []*testnet.Peer{editor, sam, kim} {
+		p.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+	}
+	editor.Write("paper:a", "text", client.Replicated)
+	for p, link := range map[*testnet.Peer]string{sam: withdrawn.Link, kim: kept.Link} {
+		if !must(p.JoinWith(ctx, client.JoinRequest{Link: link, Timeout: client.Duration(2 * time.Second)}))(t).Waiting {
+			t.Fatalf("%s is let in", p.Self.Name)
+		}
+	}
+	if problems := must(editor.Status(ctx))(t).Spaces[0].Problems; !strings.Contains(strings.Join(problems, "\n"), "2 invitations are paused") {
+		t.Errorf("status says %q", problems)
+	}
+	must(editor.KeepInvitation(ctx, kept.ID))(t)
+	wantCode(t, joinPatiently(t, kim, kept.Link), "")
+	if mayRead(t, editor, sam, "paper") {
+		t.Error("the withdrawn invitation let him in")
+	}
 }

@@ -58,6 +58,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.life.Go(p.vault.Run)
 	p.life.Go(p.settling.Run)
 	p.life.Go(p.Retention.Run)
+	p.life.LogFailure("adopting earlier invitations", p.Invitations.AdoptEarlier())
 	p.life.Go(p.register)
 	p.life.Go(p.successors.Run)
 	if !p.Self.IsAlias {

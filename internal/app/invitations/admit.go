@@ -67,6 +67,9 @@ func (s *Service) ReceiveAcceptance(notice mesh.Notice) error {
 		return nil
 	}
 	inTime := s.asItStands(id, i).State == schema.InvitationOpen && !notice.Posted.After(i.Expires)
+	if inTime && s.paused(i) {
+		return errPaused
+	}
 	if inTime && a.Enquiry {
 		return s.Mesh.Notify(card, VerdictKind, codec.Marshal(verdict{ID: id, State: schema.InvitationOpen}))
 	}

@@ -28,6 +28,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 	"harborline/schema"
 )
 
@@ -39,6 +40,7 @@ type Service struct {
 	Mesh   *mesh.Mesh
 	Node   *replicate.Node
 	Role   mesh.Role
+	Store  *store.Store
 
 	Life     *lifetime.Lifetime
 	Self     *self.Self
@@ -77,6 +79,8 @@ type Invitation struct {
 	Device identity.DeviceID `json:"device,omitzero"`
 	// Seen are the space's heads when it was made. It undoes no cut that they lack.
 	Seen []authority.RecordID `json:"seen,omitempty"`
+	// Store names the incarnation of this device's store in which it was made, or kept after a restore.
+	Store string `json:"store,omitempty"`
 	// Grant is the one that it led to.
 	Grant *authority.RecordID `json:"grant,omitempty"`
 	// Enquiring says that this device has only asked whether it is open, and Heard that it is.
@@ -151,7 +155,7 @@ func (s *Service) NewTicket(lifetime schema.Duration) (ticket, error) {
 
 // Issue durably opens an invitation, and describes it with its link.
 func (s *Service) Issue(t ticket, offer Invitation, image bool) (out schema.Invitation, err error) {
-	t.Source, offer.State, offer.Expires = offer.Source, schema.InvitationOpen, t.Expiry()
+	t.Source, offer.State, offer.Expires, offer.Store = offer.Source, schema.InvitationOpen, t.Expiry(), s.storeName()
 	if err := s.Node.Graph(offer.Space, func(g *authority.Graph) { offer.Seen = g.Heads() }); err != nil {
 		return schema.Invitation{}, err
 	}
@@ -210,6 +214,7 @@ func (s *Service) describeInvitation(id ID, i Invitation) schema.Invitation {
 	if i.State == schema.InvitationOpen && time.Now().After(i.Expires) {
 		out.State = schema.InvitationExpired
 	}
+	out.Paused = out.State == schema.InvitationOpen && s.paused(i)
 	return out
 }
 

@@ -3,6 +3,8 @@ package invitations
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 
 	"harborline/internal/app/access"
 	"harborline/internal/app/input"
@@ -14,6 +16,10 @@ import (
 
 // This device's file may have been put back from a backup. So that an invitation is spent is in
 // the space's records, and that it is withdrawn is in the person's list. Both outrank the file.
+// A withdrawal that was made offline is in neither, so a restore pauses every open invitation until the person keeps it.
+
+// errPaused has an acceptance wait.
+var errPaused = errors.New("the invitation is paused after a restore")
 
 // withdrawnEntry is the kind of entry in the person's list that withdraws an invitation.
 const withdrawnEntry = "withdrawn"
@@ -66,5 +72,54 @@ func (s *Service) announceWithdrawals(ctx context.Context) error {
 	}
 	s.Mesh.SaveProfile()
 	s.Life.Poll(ctx, listWait, func() bool { return s.Mesh.Published() || !s.Mesh.Status().Attached })
+	if !s.Mesh.Published() {
+		return schema.Errorf(schema.CodeTimeout, "withdrawn on this device, but no other peer has heard of that yet").
+			WithHint("go online before you put this device back from a snapshot, or the invitation could work again")
+	}
 	return nil
+}
+
+func (s *Service) storeName() string { return fmt.Sprintf("%x", s.Store.Incarnation()) }
+
+// paused reports whether this device has been put back from a backup since an open invitation was made or kept.
+func (s *Service) paused(i Invitation) bool { return !i.Received && i.Store != s.storeName() }
+
+// AdoptEarlier names the store in the open invitations that have none. It is due at each start.
+func (s *Service) AdoptEarlier() error {
+	name := s.storeName()
+	if found := s.Store.Recovery(); found.Created || found.Restored {
+		name = "unknown"
+	}
+	for id, i := range s.Table.Get() {
+		if i.Store == "" && !i.Received && i.State == schema.InvitationOpen {
+			if _, err := s.editInvitation(id, func(i *Invitation) { i.Store = name }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Keep is the person's word, after a restore, that they had not withdrawn an invitation.
+func (s *Service) Keep(_ context.Context, req schema.InvitationRequest) (schema.Invitation, error) {
+	id, err := s.resolveInvitation(req.ID)
+	if err != nil {
+		return schema.Invitation{}, err
+	}
+	i, err := s.editInvitation(id, func(i *Invitation) { i.Store = s.storeName() })
+	out := s.describeInvitation(id, s.asItStands(id, i))
+	if err == nil && (out.State == schema.InvitationWithdrawn || out.State == schema.InvitationExpired || out.State == schema.InvitationFailed) {
+		err = schema.Errorf(schema.CodeConflict, "the invitation is not open, but %s", out.State).WithHint("make a new one with `harborline invite`")
+	}
+	return out, err
+}
+
+// Paused counts a space's paused invitations.
+func (s *Service) Paused(space authority.SpaceID) (count int) {
+	for id, i := range s.Table.Get() {
+		if i.Space == space && i.State == schema.InvitationOpen && s.paused(i) && s.describeInvitation(id, s.asItStands(id, i)).Paused {
+			count++
+		}
+	}
+	return count
 }

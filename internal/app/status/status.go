@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/devices"
 	"harborline/internal/app/health"
+	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
 	"harborline/internal/app/leftovers"
 	"harborline/internal/app/lifetime"
@@ -57,6 +58,8 @@ type Reporter struct {
 	Access  *access.Service
 	Devices *devices.Service
 	Monitor *health.Monitor
+
+	Invitations *invitations.Service
 
 	// Free returns the room on the home's disk, if that is known.
 	Free func() (bytes int64, known bool)
@@ -180,6 +183,9 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		problem("the space has no host, so it syncs only between devices that are online together")
 	}
 	out.Problems = append(out.Problems, r.waitsForProof(status)...)
+	if n := r.Invitations.Paused(space); n > 0 {
+		problem("%d invitations are paused, since this device was put back from a backup and you may have withdrawn them; see `harborline invite list`, and `invite keep` or `invite withdraw` each", n)
+	}
 	if status.Released {
 		problem("this peer serves the space by its own records, which may lack a removal, until it hears from most of the hosts again; no removal can be confirmed meanwhile")
 	}

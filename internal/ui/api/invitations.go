@@ -14,8 +14,11 @@ func invitationRoutes() []route {
 		}),
 		get("/v1/invitations", "List the invitations made or accepted on this device", nil,
 			func(c *call) ([]client.Invitation, error) { return c.peer.Invitations(), nil }),
-		post("/v1/invitations/withdraw", "Take an invitation back", func(p *peer.Peer, ctx context.Context, req client.InvitationRequest) (client.Invitation, error) {
+		change("/v1/invitations/withdraw", "Take an invitation back", func(p *peer.Peer, ctx context.Context, req client.InvitationRequest) (client.Invitation, error) {
 			return peer.Combined{Peer: p}.WithdrawInvitation(ctx, req)
+		}),
+		post("/v1/invitations/keep", "Keep an invitation that a restore has paused", func(p *peer.Peer, ctx context.Context, req client.InvitationRequest) (client.Invitation, error) {
+			return peer.Combined{Peer: p}.KeepInvitation(ctx, req)
 		}),
 		post("/v1/sources", "Make a space and a link for an outside source", func(p *peer.Peer, ctx context.Context, req client.SourceRequest) (client.Invitation, error) {
 			return p.Aliases.InviteSource(ctx, req)

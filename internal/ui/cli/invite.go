@@ -17,6 +17,7 @@ type inviteCmd struct {
 	Create   inviteCreateCmd   `cmd:"" default:"withargs" help:"Make a link that admits one person. \"invite SCOPE\" is short for this."`
 	List     inviteListCmd     `cmd:"" help:"List the invitations made or accepted on this device."`
 	Withdraw inviteWithdrawCmd `cmd:"" help:"Take back an invitation that nobody has used."`
+	Keep     inviteKeepCmd     `cmd:"" help:"Let an invitation work again that a restore from a backup has paused."`
 }
 
 // linkFlags belong to a command that makes a single-use link.
@@ -123,6 +124,7 @@ func invitationRow(i client.Invitation) []string {
 	return []string{short(i.ID), string(i.State), cmp.Or(i.Scope, "-"), marks(
 		when(i.Level != "", string(i.Level)),
 		when(i.Name+i.Person != "", cmp.Or(when(i.Received, "from "), "for ")+cmp.Or(i.Name, i.Person)),
+		when(i.Paused, "paused"),
 		when(i.State == client.InvitationOpen, "until "+timestamp(i.Expires)),
 		when(i.State == client.InvitationOpen && !i.Until.IsZero(), "access ends "+timestamp(i.Until)),
 	)}
@@ -138,10 +140,21 @@ func (w inviteWithdrawCmd) Run(ctx context.Context, e *env, c *client.Client) er
 		return err
 	}
 	withdrawn, err := c.WithdrawInvitation(ctx, text)
+	return changed(err, func() error {
+		return e.result(withdrawn, func() { e.say("The invitation to %s admits nobody now.", withdrawn.Scope) })
+	})
+}
+
+type inviteKeepCmd struct {
+	ID string `arg:"" help:"Its ID, from \"invite list\"."`
+}
+
+func (k inviteKeepCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	kept, err := c.KeepInvitation(ctx, k.ID)
 	if err != nil {
 		return err
 	}
-	return e.result(withdrawn, func() { e.say("The invitation to %s admits nobody now.", withdrawn.Scope) })
+	return e.result(kept, func() { e.say("The invitation to %s is not paused now.", kept.Scope) })
 }
 
 type contactVerifyCmd struct {

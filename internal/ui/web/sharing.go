@@ -56,6 +56,9 @@ func sharingOperations(c *client.Client) Operations {
 		"invitation/withdraw": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
 			return c.WithdrawInvitation(ctx, r.ID)
 		}),
+		"invitation/keep": call(func(ctx context.Context, r client.InvitationRequest) (client.Invitation, error) {
+			return c.KeepInvitation(ctx, r.ID)
+		}),
 		"notice/accept": call(func(ctx context.Context, r client.NoticeRequest) (client.Joined, error) {
 			return c.AcceptNotice(ctx, r.ID)
 		}),

@@ -57,9 +57,11 @@ export async function showSourceLink(invitation) {
 export function invitationList(el, signal, wanted) {
   const row = (i) => h('li.row',
     h('span.what', h('strong', named(i.name || (i.received ? 'An invitation to you' : i.source ? 'A source' : 'Whoever has the link'))),
-      h('small', [i.scope, levels[i.level], states[i.state], i.state === 'open' && `expires ${when(i.expires)}`,
+      h('small', [i.scope, levels[i.level], i.paused ? 'Paused, since this device was put back from a backup. Keep it unless you had withdrawn it' : states[i.state],
+        i.state === 'open' && `expires ${when(i.expires)}`,
         i.state === 'open' && i.until && `access ends ${when(i.until)}`].filter(Boolean).join(' · '))),
-    i.state === 'open' && !i.received && button('Withdraw', () => call('invitation/withdraw', { id: i.id }).then(changed), { 'data-key': i.id }));
+    i.paused && button('Keep', () => call('invitation/keep', { id: i.id }).then(changed), { 'data-key': `keep-${i.id}` }),
+    i.state === 'open' && !i.received && button('Withdraw', () => call('invitation/withdraw', { id: i.id }).finally(changed), { 'data-key': i.id }));
   live({
     signal,
     when: (event) => aboutAccess(event) || event.kind === 'overview',

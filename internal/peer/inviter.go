@@ -1,0 +1,22 @@
+package peer
+
+import (
+	"context"
+
+	"harborline/schema"
+)
+
+// KeepInvitation keeps a paused invitation of whichever identity made it.
+func (c Combined) KeepInvitation(ctx context.Context, req schema.InvitationRequest) (schema.Invitation, error) {
+	return c.asInviter(func(q *Peer) (schema.Invitation, error) { return q.Invitations.Keep(ctx, req) })
+}
+
+// asInviter acts as each identity in turn, until one knows the invitation.
+func (c Combined) asInviter(act func(*Peer) (schema.Invitation, error)) (out schema.Invitation, err error) {
+	for _, q := range c.Identities() {
+		if out, err = act(q); schema.CodeOf(err) != schema.CodeNotFound {
+			break
+		}
+	}
+	return out, err
+}
