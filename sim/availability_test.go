@@ -7,7 +7,8 @@ import (
 )
 
 // BenchmarkAvailability measures what the lease costs where each host is up 97% of the time, by
-// itself. Each iteration is a day. It reports the share of the time in which no host serves, and
+// itself, and the only admin is online for a third of each day. Each iteration is a day.
+// It reports the share of the time in which no host serves, and
 // that in which no host runs, which is when delivery would stop without a lease too.
 func BenchmarkAvailability(b *testing.B) {
 	for _, outage := range []time.Duration{time.Minute, 10 * time.Minute} {
@@ -26,7 +27,12 @@ func measureAvailability(b *testing.B, count int, outage time.Duration) {
 	}
 	s := w.space(w.person("owner"), hosts...)
 	s.converge(5 * time.Second)
-	s.owner.crash()
+	var workday func()
+	workday = func() {
+		w.after(8*time.Hour, s.owner.crash)
+		w.after(24*time.Hour, func() { s.owner.start(); workday() })
+	}
+	workday()
 	around := func(mean float64) time.Duration { return time.Duration(w.rand.ExpFloat64() * mean) }
 	for _, host := range hosts {
 		var fail func()
