@@ -246,13 +246,3 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	moved.Trouble = batch.Trouble
 	return moved, c.Guests.ConfirmEnds(ctx, at.Doc(), opts, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, opts.Explain(moved.State, moved.Trouble)))
 }
-
-// WithdrawInvitation takes back an invitation of whichever identity made it.
-func (c Combined) WithdrawInvitation(ctx context.Context, req schema.InvitationRequest) (out schema.Invitation, err error) {
-	for _, q := range c.Identities() {
-		if out, err = q.Invitations.Withdraw(ctx, req); schema.CodeOf(err) != schema.CodeNotFound {
-			break
-		}
-	}
-	return out, err
-}

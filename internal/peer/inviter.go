@@ -6,7 +6,12 @@ import (
 	"harborline/schema"
 )
 
-// KeepInvitation keeps a paused invitation of whichever identity made it.
+// WithdrawInvitation takes back an invitation of whichever identity made it.
+func (c Combined) WithdrawInvitation(ctx context.Context, req schema.InvitationRequest) (schema.Invitation, error) {
+	return c.asInviter(func(q *Peer) (schema.Invitation, error) { return q.Invitations.Withdraw(ctx, req) })
+}
+
+// KeepInvitation keeps a paused one.
 func (c Combined) KeepInvitation(ctx context.Context, req schema.InvitationRequest) (schema.Invitation, error) {
 	return c.asInviter(func(q *Peer) (schema.Invitation, error) { return q.Invitations.Keep(ctx, req) })
 }
