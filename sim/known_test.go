@@ -10,7 +10,6 @@ import (
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"1646 with previews":                 "dev4 calls its listing up to date without 593f76",
 	"2888 with previews from slow hosts": "and after a restart",
 }
 

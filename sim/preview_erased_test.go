@@ -13,8 +13,16 @@ func TestAnErasedHeadOfAPreviewUncoversNoOldText(t *testing.T) {
 	a.erase(a.owner, latest, false)
 	w.within(10*time.Second, "the newcomer hears of it", func() bool { return !a.shows(latest)() })
 	w.net.split(a.newcomer)
-	w.run(2 * time.Minute)
-	if entry, err := a.current("doc4"); err == nil && entry.Version != latest.entry.Parents[0] {
-		t.Errorf("it shows %.6s, which is older than the version before", entry.Version)
+	for restarts := range 3 {
+		w.run(2 * time.Minute)
+		if entry, err := a.current("doc4"); err == nil && entry.Version != latest.entry.Parents[0] {
+			t.Errorf("after %d restarts it shows %.6s, which is older than the version before", restarts, entry.Version)
+		}
+		a.newcomer.restart()
 	}
+	w.net.heal()
+	w.within(2*time.Minute, "it shows the version before", func() bool {
+		entry, err := a.current("doc4")
+		return err == nil && entry.Version == latest.entry.Parents[0]
+	})
 }

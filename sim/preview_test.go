@@ -101,13 +101,24 @@ func (wa *watch) checkListing(p *peer, scope authority.ScopeID) {
 	}
 	for _, wr := range wa.writes {
 		it := w.items[wr.entry.Version]
-		if it.Scope != scope || shown[it.ID] || wa.erasedOn(p, wr) || !wa.onMajority(g, it.ID) {
+		if it.Scope != scope || shown[it.ID] || wa.erasedOn(p, wr) || wa.erasedAhead(p, wr) || !wa.onMajority(g, it.ID) {
 			continue
 		}
 		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) {
 			w.t.Fatalf("at %v: %s calls its listing up to date without %.6s", w.now.Sub(epoch), p, it.ID)
 		}
 	}
+}
+
+// erasedAhead reports whether a device that takes its listing from a host holds an order to erase a write, and a host has acted on that.
+// The device itself acts only on the host's report, which follows the new listing.
+func (wa *watch) erasedAhead(p *peer, wr *write) bool {
+	holdsOrder := func(x *erasure) bool {
+		return slices.ContainsFunc(x.items, func(id item.ID) bool { return p.has(wa.id, id) && names(wa.w.items[id], wa.w.items[wr.entry.Version]) })
+	}
+	hasActed := func(id identity.DeviceID) bool { return wa.w.byID[id].running() && wa.erasedOn(wa.w.byID[id], wr) }
+	return p.node.Freshness(wa.id, wr.entry.Scope.ID).HistoryToCome && slices.ContainsFunc(wa.erasures, holdsOrder) &&
+		slices.ContainsFunc(p.graphs[wa.id].Hosts(), hasActed)
 }
 
 func (wa *watch) onMajority(g *authority.Graph, id item.ID) bool {

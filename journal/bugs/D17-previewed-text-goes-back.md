@@ -10,4 +10,6 @@
 
 **Test.** `TestAnErasedHeadOfAPreviewUncoversNoOldText`.
 
-**Cost.** After a restart in that state, offline, the index still speaks, with its warning that it may be out of date.
+**After a restart** in that state, offline, the index at first still spoke. The erased head's stored copy now gives way to an empty one, which says only that the index is behind. A damaged copy counts as empty.
+
+**Cost.** Such a document cannot be read until a host is in reach.

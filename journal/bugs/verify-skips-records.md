@@ -10,4 +10,4 @@
 
 **Test.** `TestVerifyMendsADamagedRecord`.
 
-**Cost.** 24 bytes of memory for each record. Damage that nobody verifies before a restart is still mended only by another peer.
+**Cost.** About 40 bytes of memory for each record. Each is now [stored twice](../damage.md), so a start mends it too.

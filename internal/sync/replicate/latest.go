@@ -203,7 +203,9 @@ func (lt *Latest) Doubt(space authority.SpaceID, resource item.ResourceID) {
 	n.lock()
 	defer n.unlock()
 	if p := n.naming(space, resource); p != nil {
-		p.copies.drop(resource)
+		if !p.doubted[resource] {
+			p.emptyCopy(resource)
+		}
 		p.doubt(resource)
 	}
 }

@@ -10,12 +10,14 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/preview"
+	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
 
 // History comes oldest first, so a device that forgot a preview would go back to texts far older than it has shown.
 // It therefore stores each document as it was last shown, until the preview is over. These copies are
 // not in the index: they are never passed on, built on or given a receipt.
+// An empty copy says only that the index is behind, so the document cannot be shown. A damaged one counts as empty.
 
 // shownCopies are the entries in the store that hold one scope's preview.
 type shownCopies struct {
@@ -52,9 +54,13 @@ func (p *previewed) removeCopies() {
 
 // storeShown stores a document as the preview is about to show it, and reports whether it could.
 func (p *previewed) storeShown(resource item.ResourceID) bool {
+	return p.storeCopy(resource, p.Export(resource))
+}
+
+func (p *previewed) storeCopy(resource item.ResourceID, data []byte) bool {
 	s := p.scope.s
 	mark := flat.AppendKey(flat.AppendKey(flat.AppendKey(meta(tagShown, s.id, 96), p.scope.id), p.host), resource)
-	ref, err := s.n.disk.append(mark, p.Export(resource))
+	ref, err := s.n.disk.append(mark, data)
 	if err != nil {
 		return false
 	}
@@ -64,23 +70,36 @@ func (p *previewed) storeShown(resource item.ResourceID) bool {
 	return true
 }
 
-// showStored goes back to a document's copy, and reports whether that has more to show than the index.
+// emptyCopy gives up a document's copy. An empty one takes its place while the index is behind.
+func (p *previewed) emptyCopy(resource item.ResourceID) {
+	if d, named := p.Document(resource); named && p.indexed(d) || p.erasedWhole(resource) || !p.storeCopy(resource, nil) {
+		p.copies.drop(resource)
+	}
+}
+
+// unknownHead stands for the heads of a document whose copy is empty. It is never in the index.
+var unknownHead item.ID
+
+// showStored goes back to a document's copy, and reports whether that is ahead of the index.
 func (p *previewed) showStored(resource item.ResourceID) bool {
 	s := p.scope.s
 	ref, stored := p.copies.latest[resource]
-	if !stored {
+	if !stored || p.erasedWhole(resource) {
+		p.copies.drop(resource)
 		return false
 	}
 	data, err := s.n.cfg.Store.Read(ref)
-	if err == nil {
-		err = p.Import(data)
+	if err != nil || len(data) == 0 || p.Import(data) != nil || p.lostHead(resource) {
+		_ = p.AddPage([]protocol.Previewed{{Resource: resource, Heads: []item.ID{unknownHead}}}) // It is smaller than the copy was.
+		put(&p.doubted, resource, true)
+		return true
 	}
 	d, _ := p.Document(resource)
 	unfit := func(id item.ID) bool {
 		it := p.Item(id)
 		return it == nil && s.item(id) == nil || it != nil && (p.scope.condemns(it) || !p.supports(it))
 	}
-	if err != nil || p.indexed(d) || slices.ContainsFunc(d.Heads, unfit) {
+	if p.indexed(d) || slices.ContainsFunc(d.Heads, unfit) {
 		p.copies.drop(resource)
 		return false
 	}
@@ -126,7 +145,7 @@ func (ps *previews) removeErased(o *order) {
 		p.removeCopies()
 	default:
 		if p.storedIsErased(o.doc.id) {
-			p.copies.drop(o.doc.id)
+			p.emptyCopy(o.doc.id)
 		}
 		p.removeReplaced()
 	}

@@ -325,7 +325,7 @@ func (p *previewed) erase(held *document) {
 		return
 	}
 	p.Erase(held.id, p.scope.condemns)
-	if d.Whole { // The index was ahead, and has just lost heads that no host will name again.
+	if d.Whole && !p.lostHead(held.id) { // The index was ahead, and has just lost heads that no host will name again.
 		d.Heads = slices.DeleteFunc(slices.Clone(d.Heads), held.erasedID)
 		_ = p.AddPage([]protocol.Previewed{d}) // It only shrinks.
 	}
@@ -402,11 +402,22 @@ func (p *previewed) over() bool {
 	})
 }
 
-// lostHead reports whether a previewed head has been erased. The version before it may be far ahead of the index, so neither is shown.
+// lostHead reports whether a previewed head has been erased, or lost from the disk. The version before it may be far ahead of the index, so neither is shown.
 func (p *previewed) lostHead(resource item.ResourceID) bool {
 	d, _ := p.Document(resource)
 	held := p.scope.s.documents[resource]
-	return held != nil && len(held.whole) == 0 && !p.scope.condemned() && !d.Whole && slices.ContainsFunc(d.Heads, held.erasedID)
+	return !p.erasedWhole(resource) && slices.ContainsFunc(d.Heads, func(head item.ID) bool {
+		if held == nil || !held.erasedID(head) {
+			return head == unknownHead
+		}
+		before, _, _ := held.lineage([]item.ID{head})
+		return !d.Whole || len(p.scope.s.entries(before)) < len(before) // A stored copy counts as whole, whatever has come.
+	})
+}
+
+func (p *previewed) erasedWhole(resource item.ResourceID) bool {
+	held := p.scope.s.documents[resource]
+	return p.scope.condemned() || held != nil && len(held.whole) > 0
 }
 
 // fallBack shows a document as it was last shown, or else leaves it to the index.
