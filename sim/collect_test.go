@@ -36,7 +36,7 @@ func (d *desk) sleepForMonths(sleeper *peer) {
 func TestEnvelopesAreCollectedAndADeviceThatWasAwayStillReads(t *testing.T) {
 	d := newDesk(t, 3)
 	before := d.write(d.ann, d.root, "before")
-	for i := range 100 { // So many readers that each gets an envelope of its own.
+	for i := range 100 { // So many readers that their envelopes follow the write.
 		reader := d.w.person(fmt.Sprint("reader", i))
 		d.w.must(d.grant(d.owner, reader, d.root, authority.Read))
 		reader.crash()
@@ -82,8 +82,10 @@ func TestARemovedDevicesEnvelopesAreCollected(t *testing.T) {
 	}
 	d.w.run(time.Minute)
 	for _, p := range append(d.hosts, d.owner) {
-		if held := d.count(p, item.Envelope); held > 0 {
-			t.Errorf("%s holds %d envelopes", p, held)
+		for _, epoch := range p.node.Reader.Items(d.id, d.root, item.Epoch) {
+			if held := p.node.Reader.Envelopes(d.id, epoch, guest.id); len(held) > 0 {
+				t.Errorf("%s holds %d of the guest's envelopes", p, len(held))
+			}
 		}
 	}
 	d.restartAll()

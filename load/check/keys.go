@@ -36,7 +36,7 @@ func (k *keyring) judge(c *content) {
 	}
 	switch c.Kind {
 	case item.Envelope:
-		k.found.expect(past.DeviceLevel(c.To, c.Scope) >= model.Read, KeysToReaders,
+		k.found.expect(c.To == item.Owners(k.id) || past.DeviceLevel(c.To, c.Scope) >= model.Read, KeysToReaders,
 			"device %v sealed a key of scope %v to %v, which may not read it", short(c.Author), short(c.Scope), short(c.To))
 	case item.Version:
 		use := keyUse{epoch, past}
@@ -66,7 +66,7 @@ func (k *keyring) isClean(epoch *content, writer *model.View) bool {
 		}
 	}
 	for _, envelope := range k.envelopes[epoch.ID] {
-		if lost(envelope.To, k.rules.Past(envelope.heads)) {
+		if envelope.To != item.Owners(k.id) && lost(envelope.To, k.rules.Past(envelope.heads)) {
 			return false
 		}
 	}

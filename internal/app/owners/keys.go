@@ -34,6 +34,12 @@ func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeou
 		return schema.Errorf(schema.CodeUnavailable, "nothing was changed: your successor has not accepted the space yet, so nobody might be left with it").
 			WithHint("have them accept its notice or join by its link, and try again")
 	}
+	// With no host to leave them with, keys cannot be taken back if the change fails.
+	online := func() bool { return hosted || s.reachesAny(space, p.record.Owners()) }
+	if s.Life.Poll(ctx, min(cmp.Or(timeout, arrivalPatience), arrivalPatience), online); !online() {
+		return schema.Errorf(schema.CodeUnavailable, "nothing was changed: your keys have to reach your successor first, and this space has no host to keep them").
+			WithHint("try again when your successor is online")
+	}
 	bequests, err := s.Vault.Bequeath(space, p.record.Owners())
 	bounded, cancel := s.Life.Bound(ctx, cmp.Or(timeout, schema.DefaultTimeout))
 	defer cancel()
@@ -53,6 +59,19 @@ func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeou
 
 // arrivalPatience is how long a hand-over waits for a successor who has only just been let in.
 const arrivalPatience = 10 * time.Second
+
+// reachesAny reports whether a device of one of some people is connected, or none need be, since no key is closed to anyone.
+func (s *Service) reachesAny(space authority.SpaceID, people []identity.PersonID) (some bool) {
+	status, _ := s.Node.SpaceStatus(space)
+	_ = s.Node.Graph(space, func(g *authority.Graph) { // Without the space, nobody is.
+		some = !slices.ContainsFunc(g.Scopes(), func(scope authority.ScopeID) bool { return len(g.LatestHorizons(scope)) > 0 }) ||
+			slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool {
+				person, _ := g.PersonOf(p.Device)
+				return p.Connected && slices.Contains(people, person)
+			})
+	})
+	return some
+}
 
 func (s *Service) hasAnyCome(space authority.SpaceID, people []identity.PersonID) (some bool) {
 	introduced := s.Catalog.MembersOf(space)

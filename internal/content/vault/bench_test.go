@@ -183,3 +183,32 @@ func BenchmarkHorizon(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRekey times a revocation in a small scope until the next write is saved, and sizes its keys.
+func BenchmarkRekey(b *testing.B) {
+	for _, readers := range []int{5, 30, 95} {
+		b.Run(fmt.Sprint(readers), func(b *testing.B) {
+			r := newNewsroom(b, true)
+			o := r.owner
+			admit := func() identity.PersonID {
+				card := identity.NewDevice(identity.NewRecovery()).Card()
+				o.grantCard(card, r.root, authority.Read)
+				return card.Person
+			}
+			for range readers {
+				admit()
+			}
+			for b.Loop() {
+				o.cut(admit(), r.root)
+				ok(o.node.Writes.Await(b.Context(), r.root.Space, o.put(r.root, "a", "text").Version, replicate.Saved))
+			}
+			for kind, unit := range map[item.Kind]string{item.Epoch: "epoch-B/op", item.Envelope: "envelope-B/op"} {
+				size := 0
+				for _, id := range o.node.Reader.Items(r.root.Space, r.root.ID, kind) {
+					size += len(ok(o.node.Reader.Item(r.root.Space, id)).Raw)
+				}
+				b.ReportMetric(float64(size)/float64(b.N), unit)
+			}
+		})
+	}
+}

@@ -11,7 +11,8 @@ import (
 )
 
 // An epoch is sealed to the recovery keys of those who own the space when it is made, and a horizon keeps
-// later epochs from leading to it. So someone who becomes an owner later is given it by a bequest.
+// later epochs from leading to it. So someone who becomes an owner later is given it by a bequest. Every holder of the scope
+// gets those. So keys for someone who is not an owner yet are left with the hosts, in envelopes that the gate gives only to owners.
 
 // bequest is one that has come. The keyring's lock guards it.
 type bequest struct {
@@ -95,28 +96,18 @@ func (s *scope) bequeath(heirs []identity.PersonID, leaving bool) error {
 	}
 	s.bequeathing.Lock()
 	defer s.bequeathing.Unlock()
-	var needed keySet
-	for _, chain := range s.readersAmong(heirs) {
-		if needed.add(chain.RecoveryKey()); leaving {
-			needed.add(chain.EncryptionKey())
-		}
-	}
-	due, err := s.tipsLacking(needed.keys)
+	due, err := s.tipsLacking(s.keysOf(heirs, leaving))
 	if err != nil {
 		return err
 	}
 	for tips := range slices.Chunk(due, item.MaxLinks) {
 		it, err := s.publish(item.Epoch, nil, false, func(body *item.Body) error {
-			var to keySet
-			for _, chain := range s.readersAmong(heirs) {
-				to.addBoth(chain)
-			}
 			var epochs []item.ID
 			var secrets []*seal.Secret
 			for _, t := range tips {
 				epochs, secrets = append(epochs, t.id), append(secrets, t.secret)
 			}
-			body.Sealed = s.domain(seal.ForEpoch).NewSecret().Bequest(epochs, secrets, to.keys)
+			body.Sealed = s.domain(seal.ForEpoch).NewSecret().Bequest(epochs, secrets, s.keysOf(heirs, true))
 			return nil
 		})
 		if err != nil {
@@ -127,15 +118,63 @@ func (s *scope) bequeath(heirs []identity.PersonID, leaving bool) error {
 	return nil
 }
 
-func (s *scope) readersAmong(people []identity.PersonID) (readers []identity.Chain) {
+// keysOf returns the recovery keys of those of some people who read the scope, and with devices their devices' keys too.
+func (s *scope) keysOf(people []identity.PersonID, devices bool) []identity.EncryptionKey {
+	var all keySet
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
 		for _, person := range people {
-			if g.Level(person, s.ID) >= authority.Read {
-				readers = append(readers, g.Devices(person)...)
+			if g.Level(person, s.ID) < authority.Read {
+				continue
+			}
+			for _, chain := range g.Devices(person) {
+				if all.add(chain.RecoveryKey()); devices {
+					all.add(chain.EncryptionKey())
+				}
 			}
 		}
 	})
-	return readers
+	return all.keys
+}
+
+// entrust seals this device's keys to some heirs, in envelopes for whoever owns the space, and returns those.
+func (s *scope) entrust(heirs []identity.PersonID) (envelopes []item.ID, _ error) {
+	to := s.keysOf(heirs, true)
+	due, err := s.tipsLacking(to)
+	for _, t := range due {
+		for keys := range slices.Chunk(to, envelopesPerNote) {
+			it, err := s.publish(item.Envelope, nil, false, func(body *item.Body) error {
+				body.Epoch, body.To, body.Sealed = t.id, item.Owners(s.Space), t.secret.Bundle(keys).Append(nil)
+				return nil
+			})
+			if err != nil {
+				return nil, err
+			}
+			envelopes = append(envelopes, it.ID)
+		}
+	}
+	return envelopes, err
+}
+
+// tryEntrusted opens an epoch of the locked keyring by such an envelope, if it can.
+func (s *scope) tryEntrusted(e *epoch, envelope *item.Item) {
+	if bundle, err := seal.ParseBundle(envelope.Sealed); err == nil && bundle.Commitment == e.commitment && s.isOwner() {
+		if secret, err := s.v.openBundle(s.domain(seal.ForEpoch), bundle); err == nil {
+			s.open(e, secret, nil)
+		}
+	}
+}
+
+// giveOutright stands in for entrust where there is no host to leave keys with. It returns all this device's bequests.
+func (s *scope) giveOutright(heirs []identity.PersonID) (bequests []item.ID, _ error) {
+	err := s.bequeath(heirs, true)
+	s.withKeys(func(k *keyring) {
+		for id, b := range k.bequests {
+			if b.author == s.v.me {
+				bequests = append(bequests, id)
+			}
+		}
+	})
+	return bequests, err
 }
 
 // tipsLacking returns the tips that are not sealed to each of some keys.
@@ -161,21 +200,20 @@ func (s *scope) tipsLacking(keys []identity.EncryptionKey) (due []*tip, _ error)
 }
 
 // Bequeath gives all this device's keys to the people who are about to own a space in its person's place, in those
-// scopes that they read already. It returns the bequests that must be saved before it loses access: those of scopes with a horizon.
+// scopes that they read already. It returns the items that must be saved before it loses access: those of scopes with a horizon.
 func (v *Vault) Bequeath(space authority.SpaceID, heirs []identity.PersonID) (bequests []item.ID, _ error) {
+	give := (*scope).entrust
+	_ = v.node.Graph(space, func(g *authority.Graph) { // Without the space, there are no scopes either.
+		if len(g.Hosts()) == 0 {
+			give = (*scope).giveOutright
+		}
+	})
 	scopes, err := v.privateScopes(space)
 	for _, s := range scopes {
-		err = errors.Join(err, s.bequeath(heirs, true))
-		if !s.hasHorizon() {
-			continue
+		given, failed := give(s, heirs)
+		if err = errors.Join(err, failed); s.hasHorizon() {
+			bequests = append(bequests, given...)
 		}
-		s.withKeys(func(k *keyring) {
-			for id, b := range k.bequests {
-				if b.author == v.me {
-					bequests = append(bequests, id)
-				}
-			}
-		})
 	}
 	return bequests, err
 }

@@ -106,7 +106,7 @@ func (v *Vault) Handle(e replicate.Event) {
 
 // itemAdded takes in an item. One that is early is listed, and announced only when its blobs come.
 func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
-	if it.Kind != item.Version && it.Kind != item.Salvage && !it.Kind.OfKeys() || (it.Kind == item.Envelope && it.To != v.me) {
+	if it.Kind != item.Version && it.Kind != item.Salvage && !it.Kind.OfKeys() || (it.Kind == item.Envelope && it.To != v.me && !it.ForOwners()) {
 		return
 	}
 	s, err := v.scope(Scope{it.Space, it.Scope})

@@ -2,10 +2,12 @@ package vault
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"harborline/internal/base/codec"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
@@ -25,21 +27,42 @@ const (
 	fewDevices  = 16
 )
 
-// nameEpochsInUse does so for one epoch in manyEpochs. In a large scope the epochs are small, and a reader may have no envelope for an earlier one.
+// nameEpochsInUse does so for one epoch in manyEpochs. In a large scope that would take too many envelopes.
 func (s *scope) nameEpochsInUse(latest *tip) error {
 	due, me := false, s.v.me
 	s.withKeys(func(k *keyring) { due = len(k.epochs)%manyEpochs == 0 && latest.maker == me })
-	if !due || !s.isAdmin(me) || len(s.readers()) > maxInlineReaders || s.sentBefore(latest.id, me) {
+	if !due || !s.isAdmin(me) || len(s.readers()) > maxPromptReaders || s.sentBefore(latest.id, me) {
 		return nil
 	}
 	var named []item.ID
 	for _, t := range s.epochsInUse() {
+		if err := s.sendEnvelopes(t, s.withoutLastingEnvelope(t)); err != nil {
+			return err
+		}
 		named = append(named, t.id)
 	}
 	if len(named) == 0 {
 		return nil
 	}
 	return s.sendEnvelope(latest, named, me, false)
+}
+
+// withoutLastingEnvelope returns the readers whose envelopes for an epoch were all made before the next epoch. Hosts soon drop those.
+func (s *scope) withoutLastingEnvelope(t *tip) []identity.DeviceID {
+	next := uint64(math.MaxUint64)
+	s.withKeys(func(k *keyring) {
+		for _, e := range k.epochs {
+			if e.rank > k.epochs[t.id].rank {
+				next = min(next, e.rank)
+			}
+		}
+	})
+	return slices.DeleteFunc(s.readers(), func(reader identity.DeviceID) bool {
+		return reader == t.maker || slices.ContainsFunc(s.v.node.Reader.Envelopes(s.Space, t.id, reader), func(id item.ID) bool {
+			envelope, err := s.item(item.Envelope, id)
+			return err == nil && envelope.Rank > next
+		})
+	})
 }
 
 // epochsInUse returns those of the documents' heads and of the latest notes, but for the tips.

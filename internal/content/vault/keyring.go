@@ -19,6 +19,7 @@ type epoch struct {
 	commitment seal.Commitment
 	secret     *seal.Secret
 	heads      []authority.RecordID
+	rank       uint64
 	history    bool
 	// closed is set if this device is not to have it. It is then not among the locked ones.
 	closed bool
@@ -195,10 +196,13 @@ func (s *scope) accessChanged() {
 			s.later(func(o *owed) { o.announce = true })
 		}
 		for _, e := range slices.Concat(k.locked, k.closed) {
-			if s.mayNotOpen(e) != e.closed {
+			if e.secret == nil && s.mayNotOpen(e) != e.closed {
 				same := func(other *epoch) bool { return other == e }
 				k.locked, k.closed = slices.DeleteFunc(k.locked, same), slices.DeleteFunc(k.closed, same)
 				s.lock(e)
+				if s.tryOwnersEnvelopes(e); k.opened { // A device that is also a host has them already.
+					s.later(func(o *owed) { o.announce = true })
+				}
 				changed, k.lockedChanged = true, true
 			}
 		}
@@ -263,7 +267,7 @@ func (s *scope) register(it *item.Item) *epoch {
 	} else if k.epochs[it.ID] != nil {
 		return nil
 	}
-	e := &epoch{id: it.ID, maker: it.Author, commitment: sealed.Commitment, heads: it.Heads, history: sealed.History}
+	e := &epoch{id: it.ID, maker: it.Author, commitment: sealed.Commitment, heads: it.Heads, rank: it.Rank, history: sealed.History}
 	k.epochs[it.ID] = e
 	return e
 }
@@ -348,6 +352,15 @@ func (s *scope) tryAll(e *epoch, it *item.Item) {
 		}
 	}
 	s.tryEnvelopes(e)
+	s.tryOwnersEnvelopes(e)
+}
+
+func (s *scope) tryOwnersEnvelopes(e *epoch) {
+	for _, id := range s.v.node.Reader.Envelopes(s.Space, e.id, item.Owners(s.Space)) {
+		if envelope, err := s.keyItem(item.Envelope, id, e.id); err == nil {
+			s.tryEnvelope(e, envelope)
+		}
+	}
 }
 
 // tryEnvelopes tries each new envelope, so that a bad one hides no good one.
@@ -368,7 +381,9 @@ func (s *scope) tryEnvelope(e *epoch, envelope *item.Item) {
 	if e == nil || e.secret != nil {
 		return
 	}
-	if secret, err := s.domain(seal.ForEpoch).OpenEnvelope(e.commitment, envelope.Sealed, s.v.config.Device); err == nil {
+	if envelope.ForOwners() {
+		s.tryEntrusted(e, envelope)
+	} else if secret, err := s.domain(seal.ForEpoch).OpenEnvelope(e.commitment, envelope.Sealed, s.v.config.Device); err == nil {
 		s.open(e, secret, nil)
 	}
 }

@@ -36,16 +36,21 @@ func TestOldKeysDoNotOpenWhatFollowsARevocation(t *testing.T) {
 				t.Error("the new epoch is sealed to somebody who may not read")
 			}
 		}
+		sent := r.host.count(r.root, item.Envelope)
+		if len(r.host.node.Reader.Envelopes(r.root.Space, epoch.ID, leaver.me)) > 0 {
+			t.Error("the leaver has an envelope for the new epoch")
+		}
+		made := r.owner.count(r.root, item.Envelope)
 		r.check(r.owner.Supply(r.root.Space, []identity.DeviceID{leaver.me, r.host.me}))
 		r.check(r.owner.Rekey(r.root.Space))
-		if r.owner.count(r.root, item.Envelope) != 0 || r.owner.count(r.root, item.Epoch) != 2 {
+		if r.owner.count(r.root, item.Envelope) != made || r.owner.count(r.root, item.Epoch) != 2 {
 			t.Error("a key went to a device that may not read, or was replaced for nothing")
 		}
 
 		newcomer := r.hire(authority.Read)
 		newcomer.expect(r.root, "before", "old")
 		newcomer.expect(r.root, "after", "new")
-		if n := r.host.count(r.root, item.Envelope); n != 1 {
+		if n := r.host.count(r.root, item.Envelope) - sent; n != 1 {
 			t.Errorf("all of history took %d envelopes", n)
 		}
 	})
@@ -290,7 +295,7 @@ func TestPublicDocumentsAreSignedByAdminsOnly(t *testing.T) {
 func TestEachOfSeveralNewEpochsIsSealedToEveryoneOnlyByItsMaker(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		makers := []*member{r.hire(authority.Write), r.hire(authority.Write), r.hire(authority.Write)}
-		for range maxInlineReaders {
+		for range maxPromptReaders {
 			r.owner.grantCard(identity.NewDevice(identity.NewRecovery()).Card(), r.root, authority.Read)
 		}
 		r.settle()

@@ -4,9 +4,9 @@ import "time"
 
 // Caps on keys.
 const (
-	// maxInlineReaders is the largest scope whose epochs carry every reader's
-	// envelope. In a larger one each reader fetches only its own.
-	maxInlineReaders = 96
+	// maxPromptReaders is the largest scope in which every reader's envelope for a new epoch
+	// goes ahead of the first write under it. In a larger one they follow.
+	maxPromptReaders = 96
 	// envelopeRun is how many envelopes one scope seals before others get a turn.
 	envelopeRun = 256
 	// maxWantedEpochs bounds the epochs asked for, or answered, at a time.

@@ -71,11 +71,11 @@ func (s *scope) cleanTip(heads []authority.RecordID, history bool) (clean *tip) 
 	return clean
 }
 
-// makeEpoch publishes a new epoch. In a large scope it carries envelopes for
-// the maker and the owners only, and the rest follow without holding up writes.
+// makeEpoch publishes a new epoch. Every holder of the scope gets that, so it is sealed only to the maker and the owners,
+// who must be able to open whatever is saved. Each other reader gets an envelope, which the gate can withhold.
 func (s *scope) makeEpoch(history bool) (*tip, error) {
 	var secret *seal.Secret
-	var everyone bool
+	var others []identity.DeviceID
 	it, err := s.publish(item.Epoch, nil, false, func(body *item.Body) error {
 		var readers []identity.Chain
 		var owners []identity.PersonID
@@ -89,14 +89,14 @@ func (s *scope) makeEpoch(history bool) (*tip, error) {
 		}); err != nil {
 			return err
 		}
-		everyone = len(readers) <= maxInlineReaders
+		others = nil
 		var inline keySet
 		inline.addBoth(s.v.config.Device.Chain())
 		for _, reader := range readers {
 			if slices.Contains(owners, reader.Person()) {
 				inline.addBoth(reader)
-			} else if everyone {
-				inline.add(reader.EncryptionKey())
+			} else if reader.Device() != s.v.me {
+				others = append(others, reader.Device())
 			}
 		}
 		var earlier []*seal.Secret
@@ -119,13 +119,15 @@ func (s *scope) makeEpoch(history bool) (*tip, error) {
 			s.open(e, secret, it)
 		}
 	})
+	made := &tip{it.ID, s.v.me, secret, it.Heads, history}
+	everyone := len(others) <= maxPromptReaders && s.sendEnvelopes(made, others) == nil
 	// A grant that arrived since the readers were listed found no epoch to act on.
 	unchanged := false
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { unchanged = slices.Equal(g.Heads(), it.Heads) })
 	if !everyone || !unchanged {
 		s.later(func(o *owed) { o.everyone = true })
 	}
-	return &tip{it.ID, s.v.me, secret, it.Heads, history}, nil
+	return made, nil
 }
 
 // keySet lists encryption keys once each, in order.

@@ -144,7 +144,10 @@ func (s *scope) cover(devices []identity.DeviceID, tips func() []*tip, bulk bool
 	if len(devices) <= fewDevices && !bulk {
 		inUse = sync.OnceValue(s.epochsInUse)
 	}
-	for _, t := range tips() {
+	s.making.Lock() // The envelopes of an epoch that is being made are not to be made twice.
+	due := tips()
+	s.making.Unlock()
+	for _, t := range due {
 		sealed, err := s.sealedEpoch(t.id)
 		if err != nil {
 			return err
@@ -232,6 +235,13 @@ func (s *scope) sendTip(t *tip, inUse []*tip, to identity.DeviceID, bulk bool) e
 		}
 	}
 	return s.sendEnvelope(t, named, to, bulk)
+}
+
+// sendEnvelopes seals an epoch to some devices.
+func (s *scope) sendEnvelopes(t *tip, to []identity.DeviceID) error {
+	failures := make([]error, len(to))
+	inParallel(len(to), 4, func(i int) { failures[i] = s.sendEnvelope(t, nil, to[i], false) })
+	return cmp.Or(failures...)
 }
 
 // sendEnvelope is the only place where a key goes to one more device.

@@ -88,6 +88,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //  5. the receiver is a confirmed host with no key, or the sender holds a lease.
 //
 // An envelope goes only to hosts and to its addressee, while a live grant opens keys that old.
+// One for the owners goes only to hosts and to those who own the space now.
 // Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, the hosts' lineage since, and answers to what it hands over or retires.
@@ -267,10 +268,17 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 	if v.Graph == nil || v.Graph.Space() != it.Space || !v.holdsAll(it.Heads) { // Rule 2.
 		return Drop
 	}
-	if it.Kind == item.Envelope && (it.To != to && !v.Successor && !IsHost(v.Graph, to) || it.To == to && !delivers(v.Graph, it)) {
+	if it.Kind == item.Envelope && !v.envelope(to, it) {
 		return Drop
 	}
 	return v.Foresee(to, it.Scope, it.Kind, live)
+}
+
+func (v View) envelope(to identity.DeviceID, it *item.Item) bool {
+	if it.To == to {
+		return delivers(v.Graph, it)
+	}
+	return v.Successor || IsHost(v.Graph, to) || it.ForOwners() && v.Graph.IsOwner(to)
 }
 
 // delivers reports whether an envelope may reach its addressee. One that was made before a

@@ -104,7 +104,7 @@ type Body struct {
 	Epoch ID
 	// Nonce picks the resource of a Version or a Part.
 	Nonce [32]byte
-	// To is the addressee of an Envelope.
+	// To is the addressee of an Envelope: a device, or [Owners].
 	To identity.DeviceID
 	// Parents are a Version's parent versions, the epochs that an Epoch seals, or the Salvage that another continues.
 	// An Envelope can name with them the earlier epochs that are in use.
@@ -119,6 +119,12 @@ type Body struct {
 	// Sealed is opaque to hosts.
 	Sealed []byte
 }
+
+// Owners is the address of whoever owns a space at the moment that an envelope would be delivered.
+func Owners(space authority.SpaceID) identity.DeviceID { return identity.DeviceID(space) }
+
+// ForOwners reports whether this is an envelope with that address.
+func (b *Body) ForOwners() bool { return b.Kind == Envelope && b.To == Owners(b.Space) }
 
 // Item is a signed Body. It is immutable.
 type Item struct {

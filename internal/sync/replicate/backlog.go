@@ -301,7 +301,7 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 			list = append(list, e)
 		}
 		if e.kind == item.Epoch && !c.host {
-			list = append(list, s.envelopes[address{e, c.link.peer}]...)
+			list = append(list, s.envelopesFor(e, c.link.peer)...)
 		}
 	}
 	before := len(c.queue.lanes[bulkLane])

@@ -274,7 +274,7 @@ func (cs *comparisons) nameLatest(sc *scope) {
 		if e.kind != item.Envelope && !e.bare() {
 			list = append(list, e.id)
 		}
-		list = append(list, ids(c.space.envelopes[address{e, c.link.peer}])...)
+		list = append(list, ids(c.space.envelopesFor(e, c.link.peer))...)
 	}
 	for batch := range slices.Chunk(list, protocol.MaxIDs) {
 		c.send(storedLane, &protocol.Hint{Scope: sc.id, IDs: batch})

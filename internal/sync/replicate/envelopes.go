@@ -9,7 +9,7 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// Each removal makes an epoch, and in a large scope an envelope for every reader. Most are soon of no use.
+// Each removal makes an epoch, and an envelope for every reader. Most are soon of no use.
 // An envelope for another device is spent, and is neither kept nor taken, if:
 //
 //  1. that device may no longer read the scope; or
@@ -48,10 +48,31 @@ func (x *spentEnvelopes) sweepSoon(s *space) {
 	}
 }
 
+// entrusted returns an epoch's envelopes for the owners, if a device is an owner's.
+func (s *space) entrusted(epoch *entry, to identity.DeviceID) []*entry {
+	if list := s.envelopes[address{epoch, item.Owners(s.id)}]; len(list) > 0 && s.graph.IsOwner(to) {
+		return list
+	}
+	return nil
+}
+
+// envelopesFor returns all of an epoch's envelopes that a device is due.
+func (s *space) envelopesFor(epoch *entry, to identity.DeviceID) []*entry {
+	return slices.Concat(s.envelopes[address{epoch, to}], s.entrusted(epoch, to))
+}
+
+// unsavedTrust returns the envelopes that this device has left for the owners, and that no host is known to have.
+func (sc *scope) unsavedTrust() (list []*entry) {
+	for _, epoch := range sc.keysAndNotes {
+		list = append(list, sc.s.envelopes[address{epoch, item.Owners(sc.s.id)}]...)
+	}
+	return slices.DeleteFunc(list, func(e *entry) bool { return e.signer.device != sc.s.n.self || e.saved() || e.beyondHandOver() })
+}
+
 // isSpent applies the rules above.
 func (sc *scope) isSpent(epoch item.ID, to identity.DeviceID, rank uint64, inUse []item.ID) bool {
 	g, x := sc.s.graph, &sc.spent
-	if to == sc.s.n.self {
+	if to == sc.s.n.self || to == item.Owners(sc.s.id) {
 		return false
 	}
 	return g.DeviceLevel(to, sc.id) < authority.Read || len(inUse) == 0 && len(x.ranks) > keptEpochs && slices.ContainsFunc(x.sealedBy[epoch], func(later *entry) bool {

@@ -29,7 +29,7 @@ func (in *intake) screen(m *protocol.Item) bool {
 		return c.feed.isNewsToRelay(m)
 	}
 	if s == nil || s.graph == nil || it.Space != s.id || !in.accepts(s.byScope[it.Scope]) ||
-		(it.Kind == item.Envelope && it.To != s.n.self && !s.host) {
+		(it.Kind == item.Envelope && it.To != s.n.self && !it.ForOwners() && !s.host) {
 		c.link.n.stats.Refused++
 		return false
 	}

@@ -77,7 +77,7 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 			continue
 		}
 		envelopes := s.envelopes[address{epoch, m.Device}]
-		stored = append(stored, envelopes[max(0, len(envelopes)-4):]...)
+		stored = append(append(stored, envelopes[max(0, len(envelopes)-4):]...), s.entrusted(epoch, m.Device)...)
 		if len(envelopes) == 0 || m.Useless {
 			unanswered = append(unanswered, epoch.id)
 		}
@@ -133,10 +133,23 @@ func (k *keyRequests) sendUnsavedNotes() {
 	}
 }
 
-// unsavedNotes returns this device's notes that the other end may lack, each after the epoch that it needs.
-func (k *keyRequests) unsavedNotes() []*entry {
+// envelopesAhead is the most envelopes that a backlog waits for. A large scope has too many.
+const envelopesAhead = 512
+
+// unsavedNotes returns this device's notes and envelopes that the other end may lack, each after the epoch that it needs.
+func (k *keyRequests) unsavedNotes() (list []*entry) {
 	c := k.channel
-	return slices.DeleteFunc(slices.Clone(c.space.outbox.list), func(e *entry) bool {
-		return e.kind != item.Note && e.kind != item.Epoch || e.saved() || e.erased || !c.shares(e.scope.main)
-	})
+	room := envelopesAhead
+	for _, e := range c.space.outbox.list {
+		switch {
+		case !e.kind.OfKeys() || e.saved() || e.erased || !c.shares(e.scope.main):
+		case e.kind == item.Epoch && !c.host:
+			list = append(append(list, e), c.space.envelopesFor(e, c.link.peer)...)
+		case e.kind != item.Envelope:
+			list = append(list, e)
+		case c.host && room > 0:
+			list, room = append(list, e), room-1
+		}
+	}
+	return list
 }

@@ -10,7 +10,7 @@ import (
 
 // An envelope for a newcomer can name the earlier epochs that are in use. The others that its epoch leads to,
 // and the notes under those, are history. A preview sends them after its list, so the first read does not wait for them.
-// A device that returns can open any epoch that it missed, so it goes by the envelope that an epoch's maker wrote for itself.
+// A device that returns goes by the envelope that an epoch's maker wrote for itself, since that maker gave every reader the epochs it names.
 
 // keyLinks is how a scope's keys and notes refer to epochs.
 type keyLinks struct {

@@ -203,9 +203,9 @@ func (h *handOver) owed(sc *scope) []*entry {
 		}
 	}
 	if h.byHost {
-		list = append(sc.besidesDocuments(), list...)
+		return append(sc.besidesDocuments(), list...)
 	}
-	return list
+	return append(sc.unsavedTrust(), list...)
 }
 
 // isShort reports whether a host has said Short of any document.

@@ -132,7 +132,7 @@ var bugs = []bug{
 	}},
 	{"envelopes-to-everyone", check.KeysToReaders, []edit{
 		{replicate + "push.go", " && (c.host || c.link.peer == it.To)", ""},
-		{gate, "it.Kind == item.Envelope && (it.To != to", "false && it.Kind == item.Envelope && (it.To != to"},
+		{gate, "it.Kind == item.Envelope && !v.envelope(", "false && it.Kind == item.Envelope && !v.envelope("},
 	}},
 	{"removed-peer-hears-on", check.RemovalEndsNews, []edit{
 		{replicate + "recordflow.go", "c.membership == authority.Member || s.graph.Covers(f.removal, r.ID())", "true"},
