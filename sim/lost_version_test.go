@@ -2,12 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -271,4 +274,55 @@ func TestADamagedKeyHidesNoDocumentAndOpensOnceItIsBack(t *testing.T) {
 		_, err := n.ben.vault.Lookup(wr.entry.Scope, "story")
 		return err == nil
 	})
+}
+
+func TestAnEditThatCrossedALostEntryIsNotPassedOver(t *testing.T) {
+	const first, cut, more = "Robin said so.\n\nTwo.\n", "It was said.\n\nTwo.\n", "\nThree.\n"
+	for _, crossed := range []bool{true, false} {
+		w, n := newNewsroom(t, 3)
+		put := func(by *peer, text string) *write {
+			wr, err := n.tryPut(by, n.root, "story.md", []byte(text))
+			w.must(err)
+			return wr
+		}
+		base := put(n.ben, first)
+		n.converge(5 * time.Second)
+		theirs := put(n.ada, cut)
+		n.converge(5 * time.Second)
+		w.net.split(n.ben)
+		w.run(time.Minute) // The connections end.
+		on := func(parent *write, text string) *write {
+			entry, err := n.ben.vault.Put(t.Context(), parent.entry.Scope, vault.Write{Resource: parent.entry.Resource, Parents: []item.ID{parent.entry.Version}}, strings.NewReader(text))
+			w.must(err)
+			n.ben.settle()
+			return &write{author: n.ben, entry: entry, content: []byte(text)}
+		}
+		want := []string{cut, cut + more}
+		if !crossed {
+			base, want = theirs, want[1:]
+		}
+		lost := on(base, "A draft that is lost.\n")
+		last := on(lost, string(base.content)+more)
+		lose(lost, n.ben)
+		w.net.heal()
+		w.within(time.Minute, "the last version is current", func() bool { return last.currentOn(n.ada) })
+
+		var got []string
+		for range 2 {
+			w.must(settle.Settler{Vault: n.ada.vault, Node: n.ada.node, Device: theirs.entry.Author}.Recover(t.Context(), last.entry.Scope, last.entry.Resource))
+			n.ada.settle()
+		}
+		listing, err := n.ada.vault.ListUnder(last.entry.Scope, "story")
+		w.must(err)
+		for _, e := range listing.Entries {
+			content, err := n.ada.vault.Open(e.Scope, e.Resource, e.Version)
+			w.must(err)
+			text, err := io.ReadAll(content)
+			w.must(err)
+			got = append(got, string(text))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("crossed %v: there are %q, want %q", crossed, got, want)
+		}
+	}
 }

@@ -27,12 +27,14 @@ func TestAWritersErasureLeavesTheTeamAGuestsEditThatNoAdminHadTakenIn(t *testing
 	s.gus.Write(s.copy, his, client.Saved)
 	must(s.reporter.Erase(t.Context(), eraseOf(storyDoc, "")))(t)
 	s.editor.Start()
-	s.awaitConflictCopy(t, his)
+	edit := (&colleagues{T: t}).awaitReview(s.reporter, 1)[0]
 	s.awaitCopyErased(t)
 	s.awaitEnd(t)
-	if docs := must(s.editor.List(t.Context(), "paper", client.ListOptions{}))(t); len(docs) != 2 {
+	if docs := must(s.editor.List(t.Context(), "paper", client.ListOptions{}))(t); len(docs) != 1 {
 		t.Errorf("the team has %+v", docs)
 	}
+	must(s.reporter.Accept(t.Context(), client.Doc{Scope: edit.Scope, Resource: edit.Resource}, edit.Version, agreed))(t)
+	s.editor.AwaitText("paper:story.md", his)
 }
 
 func TestAnErasureLeavesNoConflictCopyOfWhatItCovers(t *testing.T) {

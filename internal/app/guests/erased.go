@@ -16,7 +16,7 @@ import (
 )
 
 // A share's copy is erased with its original. An admin's erasure of the whole document covers what had yet to reach it.
-// Any other names its versions, so the guest's edits that nobody had taken in become conflict copies first.
+// Any other names its versions, so the guest's edits that nobody had taken in are first kept for review.
 
 // eraseCopy erases a share's copy, with its comments and conflict copies. erased is where its original was last.
 func (s *Service) eraseCopy(ctx context.Context, l link, erased vault.Doc) error {
@@ -60,7 +60,7 @@ func (s *Service) guestCouldWrite(l link) (could bool) {
 	return could
 }
 
-// keepUntaken saves, as conflict copies in a scope, the guest's edits that were never taken in. It reports false if they cannot go there.
+// keepUntaken keeps for review, in a scope, the guest's edits that were never taken in. It reports false if they cannot go there.
 func (r *round) keepUntaken(in vault.Scope) (kept bool, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, cutsWait)
 	defer cancel()
@@ -107,7 +107,7 @@ func (r *round) repeatsSettled(v vault.Revision, settled map[item.ID]bool) (bool
 	return false, nil
 }
 
-// saveBeside makes a conflict copy of a version, and waits until the loss of this device would not lose it.
+// saveBeside does so with one version, and waits until the loss of this device would not lose it.
 func (r *round) saveBeside(v vault.Revision, in vault.Scope) error {
 	if v.Locked {
 		return vault.ErrNoKey
@@ -116,8 +116,8 @@ func (r *round) saveBeside(v vault.Revision, in vault.Scope) error {
 	if err != nil {
 		return err
 	}
-	made, err := r.settler().SaveCopy(r.ctx, version, in, path.Base(version.Path))
-	if errors.Is(err, replicate.ErrErased) { // It was made before, and is not wanted.
+	made, err := r.settler().KeepForReview(r.ctx, version, in, path.Base(version.Path))
+	if errors.Is(err, replicate.ErrErased) || errors.Is(err, vault.ErrWithheld) { // It was made before.
 		return nil
 	} else if err != nil || made.Author != r.Device.ID() {
 		return err

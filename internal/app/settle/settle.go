@@ -167,12 +167,31 @@ func copySeed(origin item.ID) [32]byte {
 
 // ConflictCopy returns the document that was made of a version which lost a conflict.
 func (s Settler) ConflictCopy(in vault.Scope, origin item.ID) (vault.Entry, error) {
-	return s.Vault.Stat(in, item.AnchorOf(in.Space, in.ID).Resource(copySeed(origin)), item.ID{})
+	return s.Vault.Stat(in, copyOf(in, origin), item.ID{})
 }
 
-// SaveCopy makes a conflict copy of a version that cannot be merged, beside a path of any scope.
-func (s Settler) SaveCopy(ctx context.Context, version vault.Entry, in vault.Scope, beside string) (vault.Entry, error) {
-	return s.joiner(ctx, version.Scope, version.Resource).saveCopy(&draft{Entry: version}, in, beside)
+// hadCopy reports whether that was ever made.
+func (s Settler) hadCopy(in vault.Scope, origin item.ID) bool {
+	_, held := s.Node.Latest.Document(in.Space, copyOf(in, origin))
+	return held || s.Node.Eraser.WasErased(in.Space, in.ID, copyOf(in, origin))
+}
+
+func copyOf(in vault.Scope, origin item.ID) item.ResourceID {
+	return item.AnchorOf(in.Space, in.ID).Resource(copySeed(origin))
+}
+
+// KeepForReview gives a scope a version of another's whose document has been erased. It waits there like an edit that crossed a deletion.
+func (s Settler) KeepForReview(ctx context.Context, version vault.Entry, in vault.Scope, path string) (vault.Entry, error) {
+	for _, r := range s.Node.Reader.History(in.Space, copyOf(in, version.Version)) {
+		if kept, err := s.Vault.Stat(in, item.ResourceID{}, r.ID); err != nil || !kept.Deleted {
+			return kept, err
+		}
+	}
+	content, err := s.Vault.Open(version.Scope, version.Resource, version.Version)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	return s.Vault.PutForReview(ctx, in, vault.Write{New: true, Seed: copySeed(version.Version), Path: path, Time: version.Time, Action: document.Mirrored}, content)
 }
 
 // saveCopy shows a losing version beside a path. Only in another scope does that take a copy of its content.

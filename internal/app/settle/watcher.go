@@ -132,7 +132,7 @@ func (w *Watcher) takeDue() (due map[subject]*watched, more bool) {
 func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	if about.resource == (item.ResourceID{}) {
 		for _, doc := range w.Node.Reader.Documents(about.scope.Space, about.scope.ID) {
-			if len(doc.Heads) > 1 || w.crossesErasure(about.scope, doc.Resource) {
+			if len(doc.Heads) > 1 || w.crossesErasure(about.scope, doc.Resource) || len(w.Node.Eraser.Guessed(about.scope.Space, doc.Resource)) > 0 {
 				w.visit(ctx, subject{about.scope, doc.Resource}, state)
 			}
 		}
@@ -158,6 +158,9 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 // settle deals with a document, or returns how long it is too early for that.
 func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wait time.Duration, _ error) {
 	in, resource := about.scope, about.resource
+	if err := w.Recover(ctx, in, resource); err != nil {
+		return 0, err
+	}
 	heads := w.Heads(in, resource)
 	crossed := w.crossesErasure(in, resource)
 	if len(heads) < 2 && !state.contested && !crossed || !w.mayWrite(w.Device, in) {

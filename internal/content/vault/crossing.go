@@ -1,8 +1,11 @@
 package vault
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
+	"io"
 	"slices"
 
 	"harborline/internal/authority"
@@ -170,31 +173,58 @@ func (e *edit) marks() document.Marks {
 }
 
 // key returns the epoch to seal an edit under. An edit of an outdated version may have words that were taken out
-// before someone was let in. So it goes behind the same horizons, as if it had been written offline.
+// before someone was let in. So it goes behind the same horizons as that version, as if it had been written offline.
+// If a removal has spoilt the epochs there, it goes under one that only readers with history have.
 func (e *edit) key(heads []authority.RecordID) (*tip, error) {
-	if e.outdated && e.meta.Marks.Has(document.Apart) && e.s.hasHorizon() {
-		if base, err := e.s.item(item.Epoch, e.base.item.Epoch); err != nil {
+	if !e.outdated || !e.meta.Marks.Has(document.Apart) || !e.s.hasHorizon() {
+		return e.s.writeKey(heads)
+	}
+	var since []authority.RecordID
+	if !e.unbased {
+		epoch, err := e.s.item(item.Epoch, e.base.item.Epoch)
+		if err != nil {
 			return nil, err
-		} else if t := e.s.earliestCleanTip(base.Heads, e.unbased); t != nil {
-			return t, nil
+		} else if !e.s.isForHistory(epoch.ID) {
+			since = epoch.Heads
 		}
+	}
+	switch t, asEarly := e.s.earliestCleanTip(since); {
+	case !asEarly && e.s.hasHistory():
+		return e.s.cleanKey(nil, true)
+	case t != nil:
+		return t, nil
 	}
 	return e.s.writeKey(heads)
 }
 
-// earliestCleanTip returns the epoch behind the most horizons that nobody who has lost access can have, or nil.
-// Unless any will do, it is behind none that some heads know of.
-func (s *scope) earliestCleanTip(since []authority.RecordID, anyWillDo bool) (earliest *tip) {
+// earliestCleanTip returns the epoch behind the most horizons that nobody who has lost access can have, or nil. It is
+// behind none that some heads know of. asEarly reports whether it is behind all the others.
+func (s *scope) earliestCleanTip(since []authority.RecordID) (earliest *tip, asEarly bool) {
 	tips := s.tips()
 	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
 		for _, t := range tips {
-			if !t.history && g.Clean(s.ID, t.heads) && g.MayOpen(t.maker, s.ID, t.heads, false) && (anyWillDo || !g.BehindThose(s.ID, t.heads, since)) &&
+			if !t.history && g.Clean(s.ID, t.heads) && g.MayOpen(t.maker, s.ID, t.heads, false) && !g.BehindThose(s.ID, t.heads, since) &&
 				(earliest == nil || g.BehindThose(s.ID, t.heads, earliest.heads)) {
 				earliest = t
 			}
 		}
+		asEarly = !g.Behind(s.ID, since) || earliest != nil && !g.BehindThose(s.ID, since, earliest.heads)
 	})
-	return earliest
+	return earliest, asEarly
+}
+
+// PutForReview begins a document that is deleted, with a text that the deletion has left behind. w needs a Seed.
+func (v *Vault) PutForReview(ctx context.Context, in Scope, w Write, content io.Reader) (Entry, error) {
+	if _, err := v.write(ctx, in, w, func(e *edit) (document.Written, error) {
+		e.meta.Deleted = true
+		return e.draft().Write(bytes.NewReader(nil))
+	}); err != nil {
+		return Entry{}, err
+	}
+	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
+		e.outdated, e.unbased = true, true
+		return e.draft().Write(content)
+	})
 }
 
 // Crossed returns [Entry.Crossed], also for a document that has no current version.

@@ -216,10 +216,10 @@ func (t *stocktake) everyoneHas(id item.ID) bool {
 	return !behind || slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.opens() && t.forAll[l.page] })
 }
 
-// itemBehind returns an item if it is behind a horizon, and can be read.
+// itemBehind returns an item if it can be read, and is behind a horizon or sealed as if it were.
 func (t *stocktake) itemBehind(id item.ID) (*item.Item, bool) {
 	it, err := t.anyItem(id)
-	return it, err == nil && t.isBehind(it.Epoch)
+	return it, err == nil && (t.isBehind(it.Epoch) || it.Kind == item.Version && t.isForHistory(it.Epoch))
 }
 
 // disclose adds the key of an item to a list, if it needs one, some pages lack it, and this device has it.

@@ -44,6 +44,8 @@ type Order struct {
 	// Final makes the order win over work that had not seen it. Releases up to 0.5.0 let such work stand,
 	// and it may have been in use ever since. Their orders lack this.
 	Final bool
+	// Guessed, with Missing, says that a target's true parents are only known to be among those given, or their ancestors.
+	Guessed bool
 }
 
 // Target is all that stays of an erased item: enough to place the versions that build on it.
@@ -61,8 +63,8 @@ const hasKept = 0x80
 // heritable is added to the extent of an order that is so.
 const heritable = 0x40
 
-// final is added likewise.
-const final = 0x20
+// final and guessed are added likewise.
+const final, guessed = 0x20, 0x10
 
 // Encode returns the sealed part of an Erasure. A run of saves costs 34 bytes for each.
 func (o *Order) Encode() []byte {
@@ -72,6 +74,9 @@ func (o *Order) Encode() []byte {
 	}
 	if o.Final {
 		b[0] |= final
+	}
+	if o.Guessed {
+		b[0] |= guessed
 	}
 	if len(o.Kept) > 0 {
 		b[0] |= hasKept
@@ -94,7 +99,8 @@ var errBadOrder = fmt.Errorf("%w: an erasure's order cannot be read", ErrMalform
 func ParseOrder(sealed []byte) (Order, error) {
 	r := flat.NewReader(sealed)
 	o := Order{Extent: Extent(r.Uint8()), Nonce: r.Key(), Spared: flat.Keys[ID](&r)}
-	o.Extent, o.Heritable, o.Final = o.Extent&^(heritable|final), o.Extent&heritable != 0, o.Extent&final != 0
+	o.Heritable, o.Final, o.Guessed = o.Extent&heritable != 0, o.Extent&final != 0, o.Extent&guessed != 0
+	o.Extent &^= heritable | final | guessed
 	if o.Extent&hasKept != 0 {
 		if o.Extent, o.Kept = o.Extent&^hasKept, flat.Keys[ID](&r); len(o.Kept) == 0 || o.Extent != Listed && o.Extent != Thinned {
 			return Order{}, errBadOrder

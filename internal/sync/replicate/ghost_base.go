@@ -173,3 +173,22 @@ func (er *Eraser) DeletedForGood(space authority.SpaceID, scope authority.ScopeI
 	sc := n.openScope(space, scope)
 	return sc != nil && slices.ContainsFunc(sc.erasures.whole, func(o *order) bool { return o.Final && (o.stage >= enacted || o.entry.own()) })
 }
+
+// Guessed returns the versions that a lost one is taken to have built on. It may have crossed them instead.
+func (er *Eraser) Guessed(space authority.SpaceID, resource item.ResourceID) (versions []item.ID) {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil {
+		return nil
+	}
+	for _, o := range d.orders {
+		for i := 0; o.Guessed && i < len(o.Targets); i++ {
+			if d.isGhost(o.Targets[i].ID) {
+				versions = append(versions, o.Targets[i].Parents...)
+			}
+		}
+	}
+	return versions
+}

@@ -144,7 +144,7 @@ func (d *document) declareMissing(order item.Order, whole item.ID, ref store.Ref
 		return err
 	}
 	for targets := range slices.Chunk(order.Targets, item.MaxTargets) {
-		part := item.Order{Extent: item.Missing, Nonce: listed.Nonce, Targets: targets}
+		part := item.Order{Extent: item.Missing, Nonce: listed.Nonce, Targets: targets, Guessed: order.Guessed}
 		it, err := item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Erasure, Sealed: part.Encode()})
 		if err == nil {
 			err = sc.s.publish(it, nil, false)

@@ -53,7 +53,7 @@ func (d *document) passOverLost(stranded []stored) error {
 	for _, st := range stranded {
 		known[st.item.ID] = true
 	}
-	order := item.Order{Extent: item.Missing}
+	order := item.Order{Extent: item.Missing, Guessed: true}
 	pass := func(named []item.ID, parents func() []item.ID) {
 		for _, id := range named {
 			if !known[id] && d.scope.s.item(id) == nil && !d.isGhost(id) {
