@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -23,10 +24,13 @@ func TestASourceIsToldWhatIsWrongWithTheProxy(t *testing.T) {
 	}()
 	wantCause := func(cause string) {
 		t.Helper()
-		o := emptyHome(t, "source").try("source", "join", link, "--proxy", "socks5://me:wrong@"+proxy.Addr().String(), "--send", file, "--timeout", "2s")
-		if o.code == 0 || !strings.Contains(o.stderr, cause) {
-			t.Errorf("it does not say %q: %v", cause, o)
-		}
+		eventually(t, func() error { // A try may end before its first dial.
+			o := emptyHome(t, "source").try("source", "join", link, "--proxy", "socks5://me:wrong@"+proxy.Addr().String(), "--send", file, "--timeout", "2s")
+			if o.code == 0 || !strings.Contains(o.stderr, cause) {
+				return fmt.Errorf("it does not say %q: %v", cause, o)
+			}
+			return nil
+		})
 	}
 	wantCause("refuses the user name and password")
 	must(t, proxy.Close())

@@ -3,6 +3,7 @@ package peer_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func awaitAnswer(t *testing.T, p *testnet.Peer, who, scope string, reads bool) {
 	t.Helper()
 	until(t, p.Self.Name+" to have the answer", func() bool {
 		answer, err := p.Can(t.Context(), who, client.Read, scope)
-		return err == nil && answer.Allowed == reads
+		return err == nil && answer.Allowed == reads && !strings.Contains(answer.Why, "last day has passed") // That comes before the revoke.
 	})
 }
 
