@@ -407,8 +407,6 @@ func playLate(t *testing.T, seed uint64) {
 	var removal []*authority.Record
 	confirmed := false
 	// A peer with an empty disk has to believe its first copy. So none is emptied while the rogue's could be taken for the real one.
-	// Nor does a newcomer get its first from the rogue.
-	w.net.apart = func(a, b *peer) bool { return removal != nil && a.hostile && !b.hostile && b.graphs[s.id] == nil }
 	everyoneHas := func(records ...*authority.Record) bool {
 		return !slices.ContainsFunc(w.peers, func(p *peer) bool {
 			g := p.graphs[s.id]

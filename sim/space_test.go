@@ -101,6 +101,11 @@ func (s *space) invite(by, to *peer) {
 		return
 	}
 	in := invitation{s.id, slices.Clone(by.graphs[s.id].Hosts())}
+	if by.running() && !by.hostile {
+		var err error
+		in.hosts, err = by.node.HostsToName(s.id)
+		s.w.must(err)
+	}
 	if len(in.hosts) == 0 {
 		in.hosts = []identity.DeviceID{by.id}
 	}

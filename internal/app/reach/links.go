@@ -5,15 +5,14 @@ import (
 
 	"harborline/internal/app/links"
 	"harborline/internal/authority"
-	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 )
 
 // HostsLink returns a link with the space's present hosts.
 func (s *Service) HostsLink(space authority.SpaceID) links.Link {
 	link, _ := s.Joined.Lookup(space)
-	var hosts []identity.DeviceID
-	if s.Node.Graph(space, func(g *authority.Graph) { hosts = slices.Clone(g.Hosts()) }) != nil {
+	hosts, err := s.Node.HostsToName(space)
+	if err != nil {
 		return links.Link{Space: space, Hosts: link.Hosts}
 	}
 	link = links.Link{Space: space}
