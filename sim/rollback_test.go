@@ -172,3 +172,24 @@ func TestAHostProvesItselfAgainAfterASleep(t *testing.T) {
 	w.run(20 * time.Second)
 	n.delivers(n.ada, n.ben)
 }
+
+// playRollback is a fault schedule whose one lost disk is a host's, which is put back to a snapshot with no trace.
+func playRollback(t *testing.T, seed uint64) {
+	t.Helper()
+	s := newSchedule(t, seed, int(seed%2), long)
+	w := s.w
+	rolled, done := pick(w, s.hosts[:2]), false
+	var snapshot *crashfs.Mem
+	s.lostDisk = true
+	s.alsoAct = func() {
+		switch n := w.rand.IntN(12); {
+		case done || rolled.node == nil:
+		case snapshot == nil && n < 3:
+			snapshot = rolled.disk.Snapshot()
+		case snapshot != nil && n == 0 && s.mayLoseDisk(rolled):
+			done = true
+			rolled.replaceDisk(snapshot)
+		}
+	}
+	s.play()
+}
