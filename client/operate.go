@@ -44,6 +44,12 @@ func (c *Client) Verify(ctx context.Context) (Verified, error) {
 	return post[Verified](ctx, c, "/v1/verify", Done{})
 }
 
+// GiveUpLostRecords opens the spaces that wait for access records which the disk has lost. It is for when
+// no peer has those, and undoes the grants and removals that build on them.
+func (c *Client) GiveUpLostRecords(ctx context.Context) error {
+	return c.command(ctx, "/v1/verify/give-up", Done{})
+}
+
 // Settings returns the current settings.
 func (c *Client) Settings(ctx context.Context) (Settings, error) {
 	return get[Settings](ctx, c, "/v1/settings", nil)

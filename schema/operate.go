@@ -65,6 +65,8 @@ type SpaceStatus struct {
 	ToReview int `json:"to_review,omitempty"`
 	// Unsaved counts this device's writes that no other peer has confirmed.
 	Unsaved int `json:"unsaved"`
+	// Checking counts those that it has fetched back after losing them, and for which it awaits a new confirmation. They are not among the unsaved.
+	Checking int `json:"checking,omitempty"`
 	// AbsentBytes is the content that is listed and not on this device, and BytesToCome the part of it that is being fetched.
 	AbsentBytes int64 `json:"absent_bytes,omitempty"`
 	BytesToCome int64 `json:"bytes_to_come,omitempty"`

@@ -87,3 +87,19 @@ func TestADeviceThatIsAloneInItsSpaceWaitsForNoRecord(t *testing.T) {
 	loseRecord(s.owner, lost)
 	w.must(story.readBy(s.owner))
 }
+
+func TestNewWritesAreSentAfterARecordThatAKeyCitesIsGivenUp(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.net.split(n.owner)
+	w.run(time.Minute) // The connections end.
+	w.must(n.remove(n.owner, n.cam, n.root))
+	n.write(n.owner, n.root, "unsendable")
+	loseRecord(n.owner, n.latestRecord(n.owner))
+	n.owner.node.GiveUpLostRecords()
+	w.net.heal()
+	w.run(time.Minute)
+	w.within(10*time.Second, "a new write arrives", n.write(n.owner, n.root, "story").savedAndReaches(n.ada))
+	if w.run(time.Minute); n.status(n.owner).State != replicate.Synced || n.status(n.owner).Unsaved != 1 {
+		t.Errorf("she is %v, with %d unsaved", n.status(n.owner).State, n.status(n.owner).Unsaved)
+	}
+}

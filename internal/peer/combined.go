@@ -145,6 +145,14 @@ func (c Combined) Sync(ctx context.Context) (err error) {
 	return err
 }
 
+// GiveUpLostRecords covers every identity.
+func (c Combined) GiveUpLostRecords(ctx context.Context) error {
+	for _, q := range c.Identities() {
+		q.node.GiveUpLostRecords()
+	}
+	return c.Sync(ctx)
+}
+
 // Verify covers every identity.
 func (c Combined) Verify(ctx context.Context) (out schema.Verified, err error) {
 	for _, q := range c.Identities() {

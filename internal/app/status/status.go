@@ -4,6 +4,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -111,7 +112,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	out := schema.SpaceStatus{
 		Space: space.String(), Name: r.Catalog.LastName(space), State: describe.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
 		Serving: status.Serving, ToReview: status.ToReview, AbsentBytes: status.Absent, BytesToCome: status.ToCome,
-		Unsaved: status.Unsaved, Removed: status.Membership == authority.Former, Needed: status.Needed, Released: status.Released,
+		Unsaved: status.Unsaved, Checking: status.Checking, Removed: status.Membership == authority.Former, Needed: status.Needed, Released: status.Released,
 		Peers: []schema.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
@@ -139,7 +140,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		} else {
 			out.ToReview = 0
 		}
-	}) != nil {
+	}) != nil && !errors.Is(status.Problem, replicate.ErrDamaged) {
 		problem("the space has not arrived yet: no peer in its link has been reached and admitted this device; `harborline join --cancel %.12s` gives up", space)
 	}
 	var names schema.Names

@@ -78,6 +78,18 @@ func (n *Node) AskedFor(space authority.SpaceID, device identity.DeviceID) (pers
 	return person, false
 }
 
+// AwaitingLostRecords lists the spaces that are closed until some are back. [Node.Spaces] leaves them out.
+func (n *Node) AwaitingLostRecords() (closed []authority.SpaceID) {
+	n.lock()
+	defer n.unlock()
+	for _, s := range n.order {
+		if s.loader.lost != nil {
+			closed = append(closed, s.id)
+		}
+	}
+	return closed
+}
+
 // takeLost looks among some records for those that are lost.
 func (ld *loader) takeLost(records []*authority.Record) error {
 	if err := ld.lost.Fill(records); err != nil || ld.lost.Len() > 0 {

@@ -24,6 +24,10 @@ func operatorRoutes() []route {
 			func(p *peer.Peer, ctx context.Context, _ client.Done) (client.Verified, error) {
 				return peer.Combined{Peer: p}.Verify(ctx)
 			}),
+		command("/v1/verify/give-up", "Open the spaces that wait for lost access records, without those",
+			func(p *peer.Peer, ctx context.Context, _ client.Done) error {
+				return peer.Combined{Peer: p}.GiveUpLostRecords(ctx)
+			}),
 		get("/v1/settings", "The settings", nil,
 			func(c *call) (client.Settings, error) { return c.peer.Operator.Settings(), nil }),
 		post("/v1/settings", "Replace the settings", func(p *peer.Peer, ctx context.Context, req client.Settings) (client.Settings, error) {

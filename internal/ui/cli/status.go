@@ -57,6 +57,7 @@ func describeSpace(e *env, s client.SpaceStatus) {
 		when(s.BytesToCome > 0, size(s.BytesToCome)+" to come"),
 		when(s.AbsentBytes > s.BytesToCome, size(s.AbsentBytes-s.BytesToCome)+" online only"),
 		when(s.Unsaved > 0, count(s.Unsaved, "unsaved write")),
+		when(s.Checking > 0, "checking "+count(s.Checking, "write")+" that it fetched back"),
 	))
 	if s.Reason != "" && s.State != client.Comparing {
 		e.say("  %s", s.Reason)

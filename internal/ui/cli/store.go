@@ -39,9 +39,16 @@ func (f fetchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return e.stream(bytes.NewReader(blob))
 }
 
-type verifyCmd struct{}
+type verifyCmd struct {
+	GiveUpRecords bool `help:"Open the spaces that wait for lost access records, if no peer has those. The grants and removals that build on them are undone."`
+}
 
-func (verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+func (cmd verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if cmd.GiveUpRecords {
+		if err := c.GiveUpLostRecords(ctx); err != nil {
+			return err
+		}
+	}
 	v, err := during(e, "Verifying", func() (client.Verified, error) { return c.Verify(ctx) })
 	if err != nil {
 		return err
@@ -53,7 +60,7 @@ func (verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	if v.Repaired < v.Damaged {
 		return client.Errorf(client.CodeDamaged, "no peer in reach had a good copy of %s", count(v.Damaged-v.Repaired, "item")).
-			WithHint("the peer keeps asking; `harborline status` names the documents")
+			WithHint("the peer keeps asking; `harborline status` names the documents and spaces")
 	}
 	return nil
 }
