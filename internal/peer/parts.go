@@ -252,7 +252,7 @@ func (p *Peer) wireParts(kept tables) {
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },
 	}
 	*p.Publishing = publishing.Service{
-		Node: p.node, Vault: p.vault,
+		Home: p.home, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure,
 		Holder:     func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },

@@ -63,3 +63,16 @@ func TestAWriterWithoutThePublicScopeMovesAndDeletesAnOriginal(t *testing.T) {
 	}
 	n.serves(link, "")
 }
+
+// This shows a known issue that the README lists. It is expected to find its fault, and fails once that is gone.
+func TestKnownIssueAnAdminWithoutHistoryStoresReplacedPublicVersions(t *testing.T) {
+	c, ctx, public := newColleagues(t), t.Context(), testnet.Doc("news/@public:story")
+	dan := testnet.Device(t, "Dan", c.host)
+	must(c.ana.Put(ctx, public, strings.NewReader("the clerk"), confirmedAndSaved))(t)
+	must(c.ana.Put(ctx, public, strings.NewReader("a source"), confirmedAndSaved))(t)
+	must(dan.Join(ctx, must(c.ana.Grant(ctx, client.GrantRequest{Who: dan.Self.Card, Scope: "news", Level: client.Admin, NoHistory: true}))(t).Link))(t)
+	dan.AwaitText(public.String(), "a source")
+	if at := located(t, dan, public.String()); len(dan.Running.Publishing.Node.Reader.History(at.Scope.Space, at.Resource)) != 2 {
+		t.Error("this known issue is gone: ask for that here, and delete its line in the README")
+	}
+}

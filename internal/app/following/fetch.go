@@ -15,7 +15,9 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/links"
 	"harborline/internal/base/atrest"
+	"harborline/internal/base/await"
 	"harborline/internal/content/document"
+	"harborline/internal/identity"
 	"harborline/internal/sync/connect"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -91,46 +93,29 @@ func explainFollow(err error) error {
 
 // offer is one host's answer.
 type offer struct {
+	host    identity.DeviceID
 	conn    connect.Visit
 	edition *follow.Edition
 	err     error
 }
 
-// fetchPublic asks all the hosts at once, so that no one of them can hide a
-// version, and reads the newest from the first that delivers it.
+// fetchPublic reads the version that the hosts agree on, from the first that delivers it.
 func (s *Service) fetchPublic(ctx context.Context, link links.Public, old followed) (followed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // closes every connection
-	answers := make(chan offer, len(link.Hosts))
-	for _, host := range link.Hosts {
-		go func() { answers <- s.askHost(ctx, host, link.Resource, old.Version) }()
+	all, failure := s.askHosts(ctx, link, old)
+	offers := agreed(all)
+	for tries := 1; len(all) > 0 && (len(offers) == 0 || offers[0].edition != all[0].edition) && tries < maxFollowTries && await.Sleep(ctx, spreadWait) == nil; tries++ {
+		all, failure = s.askHosts(ctx, link, old)
+		offers = agreed(all)
 	}
-	var (
-		offers  []offer
-		failure error
-		enough  <-chan time.Time
-	)
-	for waiting := len(link.Hosts); waiting > 0; waiting-- {
-		select {
-		case <-enough:
-			waiting = 0
-		case o := <-answers:
-			if o.err == nil && o.edition.Serial < old.Serial {
-				o.err = follow.ErrAbsent
-			}
-			if o.err == nil {
-				offers = append(offers, o)
-				enough = cmp.Or(enough, time.After(slowHostGrace))
-			} else if !errors.Is(failure, follow.ErrAbsent) {
-				failure = o.err
-			}
-		}
+	if len(all) > 0 {
+		failure = errDisputed
 	}
-	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.edition.Serial, a.edition.Serial) })
 	for _, o := range offers {
 		e := o.edition
-		if e.Serial < offers[0].edition.Serial {
-			break
+		if e.Serial < old.Serial {
+			return followed{}, follow.ErrAbsent
 		}
 		f := followed{
 			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), Serial: e.Serial,
@@ -143,9 +128,50 @@ func (s *Service) fetchPublic(ctx context.Context, link links.Public, old follow
 	return followed{}, failure
 }
 
+var errDisputed = errors.New("they do not agree on its text")
+
+// agreed picks from offers, the newest first, those of the version to take. A removed admin can still sign, but no honest host
+// stores what they write. So a text needs most of the hosts that offer any. A withdrawal needs one, so that none can hide it.
+func agreed(offers []offer) []offer {
+	for _, o := range offers {
+		same := slices.DeleteFunc(slices.Clone(offers), func(other offer) bool { return other.edition.Digest != o.edition.Digest })
+		if o.edition.Deleted || 2*len(same) > len(offers) {
+			return same
+		}
+	}
+	return nil
+}
+
+// askHosts asks all the hosts at once, and returns their offers, the newest first.
+func (s *Service) askHosts(ctx context.Context, link links.Public, old followed) (offers []offer, failure error) {
+	answers := make(chan offer, len(link.Hosts))
+	for _, host := range link.Hosts {
+		go func() { answers <- s.askHost(ctx, host, link.Resource, old.Version) }()
+	}
+	var enough <-chan time.Time
+	for waiting := len(link.Hosts); waiting > 0; waiting-- {
+		select {
+		case <-enough:
+			waiting = 0
+		case o := <-answers:
+			if o.err == nil {
+				// A link can have one host at two addresses.
+				offers = append(slices.DeleteFunc(offers, func(other offer) bool { return other.host == o.host }), o)
+				if hex.EncodeToString(o.edition.Digest[:]) == old.Digest || len(offers) > 1 { // One host does not decide by being quick.
+					enough = cmp.Or(enough, time.After(slowHostGrace))
+				}
+			} else if !errors.Is(failure, follow.ErrAbsent) {
+				failure = o.err
+			}
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.edition.Serial, a.edition.Serial) })
+	return offers, failure
+}
+
 // askHost connects under a key that is used for nothing else, so the host does not learn who reads.
 func (s *Service) askHost(ctx context.Context, host links.Host, resource item.ResourceID, have item.ID) (o offer) {
-	o.err = errors.New("its address is not known")
+	o.host, o.err = host.Key, errors.New("its address is not known")
 	listed, _ := s.Mesh.Address(host.Key)
 	for _, address := range slices.Compact([]string{listed, host.Address}) {
 		if o.err != nil && address != "" {

@@ -13,7 +13,9 @@ const (
 	maxFollowPause = time.Minute
 	// maxSearchPause is the most time between two searches for the hosts of a document that none serves.
 	maxSearchPause = 24 * time.Hour
-	// slowHostGrace is how long the other hosts get once one has answered.
+	// spreadWait is how long a version that few hosts have gets to reach the others, before they are asked again.
+	spreadWait = 250 * time.Millisecond
+	// slowHostGrace is how long the other hosts get once two have answered, or one has no news.
 	slowHostGrace   = 500 * time.Millisecond
 	publicProofWait = 10 * time.Second
 	publicPieceWait = 30 * time.Second

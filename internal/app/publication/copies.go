@@ -173,6 +173,14 @@ func (r Register) Standings(space authority.SpaceID) (standings []Standing) {
 	return standings
 }
 
+// Stands reports whether a public version is current, and the copy of a listed original that nobody has recalled.
+func (r Register) Stands(public vault.Entry) bool {
+	latest, _ := r.latest(public.Resource)
+	c, ok := r.copyBy(latest)
+	trail := r.Vault.Trail(latest.root.Original)
+	return ok && c.Proven && c.Public.Version == public.Version && trail.Fate == vault.FateListed && !r.isDue(latest.root, c, trail)
+}
+
 // isDue reports whether a publication must come down, given its original's trail.
 func (r Register) isDue(link Link, c Copy, trail vault.Trail) bool {
 	if r.Recalled(link) || slices.ContainsFunc(trail.Docs[1:], func(doc Doc) bool { return r.Recalled(Link{Original: doc}) }) {

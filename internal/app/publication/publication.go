@@ -65,6 +65,12 @@ func (r Register) Record(of Doc, source item.ID, public vault.Entry) error {
 	return r.write(of, Terms{Public: public.Resource, Version: public.Version, Serial: public.Serial, Source: source, Recalls: recalls})
 }
 
+// Renew moves a link on to a public version that repeats the one it was made for.
+func (r Register) Renew(link Link, public vault.Entry) error {
+	link.Version, link.Serial = public.Version, public.Serial
+	return r.write(link.Original, link.Terms)
+}
+
 // MarkCopy notes that a public version has an original, so that erasing it loses nothing, and which edition of the cleaner it went through.
 func (r Register) MarkCopy(space authority.SpaceID, version item.ID, cleaner byte) error {
 	_, err := r.Vault.SetNote(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String(), []byte{cleaner})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"harborline/internal/app/publication"
 	"harborline/internal/app/trails"
@@ -12,10 +13,14 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// WithdrawDue takes down the public copies that must not be up, and erases those that are withdrawn. It goes by what
+// WithdrawDue takes down the public copies that must not be up, releases the provisional ones that may, and erases those that are withdrawn. It goes by what
 // is stored, so it needs nothing of the device that ended an original, nor of its publisher. It is a [trails.Job].
 func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (originals []vault.Trail, failed error) {
-	register := s.Publications()
+	s.resumed.Do(s.undoUnanswered)
+	register, open := s.Publications(), false
+	for _, in := range s.unanswered.Range {
+		open = open || in == space
+	}
 	var standings []publication.Standing
 	if err := s.Vault.WithEveryRead(func() { standings = register.Standings(space) }); err != nil {
 		return nil, errors.Join(err, trails.ErrTooEarly) // which has the space looked at again
@@ -23,12 +28,47 @@ func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (ori
 	for _, standing := range standings {
 		if originals = append(originals, standing.Trail); standing.Due {
 			failed = errors.Join(failed, s.tend(ctx, register, standing))
+		} else if standing.Public.Author == s.Catalog.Device.ID() && s.Vault.IsProvisional(standing.Public) {
+			failed = errors.Join(failed, s.release(ctx, standing))
 		}
+	}
+	if len(register.Abroad(standings)) > 0 {
+		failed = errors.Join(failed, s.watchAbroad(ctx, space))
+	}
+	if open { // Its link may not have been written yet.
+		failed = errors.Join(failed, trails.ErrTooEarly)
 	}
 	if public := publication.ScopeOf(space); s.administers(public) {
 		failed = errors.Join(failed, register.TellWithdrawals(space))
 	}
 	return originals, errors.Join(failed, s.tidyPublic(ctx, space))
+}
+
+// watchAbroad withdraws the copies whose originals are in another space, where nobody would see them end.
+func (s *Service) watchAbroad(ctx context.Context, space authority.SpaceID) (failed error) {
+	if slices.ContainsFunc(s.Node.Spaces(), func(other authority.SpaceID) bool { // An original may be on its way.
+		state := s.Node.SpaceFreshness(other).State
+		return other == space && !state.Current() || s.Catalog.Membership(other) != authority.Former && state.InProgress()
+	}) {
+		return trails.ErrTooEarly
+	}
+	var unwatched []vault.Entry
+	if err := s.Vault.WithEveryRead(func() {
+		register := s.Publications()
+		unwatched = nil
+		for _, standing := range register.Abroad(register.Standings(space)) {
+			watched, err := register.Watch(standing)
+			if failed = errors.Join(failed, err); !watched && standing.Proven && s.administers(standing.Public.Scope) {
+				unwatched = append(unwatched, standing.Public)
+			}
+		}
+	}); err != nil {
+		return errors.Join(err, trails.ErrTooEarly)
+	}
+	for _, public := range unwatched {
+		failed = errors.Join(failed, s.withdraw(ctx, public))
+	}
+	return failed
 }
 
 // tend withdraws a copy that is due. A device that may not passes the word back to where the link is,

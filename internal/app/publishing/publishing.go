@@ -8,12 +8,14 @@ import (
 	"io"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/disclosure"
+	"harborline/internal/app/home"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/links"
@@ -33,6 +35,7 @@ import (
 
 // Service publishes and withdraws.
 type Service struct {
+	Home  *home.Home
 	Node  *replicate.Node
 	Vault *vault.Vault
 
@@ -49,6 +52,9 @@ type Service struct {
 
 	// publishing keeps two writes from taking one name in a public scope.
 	publishing await.Locks[authority.ScopeID]
+	// unanswered has the space of each public version that a request has written, and may yet undo.
+	unanswered sync.Map
+	resumed    sync.Once
 }
 
 // Publications returns the register of which document each public one is a copy of.
@@ -100,7 +106,25 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		From: r.Entry.Version.String(), Held: req.DryRun || err != nil,
 		Warnings: append(append([]schema.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
 	}
+	s.resumed.Do(s.undoUnanswered)
 	var made []edition
+	var intent string
+	awaitAll := func(made []edition) error {
+		out.Publication = s.describePublication(made[0].Entry)
+		var versions []item.ID
+		for _, e := range made {
+			versions = append(versions, e.Version)
+		}
+		err := s.Progress.AwaitAll(ctx, public.Space, wait, versions, func(i int, s schema.State) {
+			if i == 0 || !s.Reached(out.State) {
+				out.State = s
+			}
+		})
+		if ctx.Err() == nil && err != nil && out.State == schema.Pending { // It waits for the disk, as its undoing would.
+			out.Trouble, err = describe.Error(err).Message, nil
+		}
+		return err
+	}
 	err = func() error {
 		unlock, err := s.lockPublic(ctx, public)
 		if err != nil {
@@ -114,44 +138,36 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		before, _ := s.Vault.Stat(public, places[0].Resource, item.ID{}) // a new copy has none
 		out.Update = len(places[0].Parents) > 0 && !before.Deleted
 		out.Publication = schema.Publication{Scope: public.ID.String(), Path: places[0].Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
-		if !out.Held {
+		if out.Held {
+			return nil
+		}
+		if intent, err = s.intend(public, places); err == nil {
 			made, err = s.writeCopies(ctx, r.Entry, public, places, passed.Content)
 		}
 		return err
 	}()
 	if err == nil && !out.Held {
-		out.Publication = s.describePublication(made[0].Entry)
-		var versions []item.ID
-		for _, e := range made {
-			versions = append(versions, e.Version)
-		}
-		err = s.Progress.AwaitAll(ctx, public.Space, wait, versions, func(i int, s schema.State) {
-			if i == 0 || !s.Reached(out.State) {
-				out.State = s
-			}
-		})
-		if ctx.Err() == nil && err != nil && out.State == schema.Pending { // It waits for the disk, as its undoing would.
-			out.Trouble = describe.Error(err).Message
-			return out, nil
-		}
-		err = cmp.Or(err, ctx.Err())
+		err = cmp.Or(awaitAll(made), ctx.Err())
 	}
-	if err != nil && !s.undo(made) {
+	if err == nil {
+		err = s.answer(intent, made)
+	}
+	if err != nil && !s.undo(intent, made) {
 		return out, schema.Errorf(schema.CodeInDoubt, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
 			WithHint("free some disk space if that is short, and withdraw it if `harborline publish list` then shows it")
 	}
-	return out, locate.About(req.Doc, err)
-}
-
-// undo takes back what a publication wrote, and reports whether all of that is done and durable.
-func (s *Service) undo(made []edition) (undone bool) {
-	const doing = "undoing a publication"
-	var failure error
-	for _, e := range made {
-		failure = errors.Join(failure, s.Life.Insist(doing, func() error { return s.unpublish(context.WithoutCancel(s.Life.Ctx), e) }))
+	if err == nil && out.State.Reached(schema.Saved) && s.Vault.IsProvisional(made[0].Entry) {
+		switch now := s.awaitRelease(ctx, made[0].Entry, time.Duration(req.Timeout)); {
+		case now.Deleted:
+			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn or deleted while this device was away", input.Clip(req.Doc.String())).
+				WithHint("look at it as it is now, and publish it again if it should be public")
+		case s.Vault.IsProvisional(now):
+			out.State = schema.Local
+		default:
+			s.Life.LogFailure("waiting for a publication", awaitAll([]edition{{Entry: now}})) // It stands, and its state tells how far it has come.
+		}
 	}
-	s.Life.LogFailure(doing, failure)
-	return failure == nil
+	return out, locate.About(req.Doc, err)
 }
 
 // edition is a public version that a publication wrote.
@@ -170,17 +186,14 @@ func (s *Service) writeCopies(ctx context.Context, original vault.Entry, public 
 				return made, err
 			}
 		}
-		var e edition
+		e := edition{before: linkBefore(register, w)}
 		w.NewRun = w.NewRun && original.Scope != public // That would part it from its original.
-		if !w.New {
-			if link, ok := register.OriginalOf(w.Resource); ok {
-				e.before = &link
-			}
-		}
+		w.Signing = s.signingFor(original.Scope, public, w)
 		if e.Entry, err = s.Vault.Put(ctx, public, w, content); err != nil {
 			return made, err
 		}
 		made = append(made, e)
+		s.unanswered.Store(e.Version, public.Space)
 		if original.Scope != public {
 			err = cmp.Or(register.MarkCopy(public.Space, e.Version, metadata.Edition), register.Record(vault.Doc{Scope: original.Scope, Resource: original.Resource}, original.Version, e.Entry))
 		}
@@ -189,42 +202,6 @@ func (s *Service) writeCopies(ctx context.Context, original vault.Entry, public 
 		}
 	}
 	return made, nil
-}
-
-// unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed, and erases it.
-func (s *Service) unpublish(ctx context.Context, written edition) error {
-	unlock, err := s.lockPublic(ctx, written.Scope)
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	register := s.Publications()
-	current, err := s.Vault.Stat(written.Scope, written.Resource, item.ID{})
-	switch {
-	case err != nil || current.Version != written.Version:
-	case len(written.Parents) == 0:
-		_, err = s.Vault.Remove(ctx, written.Scope, written.Resource)
-	default:
-		current, err = s.putBack(ctx, current, written.Parents[0])
-		if cleaner := register.CleanerOf(written.Scope.Space, written.Parents[0]); err == nil && cleaner != 0 {
-			err = register.MarkCopy(written.Scope.Space, current.Version, cleaner)
-		}
-		if err == nil && written.before != nil {
-			err = register.Record(written.before.Original, written.before.Source, current)
-		}
-	}
-	if err == nil {
-		_, err = s.Vault.EraseVersions(ctx, written.Scope, written.Resource, []item.ID{written.Version})
-	}
-	return cmp.Or(err, s.Node.Sync(ctx))
-}
-
-// putBack makes an earlier version of a public document current again, under the name that it had.
-func (s *Service) putBack(ctx context.Context, current vault.Entry, version item.ID) (vault.Entry, error) {
-	if old, err := s.Vault.Open(current.Scope, current.Resource, version); err == nil && !old.Entry.Deleted && old.Entry.Path != current.Path {
-		return s.Vault.Put(ctx, current.Scope, onTopOf(current, old.Entry.Path), old)
-	}
-	return s.Vault.Restore(ctx, current.Scope, current.Resource, version)
 }
 
 // provenCopies returns those of a document's copies that this device can see and may act on.
@@ -330,10 +307,14 @@ func (s *Service) PublicCopy(doc schema.Doc) (schema.Publication, error) {
 
 func (s *Service) describePublication(entry vault.Entry) schema.Publication {
 	space := entry.Scope.Space
+	state := s.Node.Writes.State(space, entry.Version)
+	if s.Vault.IsProvisional(entry) { // No host serves it yet.
+		state = min(state, replicate.Local)
+	}
 	return schema.Publication{
 		Link:     links.Public{Resource: entry.Resource, Hosts: s.Reach.HostsLink(space).Hosts}.String(),
 		Resource: entry.Resource.String(), Version: entry.Version.String(), Scope: entry.Scope.ID.String(),
-		Path: entry.Path, Size: entry.Size, State: describe.State(s.Node.Writes.State(space, entry.Version)),
+		Path: entry.Path, Size: entry.Size, State: describe.State(state),
 	}
 }
 

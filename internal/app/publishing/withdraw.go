@@ -79,8 +79,8 @@ func (s *Service) AfterTakeDown(doc vault.Doc, err error) error {
 // withdrawAll withdraws some copies, and recalls any that this device has not heard of.
 func (s *Service) withdrawAll(ctx context.Context, at locate.Document, copies []publication.Copy) error {
 	err := s.Names.Require(copies[0].Public.Scope, authority.Write)
-	if err == nil && at.Scope != copies[0].Public.Scope {
-		err = s.Publications().Recall(at.Doc())
+	if original, ok := s.originalToRecall(at, copies[0]); err == nil && ok {
+		err = s.Publications().Recall(original)
 	}
 	for _, c := range copies {
 		if err == nil {
@@ -88,6 +88,21 @@ func (s *Service) withdrawAll(ctx context.Context, at locate.Document, copies []
 		}
 	}
 	return err
+}
+
+// originalToRecall returns the document whose story a withdrawal ends. That of one copy among several ends none.
+func (s *Service) originalToRecall(at locate.Document, first publication.Copy) (vault.Doc, bool) {
+	if at.Scope != first.Public.Scope {
+		return at.Doc(), true
+	}
+	register := s.Publications()
+	link, ok := register.OriginalOf(at.Resource)
+	if !ok {
+		return vault.Doc{}, false
+	}
+	original := s.Vault.Trail(link.Original).Last()
+	up := slices.DeleteFunc(register.Copies(original), func(c publication.Copy) bool { return !c.Up() })
+	return original, original.Scope.Space == at.Scope.Space && len(up) == 1 && up[0].Link.Public == at.Resource
 }
 
 // takedownOf describes the withdrawal of some copies. The original's path stands in for that of a remote one.

@@ -47,20 +47,26 @@ type Publication struct {
 	*Manifest
 	// Serial grows with each version, so that a follower can refuse an older one.
 	Serial Serial
+	// Provisional marks a version that is signed for members only. No outsider takes it, and no host shows it to one.
+	Provisional bool
 	// ID and Digest are set by VerifyProof. ID is the version as the host names it,
 	// which nothing signs. Digest is the hash of what is signed.
 	ID     item.ID
 	Digest [32]byte
 }
 
-func signedMessage(resource item.ResourceID, body []byte) []byte {
-	return append(append([]byte("harborline publication 1"), resource[:]...), body...)
+func signedMessage(resource item.ResourceID, body []byte, provisional bool) []byte {
+	context := "harborline publication 1"
+	if provisional {
+		context = "harborline provisional publication 1"
+	}
+	return append(append([]byte(context), resource[:]...), body...)
 }
 
 // Sign returns the sealed part of a public version.
 func (k *PublicKey) Sign(anchor item.Anchor, p Publication) []byte {
 	body := p.append(binary.BigEndian.AppendUint64(nil, uint64(p.Serial)))
-	signature := ed25519.Sign(k.key, signedMessage(anchor.Resource(k.Nonce()), body))
+	signature := ed25519.Sign(k.key, signedMessage(anchor.Resource(k.Nonce()), body, p.Provisional))
 	sealed := flat.AppendKey(flat.AppendKey(nil, k.name.Secret), k.name.Salt)
 	return append(append(sealed, signature...), body...)
 }
@@ -69,23 +75,30 @@ func (k *PublicKey) Sign(anchor item.Anchor, p Publication) []byte {
 // every blob against a signed hash, so its Source need not be trusted. A Ref's
 // Item and Index only help that Source to find the blob.
 func VerifyProof(resource item.ResourceID, proof []byte) (Publication, error) {
+	return verify(resource, proof, false)
+}
+
+func verify(resource item.ResourceID, proof []byte, provisional bool) (Publication, error) {
 	r := flat.NewReader(proof)
 	anchor, nonce, self := item.Anchor(r.Key()), r.Key(), item.ID(r.Key())
 	signature, body := r.Take(ed25519.SignatureSize), r.Rest()
 	if !r.Done() || len(body) < 8 || anchor.Resource(nonce) != resource ||
-		!ed25519.Verify(nonce[:], signedMessage(resource, body), signature) {
+		!ed25519.Verify(nonce[:], signedMessage(resource, body, provisional), signature) {
 		return Publication{}, fmt.Errorf("%w: it is not signed by the key that its ID commits to", ErrInvalid)
 	}
 	m, err := parseManifest(body[8:], self, true)
-	return Publication{m, Serial(binary.BigEndian.Uint64(body)), self, sha256.Sum256(body)}, err
+	return Publication{m, Serial(binary.BigEndian.Uint64(body)), provisional, self, sha256.Sum256(body)}, err
 }
 
-// OpenPublic returns what a public version says, checked as an outsider would.
+// OpenPublic returns what a public version says, checked as an outsider would. It also takes a provisional one.
 func OpenPublic(version *item.Item) (Publication, KeyName, error) {
 	proof := version.Proof()
 	if proof == nil {
 		return Publication{}, KeyName{}, fmt.Errorf("%w: not a version of a public document", ErrInvalid)
 	}
 	p, err := VerifyProof(version.Resource, proof)
+	if err != nil {
+		p, err = verify(version.Resource, proof, true)
+	}
 	return p, KeyName{seal.Commitment(version.Sealed), [32]byte(version.Sealed[32:])}, err
 }

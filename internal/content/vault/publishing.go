@@ -13,6 +13,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 )
 
 // A public document's signing key is derived from a publishing secret, which
@@ -217,4 +218,31 @@ func (s *scope) publicKey(parent *version, heads []authority.RecordID) (*documen
 		}
 	}
 	return nil, fmt.Errorf("%w: an admin who can already sign this public document must come online to pass on its key", ErrNoKey)
+}
+
+// Signing says for whom a public version is signed.
+type Signing uint8
+
+const (
+	// AsBefore follows the version that it builds on. A withdrawal is always for everyone.
+	AsBefore Signing = iota
+	// Provisional is for members only: see [document.Publication].
+	Provisional
+	// Final is for everyone.
+	Final
+)
+
+func (e *edit) isProvisional() bool {
+	return e.signing == Provisional || e.signing == AsBefore && !e.meta.Deleted && e.base != nil && isProvisional(e.base.item)
+}
+
+func isProvisional(version *item.Item) bool {
+	p, _, err := document.OpenPublic(version)
+	return err == nil && p.Provisional
+}
+
+// IsProvisional reports whether a public version is signed for members only.
+func (v *Vault) IsProvisional(public Entry) bool {
+	it, err := v.node.Latest.Item(public.Scope.Space, public.Version)
+	return err == nil && isProvisional(it)
 }

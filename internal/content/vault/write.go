@@ -48,6 +48,8 @@ type Write struct {
 	Bulk bool
 	// NewRun begins a [document.Run] of a public document, as a deletion does.
 	NewRun bool
+	// Signing says whether outsiders are to take a public version.
+	Signing Signing
 }
 
 // Chunk is one piece of a Commit: new bytes, or a chunk of the base.
@@ -111,6 +113,7 @@ type edit struct {
 	nonce     [32]byte
 	publicKey *document.PublicKey
 	newRun    bool
+	signing   Signing
 	meta      document.Meta
 	needs     []item.ID
 	bulk      bool
@@ -314,7 +317,7 @@ func (e *edit) describe(w Write) (err error) {
 		return fmt.Errorf("%w: a public version carries no editing state", document.ErrInvalid)
 	}
 	if e.publicKey, err = e.s.publicKey(e.base, e.heads); err == nil {
-		e.nonce = e.publicKey.Nonce()
+		e.nonce, e.signing = e.publicKey.Nonce(), w.Signing
 	}
 	return err
 }
@@ -373,7 +376,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 		body.Parents = e.parents
 		if e.s.public {
 			ver.serial = e.serial()
-			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: ver.serial})
+			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: ver.serial, Provisional: e.isProvisional()})
 			return nil
 		}
 		body.Merged = len(e.parents) > 1 && (e.meta.Action == document.Joined || e.meta.Action == document.Conflicted)
