@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,4 +49,64 @@ func TestGetAndLsSayThatSomethingIsSetAside(t *testing.T) {
 	if o := owner.try("--json", "ls", "desk"); len(decode[[]client.Document](t, o.stdout)) != 1 || !strings.Contains(o.stderr, "story.md is left out") {
 		t.Errorf("ls for a script: %v", o)
 	}
+}
+
+func TestADisputedTextIsNotReadUntilAWriterChooses(t *testing.T) {
+	_, people := network(t, 1, 3)
+	owner, author, colleague := people[0], people[1], people[2]
+	owner.run("space", "create", "desk", "--no-hosts")
+	owner.grant(author, "desk", client.Write)
+	owner.grant(colleague, "desk", client.Write)
+	for _, doc := range []string{"desk:kept.md", "desk:story.md", "desk:other.md"} {
+		owner.put(doc, "Jo said so", client.Saved)
+		author.reads(doc, "Jo said so")
+		colleague.reads(doc, "Jo said so")
+	}
+	stop(owner)
+	declined := author.put("desk:kept.md", "a clerk said so", client.Saved)
+	cut := author.put("desk:story.md", "a clerk said so", client.Saved)
+	author.put("desk:new.md", "an interview", client.Saved)
+	synced := t.TempDir()
+	colleague.run("folder", "add", synced, "desk")
+	hasFile := func(dir, name, text string) error {
+		if got, err := os.ReadFile(filepath.Join(dir, name)); string(got) != text {
+			return fmt.Errorf("%s has %q: %w", name, got, err)
+		}
+		return nil
+	}
+	hasHerWork := func() error {
+		return errors.Join(hasFile(synced, "story.md", "a clerk said so"), hasFile(synced, "new.md", "an interview"))
+	}
+	eventually(t, hasHerWork)
+	stop(author, colleague)
+	start(owner)
+	owner.run("revoke", author.Person, "desk", "--yes", "--no-wait")
+	start(colleague)
+	eventually(t, func() error {
+		if list := owner.run("set-aside", "list"); strings.Count(list, "disputed") != 3 {
+			return errors.New(list)
+		}
+		return nil
+	})
+
+	for _, p := range append(people[:1:1], colleague) {
+		if o := p.try("get", "desk:story.md"); o.code != 1 || o.stdout != "" || !strings.Contains(o.stderr, cut.Version[:12]) || !strings.Contains(o.stderr, "the text without it") {
+			t.Errorf("get: %v", o)
+		}
+		if o := p.try("get", "desk:new.md"); o.code != 1 || !strings.Contains(o.stderr, "disputed") {
+			t.Errorf("get of a document that has no other version: %v", o)
+		}
+		out := t.TempDir()
+		if o := p.try("get", "desk", "-o", out); o.code != 1 || hasFile(out, "story.md", "") != nil || hasFile(out, "other.md", "Jo said so") != nil {
+			t.Errorf("get of the whole space: %v", o)
+		}
+	}
+	owner.run("set-aside", "decline", declined.Version)
+	eventually(t, func() error { return hasFile(synced, "kept.md", "Jo said so") })
+	if err := hasHerWork(); err != nil {
+		t.Errorf("the folder went back before anyone chose: %v", err)
+	}
+	owner.run("set-aside", "accept", "--all-disputed", "desk")
+	colleague.reads("desk:story.md", "a clerk said so")
+	colleague.reads("desk:new.md", "an interview")
 }

@@ -12,6 +12,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A peer sends only under a lease from most hosts](lease.md) | A bound on a cut-off host, which had served a revoked reader for 12 minutes |
 | [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
 | [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |
+| [A departed writer's version is in time, late or disputed](verdicts.md) | No saved write gives way to an older text in the simulation |
 | [Owners change by a record, in place](owners.md) | A detained owner can be replaced, and the space keeps its history and links |
 | [A host may revoke a grant that has an end date](end-dates.md) | Access ends while the granter is offline, and the rules still have no clock |
 | [Sharing again replaces the terms](changing-terms.md) | A new last day, or a lost right to invite, takes effect |

@@ -81,6 +81,9 @@ type Document struct {
 	Concurrent []string `json:"concurrent,omitempty"`
 	// SetAside counts the versions that wait for review.
 	SetAside int `json:"set_aside,omitempty"`
+	// Disputed are those of them that may be from before their author's removal, the latest first.
+	// While there are any, the document's content can be read only by version.
+	Disputed []string `json:"disputed,omitempty"`
 	// OnlySetAside marks a document that has no others. It is described by the latest, and listed only with [ListOptions.SetAside].
 	OnlySetAside bool `json:"only_set_aside,omitempty"`
 	// Damaged is set while some of its data awaits repair.
@@ -118,6 +121,8 @@ type Version struct {
 	Current    bool   `json:"current,omitempty"`
 	// SetAside marks a version that arrived after its author lost access.
 	SetAside bool `json:"set_aside,omitempty"`
+	// Disputed marks a set-aside version that may be from before then. Its document has no current text until it is accepted or declined.
+	Disputed bool `json:"disputed,omitempty"`
 	// LeftBehind marks an edit that was made while the document was being deleted or moved away. It waits for review too.
 	LeftBehind bool `json:"left_behind,omitempty"`
 	// CrossedDeletion marks one that a deletion left behind. Accepting it brings the document back.

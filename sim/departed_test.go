@@ -117,7 +117,7 @@ func cutOffAndReplaced(t *testing.T, dismiss func(office, *peer)) (d office, ear
 	return d, early, late
 }
 
-func TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
+func TestAWriteIsDisputedAfterTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
 	for name, gone := range map[string]func(office){
 		"both return":              func(office) {},
 		"the host never returns":   func(d office) { d.peers[0].crash() },
@@ -128,8 +128,8 @@ func TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
 			gone(d)
 			d.w.net.heal()
 			d.w.run(time.Minute)
-			if !early.currentOn(d.ben) || !late.setAsideOn(d.ben) {
-				t.Errorf("the early edit is current: %t; the late one is set aside: %t", early.currentOn(d.ben), late.setAsideOn(d.ben))
+			if early.mustBeDisputed(d.ben); !late.lateOn(d.ben) {
+				t.Error("the edit from after the removal is not late")
 			}
 		})
 	}
@@ -138,13 +138,11 @@ func TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
 func TestAHostThatAPersonRemovedIsNotBelieved(t *testing.T) {
 	d, early, _ := cutOffAndReplaced(t, func(d office, host *peer) { d.w.must(d.remove(d.owner, host, d.root)) })
 	d.w.net.heal()
-	if d.w.run(time.Minute); !early.setAsideOn(d.ben) {
-		t.Error("an edit counts on its word alone")
-	}
+	d.w.run(time.Minute)
+	early.mustBeDisputed(d.ben)
 }
 
-// A host that was replaced keeps its say only on a removal that it never heard of as a host.
-func TestAReplacedHostsKeyBackdatesNothingForARemovalThatItVotedOn(t *testing.T) {
+func TestAReplacedHostsKeyBackdatesNothing(t *testing.T) {
 	for _, voted := range []bool{true, false} {
 		t.Run(fmt.Sprint("it voted ", voted), func(t *testing.T) {
 			w, d := newOffice(t, 5, 3, 3)
@@ -177,8 +175,8 @@ func TestAReplacedHostsKeyBackdatesNothingForARemovalThatItVotedOn(t *testing.T)
 			for _, e := range d.ben.ends {
 				e.transmit(slices.Concat(protocol.Encode(1, forged)...))
 			}
-			if w.run(30 * time.Second); late.setAsideOn(d.ben) != voted {
-				t.Errorf("it is set aside: %t", !voted)
+			if w.run(30 * time.Second); !late.setAsideOn(d.ben) {
+				t.Error("it counts")
 			}
 		})
 	}
@@ -201,7 +199,7 @@ func loseTheOnlyWriter(t *testing.T) (n bureau, work *write) {
 	return n, work
 }
 
-func TestAnOwnersWorkThatOnlyReadersHaveOutlivesHerLaptop(t *testing.T) {
+func TestAnOwnersWorkThatOnlyReadersHaveIsDisputedOnceHerLaptopIsRetired(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("she restarts before it has come ", restarts), func(t *testing.T) {
 			n, work := loseTheOnlyWriter(t)
@@ -218,9 +216,7 @@ func TestAnOwnersWorkThatOnlyReadersHaveOutlivesHerLaptop(t *testing.T) {
 			}
 			w.net.withhold = nil
 			w.run(time.Minute)
-			if !work.currentOn(n.owner) || !work.currentOn(n.ada) {
-				t.Error("it is set aside")
-			}
+			work.mustBeDisputed(n.owner, n.ada)
 		})
 	}
 }
@@ -235,8 +231,8 @@ func TestAThiefsEditGainsNothingFromAReaderWhoMissedTheRetirement(t *testing.T) 
 	w.within(30*time.Second, "the reader has it", late.reaches(n.ben))
 	w.net.heal()
 	w.run(time.Minute)
-	if !work.currentOn(n.owner) || !late.setAsideOn(n.owner) {
-		t.Errorf("her work is current: %t; the thief's is set aside: %t", work.currentOn(n.owner), late.setAsideOn(n.owner))
+	if work.mustBeDisputed(n.owner); !late.setAsideOn(n.owner) {
+		t.Error("the thief's edit counts")
 	}
 }
 
@@ -298,17 +294,12 @@ func TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside(t *t
 	}
 }
 
-// Where the work is not current, it waits for review. For an owner with another device, that is one of the README's known issues.
-func TestReadersTestifyToAPassedOnRetirementOnlyIfNoOtherDeviceCanHaveHadItConfirmed(t *testing.T) {
-	for name, c := range map[string]struct {
-		madeElsewhere, desktopBefore, desktopSince, restarts, restored, current bool
-	}{
-		"her only device made it":       {current: true},
-		"it has restarted since":        {restarts: true, current: true},
-		"it has been put back since":    {restored: true},
-		"another device made it":        {madeElsewhere: true},
-		"she had another device then":   {desktopBefore: true},
-		"she has linked another by now": {desktopSince: true},
+func TestWorkThatOnlyReadersHaveIsDisputedAfterARetirementIsPassedOn(t *testing.T) {
+	for name, c := range map[string]struct{ desktop, restarts, restored bool }{
+		"her only device made it":    {},
+		"it has restarted since":     {restarts: true},
+		"it has been put back since": {restored: true},
+		"she has another device":     {desktop: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, work := loseTheOnlyWriter(t)
@@ -318,20 +309,10 @@ func TestReadersTestifyToAPassedOnRetirementOnlyIfNoOtherDeviceCanHaveHadItConfi
 			w.must(err)
 			off := w.addPeer("desktop", n.recovery, false)
 			off.crash()
-			desktop := off.device.Chain()
-			before := identity.Card{Person: n.owner.device.Person(), Devices: []identity.Chain{n.owner.device.Chain(), n.laptop.device.Chain()}}
-			now := before
-			now.Retirements = []identity.Retirement{notice}
-			switch {
-			case c.madeElsewhere:
-				before = now
-			case c.desktopBefore:
-				before.Devices = append(slices.Clip(before.Devices), desktop)
-			case c.desktopSince:
-				now.Devices = append(slices.Clip(now.Devices), desktop)
+			now := identity.Card{Person: n.owner.device.Person(), Devices: []identity.Chain{n.owner.device.Chain(), n.laptop.device.Chain()}, Retirements: []identity.Retirement{notice}}
+			if c.desktop {
+				now.Devices = append(now.Devices, off.device.Chain())
 			}
-			n.owner.node.Cuts.Retiring(before, notice)
-			n.owner.settle()
 			switch w.run(time.Second); {
 			case c.restarts:
 				n.owner.restart()
@@ -341,9 +322,8 @@ func TestReadersTestifyToAPassedOnRetirementOnlyIfNoOtherDeviceCanHaveHadItConfi
 			_, err = n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) { return g.Admit(now) })
 			w.must(err)
 			w.net.heal()
-			if w.run(2 * time.Minute); work.currentOn(n.owner) != c.current || work.setAsideOn(n.owner) == c.current {
-				t.Errorf("her work is current: %t; it is set aside: %t", work.currentOn(n.owner), work.setAsideOn(n.owner))
-			}
+			w.run(2 * time.Minute)
+			work.mustBeDisputed(n.owner, n.ben)
 		})
 	}
 }

@@ -133,7 +133,7 @@ func (s *space) erasedByThoseWhoLeft(wr *write) bool {
 		done := false
 		for _, report := range s.w.items {
 			if host := s.w.byID[report.Author]; report.Kind == item.Erased && slices.Contains(report.Needs, order.ID) && host.community {
-				if g.IsHost(host.id) && host.disks == 0 {
+				if backs(g, report, order) && host.disks == 0 {
 					return false
 				}
 				done = done || g.Entitled(order.Author, order.Scope, authority.Write, order.Grants, report.Heads)

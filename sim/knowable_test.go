@@ -15,7 +15,7 @@ import (
 )
 
 // This file says, from what really happened, whether the order of a write and a removal can be known.
-// It follows the list in docs/reference/lease.md.
+// A saved write for which it can must be part of its document. Any other must be that or disputed.
 
 // boot is one start of a peer's process, with how far its clock was set ahead.
 type boot struct {
@@ -128,7 +128,7 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 			return false
 		case p == r.owner && truth.Record(cut).Signer() == p.id && p.disks == 0 && !p.everFilled:
 			return true
-		case !first && !s.hosting && !s.writing || !r.saverRemains(wr, s) && (!first || !r.replacedUnheard(s, cut)):
+		case !first && !s.hosting && !s.writing || !r.saverRemains(wr, s):
 			return false
 		case r.leaseFollowed(s, cut, hosts):
 			return true
@@ -153,18 +153,6 @@ func (r *schedule) saverRemains(wr *write, s saver) bool {
 		!slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool {
 			return g.EndedBy != nil && (s.community || g.Level >= authority.Write) && !truth.Covers(s.heads, g.EndedBy.ID)
 		})
-}
-
-// replacedUnheard reports whether a saver was a host at a cut, and the other hosts replaced it before it had voted for that.
-func (r *schedule) replacedUnheard(s saver, cut authority.RecordID) bool {
-	truth := r.owner.graphs[r.id]
-	grants := slices.DeleteFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool { return g.Relay || truth.Record(g.ID).Learner() })
-	if !s.hosting || len(grants) != 1 || grants[0].EndedBy == nil || !slices.Contains(truth.HostingAt(cut).Hosts, s.id) {
-		return false
-	}
-	byPerson := func(id authority.RecordID) bool { return !truth.Record(id).ByHosts() }
-	return !slices.ContainsFunc(truth.CutsEnding(s.id, r.root, []authority.RecordID{grants[0].ID}), byPerson) &&
-		!slices.ContainsFunc(s.past.votes.FirstWith(truth, cut), func(v *votes.Vote) bool { return !v.Covers(truth, grants[0].EndedBy.ID) })
 }
 
 // dateSurvives reports whether some peer still has a date for a write that says enough. Its author has only that of the first receipt.
@@ -223,7 +211,7 @@ func (r *schedule) clockSeen(host *peer, cut authority.RecordID, s saver) bool {
 	})
 }
 
-// margin is how near to a removal a write may be and still go to review: a round trip with a lost
+// margin is how near to a removal a write may be and still be disputed: a round trip with a lost
 // packet, what the clocks can have drifted unseen, and the doubt about those that were compared only later.
 func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 	var fastest, slowest float64

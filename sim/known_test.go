@@ -9,9 +9,7 @@ import (
 )
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
-var knownFailures = map[string]string{
-	"2888 with previews from slow hosts": "and after a restart",
-}
+var knownFailures = map[string]string{}
 
 // showsFailure is set in the environment of the process that plays one of them.
 const showsFailure = "HARBORLINE_SHOW_KNOWN_FAILURE"

@@ -28,6 +28,22 @@ func (wr *write) setAsideOn(p *peer) bool {
 	})
 }
 
+func disputedOn(p *peer, space authority.SpaceID, resource item.ResourceID) (list []item.ID) {
+	for _, r := range p.node.Reader.History(space, resource) {
+		if r.Disputed {
+			list = append(list, r.ID)
+		}
+	}
+	return list
+}
+
+func (wr *write) disputedOn(p *peer) bool {
+	return slices.Contains(disputedOn(p, wr.entry.Scope.Space, wr.entry.Resource), wr.entry.Version)
+}
+
+// lateOn reports whether it is set aside, and its document goes on without it.
+func (wr *write) lateOn(p *peer) bool { return wr.setAsideOn(p) && !wr.disputedOn(p) }
+
 // mishap is what befalls a space in which Ada and the first host are cut off, at each stage of her write and her removal.
 type mishap struct{ before, apart, between, after func(bureau) }
 
@@ -330,7 +346,11 @@ func playRemovals(t *testing.T, seed uint64) {
 func (r *schedule) checkOrder() {
 	w, truth := r.w, r.owner.graphs[r.id]
 	w.run(15 * time.Second) // A verdict waits for a lease.
-	early, unknowable, inReview, late := 0, 0, 0, 0
+	confirmedAt := maps.Clone(r.watched.confirmedAt)
+	for id, at := range r.watched.onMostHostsAt { // Its maker may have crashed, or lost its disk, before it could hear so.
+		confirmedAt[id] = earliest(confirmedAt[id], at)
+	}
+	early, unknowable, disputed, late, lateDisputed := 0, 0, 0, 0, 0
 	for _, wr := range r.writes {
 		it := w.items[wr.entry.Version]
 		if it == nil || !r.owner.has(r.id, it.ID) {
@@ -338,13 +358,17 @@ func (r *schedule) checkOrder() {
 		}
 		var cuts []authority.RecordID
 		var made, confirmed time.Time
-		settled := maps.Clone(r.watched.confirmedAt)
+		newTerms, settled := false, maps.Clone(confirmedAt)
 		maps.DeleteFunc(settled, func(_ authority.RecordID, at time.Time) bool { return at.IsZero() || !at.Before(wr.madeAt) })
 		for id, at := range r.watched.madeAt {
-			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) && !r.writesOnAfter(it, id, r.watched.madeAt) {
+			if truth.Has(id) && !truth.Entitled(it.Author, it.Scope, authority.Write, it.Grants, append(slices.Clip(it.Heads), id)) {
+				if r.writesOnAfter(it, id, r.watched.madeAt) {
+					newTerms = true
+					continue
+				}
 				cuts, made = append(cuts, id), earliest(made, at)
 				if !r.writesOnAfter(it, id, settled) { // New terms are no removal until one that crosses them is confirmed.
-					confirmed = earliest(confirmed, r.watched.confirmedAt[id])
+					confirmed = earliest(confirmed, confirmedAt[id])
 				}
 			}
 		}
@@ -357,9 +381,13 @@ func (r *schedule) checkOrder() {
 		switch {
 		case len(cuts) == 0 && truth.DeviceLevel(it.Author, it.Scope) >= authority.Write && r.writesOnAfterAll(it) && wr.setAsideOn(r.owner):
 			w.t.Errorf("%.6s of %s is set aside, though its author could write all along", it.ID, wr.author)
+		case len(cuts) == 0 && newTerms && !r.underVoid(it) && wr.setAsideOn(r.owner):
+			w.t.Errorf("%.6s of %s is set aside, though its author only got new terms", it.ID, wr.author)
 		case wr.saved && wr.savedAt.Before(made) && slices.ContainsFunc(cuts, inDoubt):
-			if unknowable++; wr.setAsideOn(r.owner) {
-				inReview++
+			if unknowable++; wr.lateOn(r.owner) {
+				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is neither current nor disputed", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
+			} else if wr.setAsideOn(r.owner) {
+				disputed++
 			}
 		case wr.saved && wr.savedAt.Before(made):
 			if early++; wr.setAsideOn(r.owner) {
@@ -368,10 +396,12 @@ func (r *schedule) checkOrder() {
 		case !confirmed.IsZero() && wr.madeAt.After(confirmed) && !r.takenUp(it):
 			if late++; !wr.setAsideOn(r.owner) {
 				w.t.Errorf("%.6s of %s was signed at %v, %v after the removal was confirmed, and counts", it.ID, wr.author, wr.madeAt.Sub(epoch), wr.madeAt.Sub(confirmed))
+			} else if wr.disputedOn(r.owner) {
+				lateDisputed++
 			}
 		}
 	}
-	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are set aside; signed after its confirmation: %d", early, unknowable, inReview, late)
+	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are disputed; signed after its confirmation: %d, of which %d are disputed", early, unknowable, disputed, late, lateDisputed)
 }
 
 // writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor one of some cuts that crossed it ended that.

@@ -63,7 +63,7 @@ func TestNoSingleClockMakesALateEditOnAReplacedHostEarly(t *testing.T) {
 	}
 }
 
-func TestAnEarlyEditOutlivesARestartOfItsReplacedHost(t *testing.T) {
+func TestAnEarlyEditIsDisputedAfterARestartOfItsReplacedHost(t *testing.T) {
 	restart := func(d office) { d.peers[0].restart() }
 	alone := func(d office) { d.ada.crash() }
 	for name, faults := range map[string][2]func(office){
@@ -72,14 +72,13 @@ func TestAnEarlyEditOutlivesARestartOfItsReplacedHost(t *testing.T) {
 		"both before and after it":         {restart, restart},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if d, early := onAReplacedHost(t, false, faults[0], faults[1]); !early.currentOn(d.ben) {
-				t.Error("it is set aside")
-			}
+			d, early := onAReplacedHost(t, false, faults[0], faults[1])
+			early.mustBeDisputed(d.ben)
 		})
 	}
 }
 
-func TestAnEarlyEditOutlivesAReplacedHostThatHearsOfTheRemovalFromItsAuthor(t *testing.T) {
+func TestAnEarlyEditIsDisputedIfItsReplacedHostHearsOfTheRemovalFromItsAuthor(t *testing.T) {
 	d, early := onAReplacedHost(t, false, func(office) {}, func(d office) {
 		host := d.peers[0]
 		d.w.net.heal()
@@ -103,9 +102,7 @@ func TestAnEarlyEditOutlivesAReplacedHostThatHearsOfTheRemovalFromItsAuthor(t *t
 		d.ada.restart()
 		host.restart()
 	})
-	if !early.currentOn(d.ben) {
-		t.Error("it is set aside")
-	}
+	early.mustBeDisputed(d.ben)
 }
 
 // crossAResignation has a host resign with only the owner in reach, who has dismissed a second. The third is the senior one.

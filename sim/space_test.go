@@ -327,13 +327,13 @@ func (s *space) sealedWithoutOwners(wr *write, truth *authority.Graph) bool {
 // holdings lists a scope's items, and each document's heads.
 func (s *space) holdings(p *peer, scope authority.ScopeID) string {
 	var lines []string
-	for _, kind := range []item.Kind{item.Version, item.Part, item.Epoch, item.Vouch, item.Erasure, item.Salvage, item.Erased} {
+	for _, kind := range []item.Kind{item.Version, item.Part, item.Epoch, item.Vouch, item.Verdict, item.Erasure, item.Salvage, item.Erased} {
 		for _, id := range p.node.Reader.Items(s.id, scope, kind) {
 			lines = append(lines, fmt.Sprintf("%d:%.6s", kind, id))
 		}
 	}
 	for _, d := range p.node.Reader.Documents(s.id, scope) {
-		lines = append(lines, fmt.Sprintf("heads%.6s/%t", d.Heads, d.Damaged))
+		lines = append(lines, fmt.Sprintf("heads%.6s/%t disputed%.6s", d.Heads, d.Damaged, d.Disputed))
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, " ")

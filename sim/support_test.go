@@ -15,7 +15,7 @@ func (s *space) shown(p *peer) string {
 	var lines []string
 	for _, scope := range s.owner.graphs[s.id].Scopes() {
 		for _, d := range p.node.Reader.Documents(s.id, scope) {
-			lines = append(lines, fmt.Sprintf("%.6s: heads %.6s, %d set aside", d.Resource, d.Heads, d.SetAside))
+			lines = append(lines, fmt.Sprintf("%.6s: heads %.6s, %d set aside, disputed %.6s", d.Resource, d.Heads, d.SetAside, d.Disputed))
 		}
 	}
 	slices.Sort(lines)

@@ -23,6 +23,8 @@ type watch struct {
 	// cuts are those that have been made, and confirmedAt has the ones that their authors call confirmed.
 	cuts                []cutMade
 	madeAt, confirmedAt map[authority.RecordID]time.Time
+	// onMostHostsAt has those that most hosts were seen to vote for before that.
+	onMostHostsAt map[authority.RecordID]time.Time
 	// durableSince says since when each host has had each write on its disk.
 	durableSince map[*peer]map[item.ID]time.Time
 	// upsets is each host's count of them when it was last asked for every write.
@@ -42,7 +44,7 @@ type cutMade struct {
 }
 
 func (s *space) watch() {
-	wa := &watch{space: s, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{},
+	wa := &watch{space: s, onMostHostsAt: map[authority.RecordID]time.Time{}, confirmedAt: map[authority.RecordID]time.Time{}, durableSince: map[*peer]map[item.ID]time.Time{},
 		hostsSince: map[*peer]hostsKnown{}, upsets: map[*peer]int{}}
 	wa.madeAt = map[authority.RecordID]time.Time{}
 	s.watched, s.w.onSend = wa, wa.checkExposure
@@ -56,7 +58,28 @@ func (s *space) watch() {
 	look()
 }
 
+// noteOnMostHosts finds the cuts that most hosts have voted for, while the hosts agree on who they are.
+func (wa *watch) noteOnMostHosts() {
+	for cut := range wa.madeAt {
+		if !wa.onMostHostsAt[cut].IsZero() || !wa.confirmedAt[cut].IsZero() {
+			continue
+		}
+		for _, p := range wa.w.peers {
+			if g := p.graphs[wa.id]; g != nil && g.IsHost(p.id) && g.Has(cut) && !g.IsVoid(cut) && wa.votedByMost(g, cut) {
+				wa.onMostHostsAt[cut] = wa.w.now
+			}
+		}
+	}
+}
+
+func (wa *watch) votedByMost(g *authority.Graph, cut authority.RecordID) bool {
+	then := g.HostingAt(cut)
+	silent := slices.DeleteFunc(slices.Clone(then.Hosts), func(host identity.DeviceID) bool { return len(wa.w.byID[host].past.votes.FirstFor(g, cut)) > 0 })
+	return !then.Changed && 2*len(silent) < len(then.Hosts)
+}
+
 func (wa *watch) noteConfirmed() {
+	wa.noteOnMostHosts()
 	wa.cuts = slices.DeleteFunc(wa.cuts, func(c cutMade) bool {
 		if !c.by.running() || c.by.graphs[wa.id] == nil || !c.by.graphs[wa.id].Has(c.id) {
 			return false

@@ -19,4 +19,4 @@ The fix was undone once, when seeds 157 and 2138 failed with it. Both showed old
 The first mark used to follow the cut in the store, so a torn write could leave the cut without it. It now goes ahead of the cut (`TestATornWriteOfACutKeepsALeaversWorkInView`).
 On a full disk it waits with the cut (`TestACutThatComesWhileTheDiskIsFullKeepsALeaversWorkInView`).
 
-**What is left.** A cut from before the upgrade has no mark. If the device had not caught up with a host since, the upgrade leaves the work set aside on that device until it meets a host.
+**What is left.** A cut from before the upgrade has no mark. If the device had not caught up with a host since, the upgrade leaves the work [disputed](../verdicts.md) on that device until it meets a host.

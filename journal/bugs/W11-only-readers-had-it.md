@@ -1,5 +1,7 @@
 # Without hosts, retiring a lost laptop set aside all that only readers had
 
+Readers no longer testify, and such work is [disputed](../verdicts.md). That closed what this page calls open.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** The owner of a space with no hosts and only readers lost her laptop, recovered, and retired it before the documents had come. All her work was then set aside.

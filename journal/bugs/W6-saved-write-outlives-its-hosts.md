@@ -1,6 +1,6 @@
 # W6: a write that was saved before its author's removal is set aside if the hosts change
 
-**Found by** the simulation ([dated receipts](../dated-receipts.md)), and shown on real processes by a model tester. It has three forms. Part of the third is still open.
+**Found by** the simulation ([dated receipts](../dated-receipts.md)), and shown on real processes by a model tester. It has three forms. The third is now [disputed](../verdicts.md), and no replaced host is believed. What follows is how it stood before.
 
 **The voters were drained.** The write was saved on a cut-off host, 10 s before the removal. The two hosts that confirmed the removal were replaced before the heal.
 Their votes remained, but a date counted only once a second comparison of clocks had borne it out, and a host that has gone cannot be compared.
@@ -43,7 +43,7 @@ The tests are `TestAnEarlyEditOutlivesAReplacedHostThatHearsOfTheRemovalFromItsA
 
 ## Why the open case has no fix
 
-`e2e/known/saved_write_outlives_its_hosts.py` plays the first of these histories. In both, a host and a writer are cut off, the others replace the host, and the writer is then removed.
+In both of these histories, a host and a writer are cut off, the others replace the host, and the writer is then removed.
 
 | | Saved in time | Backdated |
 |---|---|---|

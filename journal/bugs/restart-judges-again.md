@@ -1,6 +1,6 @@
 # A host's restart brings back an edit that had been set aside
 
-This is open. **Found by** seed 2888 of `TestFaultSchedules`, with previews from slow hosts.
+[Stored verdicts](../verdicts.md) closed this. **Found by** seed 2888 of `TestFaultSchedules`, with previews from slow hosts.
 
 **How it shows.** An edit reached host A in the same millisecond in which its author's removal reached host B. The removal was confirmed a minute later. The edit was set aside, since B's vote seemed to come first.
 B and the third host were then dismissed. When A restarted, it vouched for the edit and the one before it, and they became part of the document.
@@ -14,6 +14,6 @@ That second verdict is true: the edit did come before the confirmation. The faul
 |---|---|
 | Leave the verdict open while a vote cannot be ordered | Tried. The seed passes, but saved writes go to review when a voter never returns or its clock is reset. `TestAWriteSavedBeforeItsAuthorsRemovalStaysTheDocument` and two more tests fail |
 | Judge nothing again after a start | A host that restarts between a cut and its verdict would set saved writes aside |
-| Store each verdict against an edit | Not built. It should work, but it adds a kind of entry to the store, and changes every schedule that has such a verdict |
+| Store each verdict against an edit | Put off at first, since it changes every schedule that has such a verdict. It is now an item |
 
-**Test.** That seed is in `sim/known_test.go`.
+**Test.** That schedule, and `TestAVerdictIsNotHeardAgainAfterARestart`.

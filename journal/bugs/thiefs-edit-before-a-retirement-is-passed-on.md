@@ -1,5 +1,7 @@
 # Without hosts, a thief's edit can count after a confirmed retirement
 
+Readers no longer testify, and such work is [disputed](../verdicts.md). That closed what this page calls open.
+
 **Found by** a model tester, on real processes. One of its two causes is fixed.
 
 **How it showed.** An owner retired his laptop on a spare that lacked the space, and switched the spare off. He recovered on a desktop, where the retirement was confirmed.

@@ -1,6 +1,6 @@
 # An upgrade from an unreleased build sets saved work aside
 
-This is open. Homes of 0.4.0 are not affected.
+Such work is now [disputed](../verdicts.md), since the store shows that it counted when it came. Homes of 0.4.0 are not affected.
 
 - **Found by** a tester (a model).
 - **How it showed.** Under commit `45bbef81` a writer cut a name offline. He got a second grant, and the laptop that had signed his first was retired. His work was current. After the upgrade it was set aside, and the name was current again.

@@ -108,7 +108,7 @@ func (t *trial) judgeAuthor(c *content) {
 	}
 	need := model.Read
 	switch {
-	case c.Kind == item.Vouch, c.Kind.Answers(), c.Kind == item.Salvage && past.Host(c.Author):
+	case c.Kind == item.Vouch, c.Kind == item.Verdict, c.Kind.Answers(), c.Kind == item.Salvage && past.Host(c.Author):
 		need = model.Hold
 	case c.Kind.OfDocument(), c.Kind == item.Erasure:
 		need = model.Write

@@ -58,7 +58,6 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
-	s.Node.Cuts.Retiring(s.Self.Card(), notice)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
 		return schema.Retirement{}, err
 	}

@@ -141,11 +141,13 @@ func (f *folder) refresh(news []item.ResourceID) {
 		switch {
 		case err == nil && entry.Locked:
 			errs[i] = vault.ErrNoKey // what can be read is out of date
+		case err == nil && len(entry.Disputed) > 0:
+			errs[i] = entry.Dispute()
 		case err == nil && entry.Previewed:
 			errs[i] = replicate.ErrHistoryToCome // a file follows only versions that would outlast a restart
 		case err == nil:
 			docs[i] = listedOf(entry)
-		case !errors.Is(err, vault.ErrNotFound):
+		case !errors.Is(err, vault.ErrNotFound) || errors.Is(err, vault.ErrDisputed):
 			errs[i] = err
 		}
 	})

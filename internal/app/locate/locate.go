@@ -297,7 +297,7 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 		Path: entry.Path, Resource: entry.Resource.String(), Version: entry.Version.String(), Size: entry.Size,
 		Scope: entry.Scope.ID.String(), Time: entry.Time, Written: entry.Written, Author: authorOf(writer),
 		State: describe.State(f.Node.Writes.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
-		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Damaged: entry.Damaged,
+		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Disputed: describe.IDs(entry.Disputed), Damaged: entry.Damaged,
 		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
 		PassedOn: passedOn,
 	}

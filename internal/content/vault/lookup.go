@@ -67,13 +67,24 @@ func (s *scope) overtaken(found *slot, shown view) bool {
 // ErrSetAside is a document that has no current version yet. It is an [ErrNotFound] too.
 var ErrSetAside error = setAsideError{}
 
-type setAsideError struct{}
+type setAsideError struct{ dispute error }
 
-func (setAsideError) Error() string {
+func (e setAsideError) Error() string {
+	if e.dispute != nil {
+		return e.dispute.Error()
+	}
 	return "it exists, but is set aside for review: it is not known to be from before its author's removal, or was made from an erased version"
 }
 
-func (setAsideError) Unwrap() error { return ErrNotFound }
+func (e setAsideError) Unwrap() []error {
+	if e.dispute != nil {
+		return []error{e.dispute, ErrSetAside}
+	}
+	return []error{ErrNotFound}
+}
+
+// whySetAside is [ErrSetAside], and also [ErrDisputed] if a version is.
+func (e Entry) whySetAside() error { return setAsideError{e.Dispute()} }
 
 // OnlySetAside reports whether all of the document's versions are set aside.
 func (e Entry) OnlySetAside() bool { return e.SetAside > 0 && len(e.Heads) == 0 }
@@ -88,7 +99,7 @@ func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
 func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
 	entry, live, err := v.lookup(in, name)
 	if err == nil && entry.OnlySetAside() {
-		return Entry{}, ErrSetAside
+		return Entry{}, entry.whySetAside()
 	} else if err == nil && !live {
 		return Entry{}, ErrNotFound
 	}
@@ -253,7 +264,7 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) (Listing, error
 				entries[i] = Entry{
 					Scope: s.Scope, Resource: sl.resource, Version: sl.version, Author: sl.author,
 					Path: sl.path, Size: sl.size, Mode: sl.mode, Time: sl.time, Written: sl.written, Action: sl.action, Since: sl.since, Marks: sl.marks,
-					Heads: doc.Heads, SetAside: doc.SetAside, Partial: doc.Partial, Pinned: doc.Pinned, Previewed: doc.Previewed,
+					Heads: doc.Heads, SetAside: doc.SetAside, Disputed: doc.Disputed, Partial: doc.Partial, Pinned: doc.Pinned, Previewed: doc.Previewed,
 				}
 			}
 			return

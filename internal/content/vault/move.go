@@ -38,7 +38,8 @@ func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, 
 	}
 	defer target.end()
 	_, err = v.rewrite(ctx, from, resource, func(e *edit) (_ document.Written, err error) {
-		if err := e.current(); err != nil {
+		current, _ := v.Stat(from, resource, item.ID{}) // The edit has just read it.
+		if err := cmp.Or(e.current(), current.Dispute()); err != nil {
 			return document.Written{}, err
 		}
 		w := Write{Path: path, New: true, Action: document.MovedHere, Origin: resource}

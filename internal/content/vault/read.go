@@ -30,7 +30,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	}
 	shown, err := s.view(resource)
 	if err == nil && shown.setAside {
-		err = ErrSetAside
+		err = shown.entry().whySetAside()
 	}
 	if err != nil {
 		return s, nil, Entry{}, err
@@ -108,6 +108,8 @@ func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Read
 	switch {
 	case entry.Locked:
 		return nil, errLocked
+	case len(entry.Disputed) > 0:
+		return nil, entry.Dispute()
 	case ver.movedAway():
 		return nil, fmt.Errorf("%w: it was moved away", ErrNotFound)
 	case ver.Deleted:
@@ -206,6 +208,8 @@ type Revision struct {
 	Parents  []item.ID
 	Author   identity.DeviceID
 	SetAside bool
+	// Disputed is set if it is set aside, and may be from before its author's removal.
+	Disputed bool
 	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
 	AfterGap bool
 	// Locked means that its key has not arrived, or that it cannot be read. The rest is then zero.
@@ -273,7 +277,7 @@ func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision
 	due := sync.OnceValue(func() bool { return s.awaitsHistory(resource) })
 	inParallel(len(history), 64, func(i int) {
 		h := history[i]
-		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, AfterGap: h.AfterGap}
+		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, Disputed: h.Disputed, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
 			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !due())
 		} else {

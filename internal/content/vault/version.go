@@ -51,6 +51,9 @@ type Entry struct {
 	Locked   bool
 	SetAside int
 	Damaged  bool
+	// Disputed are the set-aside versions that a person must decide on before the document can be read, the latest first.
+	// It is set only if no version was asked for.
+	Disputed []item.ID
 	// Partial is set if some blobs of the document, in any of its versions, are not on this device.
 	Partial, Pinned bool
 	// Previewed is set while its history is on its way. Until then it is not on this device's disk.
@@ -282,6 +285,9 @@ func (w *view) entry() Entry {
 	e.Heads, e.SetAside, e.Damaged, e.Locked = without(without(w.doc.Heads, w.withheld), w.leftBehind), w.doc.SetAside, w.doc.Damaged, w.locked
 	if e.LeftBehind, e.Crossed = w.leftBehind, w.crossed; len(w.uncovered) > 0 {
 		e.Heads = slices.Concat(w.uncovered, e.Heads)
+	}
+	if w.setAside || !w.Deleted {
+		e.Disputed = w.doc.Disputed
 	}
 	e.Partial, e.Pinned, e.Previewed = w.doc.Partial, w.doc.Pinned, w.doc.Previewed
 	if w.movedAway() && !w.setAside {

@@ -1,6 +1,7 @@
 package clocks
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -53,6 +54,14 @@ const (
 
 // IsZero reports whether it has no reading.
 func (d Date) IsZero() bool { return len(d.Readings) == 0 }
+
+// ID names its readings. It is zero if it has none.
+func (d Date) ID() (id [32]byte) {
+	if d.IsZero() {
+		return id
+	}
+	return sha256.Sum256(Date{Readings: d.Readings}.AppendTo(nil))
+}
 
 func (d Date) by(host Host) (Reading, bool) {
 	i := slices.IndexFunc(d.Readings, func(r Reading) bool { return r.Host == host })

@@ -41,6 +41,8 @@ const (
 	Refusal
 	// Consent says that its author, an owner's device in a space without hosts, knows no reason against some erasures.
 	Consent
+	// Verdict says that some versions by a writer who was cut are late or disputed. Its sealed part is a [Finding], in the clear.
+	Verdict
 )
 
 // Level returns the level that an author needs to write this kind of item.
@@ -48,7 +50,7 @@ func (k Kind) Level() authority.Level {
 	switch k {
 	case Version, Part, Erasure:
 		return authority.Write
-	case Vouch, Erased, Refusal, Consent, Salvage: // A salvage is by a host or a writer.
+	case Vouch, Verdict, Erased, Refusal, Consent, Salvage: // A salvage is by a host or a writer.
 		return authority.Hold
 	default:
 		return authority.Read
@@ -66,7 +68,7 @@ func (k Kind) OfKeys() bool { return k == Epoch || k == Envelope || k == Note }
 
 // Essential reports whether a peer takes items of this kind when its quota is used up: without a vouch
 // a departed reporter's work would be set aside, and an erasure is how room is made.
-func (k Kind) Essential() bool { return k == Vouch || k == Erasure || k.Answers() }
+func (k Kind) Essential() bool { return k == Vouch || k == Verdict || k == Erasure || k.Answers() }
 
 // Answers reports whether items of this kind say what their author has done about some erasures.
 func (k Kind) Answers() bool { return k == Erased || k == Refusal || k == Consent }
@@ -110,9 +112,9 @@ type Body struct {
 	// An Envelope can name with them the earlier epochs that are in use.
 	Parents []ID
 	// Needs are other items of the same resource whose blobs a Version or Part
-	// relies on, or the versions that a Vouch speaks for. An Erasure names the salvage that
+	// relies on, or the versions that a Vouch or a Verdict is about. An Erasure names the salvage that
 	// must be in place first, a Salvage the versions that it makes whole or, if blind, that it is kept for,
-	// and an Erased or a Refusal its erasures.
+	// and an Erased, a Refusal or a Consent its erasures.
 	Needs []ID
 	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
 	Blobs []Blob
@@ -175,7 +177,7 @@ func (b *Body) check() error {
 	keyed := !public && (b.Kind == Version || b.Kind == Note || b.Kind == Envelope)
 	var problem string
 	switch {
-	case b.Kind < Version || b.Kind > Consent:
+	case b.Kind < Version || b.Kind > Verdict:
 		problem = "unknown kind"
 	case public && b.Kind.OfKeys():
 		problem = "the public scope has no keys or notes"
@@ -197,6 +199,8 @@ func (b *Body) check() error {
 		problem = "a salvage says where each of its blobs came from"
 	case b.Kind == Erasure && !isOrder(b.Sealed):
 		problem = "an erasure's order cannot be read"
+	case b.Kind == Verdict && !isFinding(b.Sealed):
+		problem = "a verdict's finding cannot be read"
 	case len(b.Sealed) > MaxSmallSealed && (b.Kind == Note || b.Kind == Envelope):
 		problem = fmt.Sprintf("a note or envelope holds at most %d bytes", MaxSmallSealed)
 	case len(b.Heads) == 0 || len(b.Heads) > MaxHeads:

@@ -20,7 +20,10 @@ type exported struct {
 func (s *Scope) Export(resource item.ResourceID) []byte {
 	d := s.documents[resource]
 	x := exported{Resource: resource, Heads: d.Heads, Versions: d.Versions, SetAside: d.SetAside}
-	for _, id := range d.Heads {
+	if len(d.Disputed) > 0 { // Its heads alone would pass for its text.
+		x.Heads = nil
+	}
+	for _, id := range x.Heads {
 		if h, known := s.find(id); known {
 			x.Items, x.Blobs = append(x.Items, h.raw), append(x.Blobs, h.blobs)
 		}

@@ -25,6 +25,8 @@ type Previewed struct {
 	Resource item.ResourceID
 	// Heads are its supported latest versions, the current one first.
 	Heads []item.ID
+	// Disputed are the latest of the versions that are.
+	Disputed []item.ID
 	// Versions counts them all, and SetAside those that are.
 	Versions, SetAside uint32
 	// Whole says that its history has been sent, and that new versions are pushed as usual.
@@ -56,20 +58,20 @@ func (m *Preview) encode(b []byte) ([]byte, [][]byte) {
 	b = flat.AppendBool(flat.AppendBool(append(flat.AppendKey(b, m.Scope), m.Round), m.First), m.Complete)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(m.Documents)))
 	for _, d := range m.Documents {
-		b = flat.AppendKeys(flat.AppendKey(b, d.Resource), d.Heads)
+		b = flat.AppendKeys(flat.AppendKeys(flat.AppendKey(b, d.Resource), d.Heads), d.Disputed)
 		b = flat.AppendBool(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, d.Versions), d.SetAside), d.Whole)
 	}
 	return b, nil
 }
 
 func (d *decoder) preview() *Preview {
-	const leastPreviewed = 32 + 2 + 4 + 4 + 1
+	const leastPreviewed = 32 + 2 + 2 + 4 + 4 + 1
 	m := &Preview{Scope: d.Key(), Round: d.Uint8(), First: d.Bool(), Complete: d.Bool()}
 	count := d.Count(leastPreviewed)
 	d.limit("documents", count, MaxIDs)
 	for range min(count, MaxIDs) {
-		doc := Previewed{Resource: d.Key(), Heads: d.ids(), Versions: d.Uint32(), SetAside: d.Uint32(), Whole: d.Bool()}
-		d.limit("heads", len(doc.Heads), MaxPreviewedHeads)
+		doc := Previewed{Resource: d.Key(), Heads: d.ids(), Disputed: d.ids(), Versions: d.Uint32(), SetAside: d.Uint32(), Whole: d.Bool()}
+		d.limit("heads", max(len(doc.Heads), len(doc.Disputed)), MaxPreviewedHeads)
 		m.Documents = append(m.Documents, doc)
 	}
 	return m

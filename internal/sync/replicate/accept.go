@@ -192,7 +192,7 @@ func (s *space) welcome(e *entry, from *channel, live bool) {
 	if e.own() {
 		e.returned = from != nil
 		s.outbox.track(e)
-	} else if s.host && !e.signer.live {
+	} else if s.judges() && !e.signer.live {
 		s.evidence.reconsider()
 	}
 	s.blobs.cameAnew(e, from)

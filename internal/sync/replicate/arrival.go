@@ -30,6 +30,8 @@ type cutArrival struct {
 	had, leased store.Ref
 	// own is set if this device made the cut.
 	own bool
+	// stored is set once this has an entry of its own in the store.
+	stored bool
 }
 
 // arrival is when a version or a vouch came. One with no ID only says how far the store had got.
@@ -60,6 +62,12 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	n := s.n
 	st.direct = from != nil && !s.host && !from.host && !from.feed.fromCarrier()
 	sc := s.byScope[it.Scope]
+	if (it.Kind == item.Version || it.Kind == item.Vouch) && !sc.signer(it).live && !sc.signer(it).cutsStored {
+		sc.signer(it).cutsStored = true
+		for _, cut := range sc.firstCuts(sc.signer(it)) {
+			as.storeCut(cut)
+		}
+	}
 	if it.Kind != item.Version && it.Kind != item.Vouch || s.items[it.ID] != nil || !sc.signer(it).live ||
 		!s.host && !st.direct && (from == nil || sc.vouchLevel() == authority.None) {
 		st.ref, err = n.disk.append(append(st.meta(), undated), it.Raw, payload)
@@ -67,7 +75,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	}
 	as.settle()
 	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock())}, dated
-	if st.direct {
+	if st.counted = true; st.direct {
 		how = datedDirect
 	}
 	b := binary.BigEndian.AppendUint64(append(st.meta(), how), uint64(as.leased))
@@ -103,12 +111,30 @@ func (as *arrivals) settle() {
 
 // noteRecord follows a record. local is set if it did not come from a peer.
 func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local bool) {
-	if r.IsCut() {
-		put(&as.atCut, r.ID(), cutArrival{had, leased, local && r.Signer() == as.space.n.self})
+	if r.IsCut() && !as.atCut[r.ID()].stored {
+		put(&as.atCut, r.ID(), cutArrival{had: had, leased: leased, own: local && r.Signer() == as.space.n.self})
 	}
 }
 
-// passOnCutOff makes evidence of the dates whose signers have been cut.
+// storeCut stores when a cut first came, once some version here has missed it. A record's own place
+// in the store is not enough: one that is damaged and fetched again lies after the edits that it cut.
+func (as *arrivals) storeCut(cut authority.RecordID) {
+	s, came := as.space, as.atCut[cut]
+	if came.stored {
+		return
+	}
+	came.stored = true
+	put(&as.atCut, cut, came)
+	b := binary.BigEndian.AppendUint64(flat.AppendKey(meta(tagCutCame, s.id, 49), cut), uint64(came.had))
+	s.n.disk.storeMark(flat.AppendBool(binary.BigEndian.AppendUint64(b, uint64(came.leased)), came.own))
+}
+
+// restoreCut reads that at the start.
+func (as *arrivals) restoreCut(r *flat.Reader) {
+	put(&as.atCut, r.Key(), cutArrival{had: store.Ref(r.Uint64()), leased: store.Ref(r.Uint64()), own: r.Bool(), stored: true})
+}
+
+// passOnCutOff makes evidence of the dates whose signers have been cut, and of those that this node hands over.
 func (as *arrivals) passOnCutOff() {
 	s, deadlinesOf := as.space, deadlines()
 	for i, a := range as.recent {
@@ -116,7 +142,7 @@ func (as *arrivals) passOnCutOff() {
 			continue
 		}
 		e := s.item(a.id)
-		if e == nil || e.signer.live {
+		if e == nil || e.signer.live && !e.leavesWithHolder() {
 			continue
 		}
 		for _, d := range deadlinesOf(e) {
@@ -124,7 +150,7 @@ func (as *arrivals) passOnCutOff() {
 				a.date.Before = d.cut
 			}
 		}
-		if !a.date.IsZero() || a.date.Before != (authority.RecordID{}) && !a.passedOn {
+		if !a.date.IsZero() || (a.restored || a.date.Before != (authority.RecordID{})) && !a.passedOn {
 			s.evidence.addOwn(a, e)
 			as.recent[i].passedOn = true
 		}
@@ -180,7 +206,7 @@ func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) 
 	if st.direct = how == datedDirect; how == undated {
 		return
 	}
-	as.leased = max(as.leased, store.Ref(r.Uint64()))
+	st.counted, as.leased = true, max(as.leased, store.Ref(r.Uint64()))
 	end := found.kept
 	for end < len(as.recent) && as.recent[end].ref <= as.leased {
 		end++

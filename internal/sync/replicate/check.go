@@ -90,7 +90,7 @@ func (cs *checks) putChecked() {
 	kept := owesVote && s.pending.mayVote() && s.pending.recordsDurable()
 	for i := range cs.theirs {
 		k := &cs.theirs[i]
-		if kept && !k.toldKept && s.evidence.testify(cs.channel, k.id) {
+		if kept && !k.toldKept {
 			k.toldKept, m.Kept = true, append(m.Kept, k.id)
 		}
 		if finished(*k) {

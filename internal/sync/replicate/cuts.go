@@ -14,8 +14,6 @@ import (
 // Cuts follows the records that take access away: it waits for the hosts to confirm them, and takes an admin's review of late ones.
 type Cuts struct {
 	node *Node
-	// retiring are the devices that this one has retired with this store, while it was its person's only other one.
-	retiring map[identity.DeviceID]bool
 }
 
 // Release is a host's operator saying so. The host serves the space by the records that it has, until it hears from most hosts again.

@@ -21,7 +21,11 @@ type deadline struct {
 	cut authority.RecordID
 	// inTime is the last entry that is known to be from before the cut was confirmed.
 	inTime store.Ref
-	own    ownRemoval
+	// had is the last entry from before the cut first came here.
+	had store.Ref
+	own ownRemoval
+	// hostless is set if the space had no hosts to date the cut.
+	hostless bool
 }
 
 // deadlines returns a function that gives an item's, and works them out once for each signer.
@@ -32,7 +36,7 @@ func deadlines() func(*entry) []deadline {
 		list, ok := known[sg]
 		if !ok {
 			for _, cut := range sc.firstCuts(sg) {
-				list = append(list, deadline{cut, sc.s.arrivals.inTimeFor(cut), sc.s.ownRemoval(cut)})
+				list = append(list, sc.deadline(cut))
 			}
 			known[sg] = list
 		}
@@ -43,8 +47,8 @@ func deadlines() func(*entry) []deadline {
 // metBy reports whether an item is known to be from before the cut was confirmed.
 func (d deadline) metBy(e *entry) bool {
 	ev := &e.scope.s.evidence
-	stored := e.ref <= d.inTime && (!e.own() || len(ev.space.graph.Hosts()) == 0) // An author who is let back in is no witness for itself.
-	return stored || d.own.vouchesFor(e) || ev.before[precedence{e.id, d.cut}] || ev.hasTestimony(e, d.cut)
+	stored := e.ref <= d.inTime && (!e.own() || d.hostless) // An author who is let back in is no witness for itself.
+	return stored || d.own.vouchesFor(e) || ev.before[precedence{e.id, d.cut}]
 }
 
 // inTime returns a test of whether an item whose signer has been cut is known to be from before that was confirmed.
@@ -57,10 +61,30 @@ func (sc *scope) inTime() func(*entry) bool {
 	}
 }
 
-// inTimeFor returns the last entry of the store that is known to be from before a cut was confirmed.
-func (as *arrivals) inTimeFor(cut authority.RecordID) store.Ref {
-	if len(as.space.graph.HostingAt(cut).Hosts) == 0 { // Nobody could have confirmed it.
-		return as.atCut[cut].had
+// deadline works out a cut's. Without hosts no lease orders the store against it, so having had an item first is enough only if its signer left by choice.
+func (sc *scope) deadline(cut authority.RecordID) deadline {
+	s := sc.s
+	came := s.arrivals.atCut[cut]
+	d := deadline{cut: cut, had: came.had, own: s.ownRemoval(cut), hostless: len(s.graph.HostingAt(cut).Hosts) == 0}
+	if !d.hostless {
+		d.inTime = came.leased
+	} else if sc.isLeaving(cut) {
+		d.inTime = came.had
 	}
-	return as.atCut[cut].leased
+	return d
+}
+
+// isLeaving reports whether a cut ended its own signer's right to write.
+func (sc *scope) isLeaving(cut authority.RecordID) bool {
+	g := sc.s.graph
+	signer := g.Record(cut).Signer()
+	person, known := g.PersonOf(signer)
+	return known && slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: person}), func(grant authority.Grant) bool {
+		return slices.Contains(g.CutsEnding(signer, sc.id, []authority.RecordID{grant.ID}), cut)
+	})
+}
+
+// cameBefore reports whether an item was here before any of some cuts.
+func cameBefore(e *entry, all []deadline) bool {
+	return !slices.ContainsFunc(all, func(d deadline) bool { return e.ref > d.had })
 }

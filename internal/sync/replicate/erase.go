@@ -325,7 +325,7 @@ func (sc *scope) noteForErasures(e *entry) {
 
 // withBody reads, at the start, those items of which the index needs more than their meta.
 func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
-	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage {
+	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage && st.item.Kind != item.Verdict {
 		return st, true, nil
 	}
 	raw, err := n.cfg.Store.ReadAt(st.ref, 0, int(st.rawSize))

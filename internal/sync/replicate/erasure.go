@@ -569,15 +569,7 @@ func (sc *scope) answer(kind item.Kind, erasures []item.ID) error {
 		level = authority.Admin
 	}
 	for batch := range slices.Chunk(erasures, item.MaxLinks) {
-		stamp, err := sc.stamp(level)
-		if err != nil {
-			return err
-		}
-		it, err := item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: kind, Needs: batch})
-		if err == nil {
-			err = sc.s.publish(it, nil, false)
-		}
-		if err != nil {
+		if err := sc.sign(level, item.Body{Kind: kind, Needs: batch}); err != nil {
 			return err
 		}
 	}

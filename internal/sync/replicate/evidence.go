@@ -17,7 +17,7 @@ import (
 
 // evidence is the dated receipts that show a write to be older than its author's removal, though the peer
 // that saved it was cut off then, or has since lost its disk. A device keeps those for its own writes. After a
-// cut it shows them to the hosts, which set them against the votes for that cut and vouch for what came first.
+// cut it shows them to the hosts, which set them against the votes for that cut and give each a verdict.
 type evidence struct {
 	space *space
 	list  []*datedReceipt
@@ -25,8 +25,8 @@ type evidence struct {
 	added int
 	// before has what this node has judged to be so.
 	before map[precedence]bool
-	// testified has what readers have said of each item, as testimony.go explains.
-	testified map[item.ID][]testimony
+	// named has, for each lost scope, the hand-over for which this node has said what it held.
+	named map[*scope]*handOver
 	// askedAt is set while there is something to show or to judge. A host judges under a lease that began later,
 	// so that it knows of every cut that matters, and has just compared its clock.
 	askedAt time.Time
@@ -74,10 +74,7 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 	}
 	return l.on(number, func(c *channel) error {
 		s := c.space
-		if !s.host && m.Dated.Date.IsZero() {
-			s.evidence.hear(c, m)
-		} else if c.membership != authority.Stranger && s.host &&
-			(s.graph.Membership(m.Signer) == authority.Member || slices.Contains(s.graph.FormerHosts(), m.Signer)) && s.evidence.withinRation(c, m.Dated) {
+		if c.membership != authority.Stranger && s.judges() && s.graph.Membership(m.Signer) != authority.Stranger && s.evidence.withinRation(c, m.Dated) {
 			s.evidence.take(m)
 		}
 		return nil
@@ -89,11 +86,46 @@ func (ev *evidence) take(m *protocol.Evidence) {
 	r := &datedReceipt{Dated: m.Dated, signer: m.Signer, at: n.clock().Add(-m.Age), claimed: n.now.Add(-m.Age), due: true}
 	if i := slices.IndexFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }); i >= 0 {
 		ev.list[i].at, ev.list[i].claimed = r.at, r.claimed
-	} else {
+	} else if r.IDs = ev.worthKeeping(r); len(r.IDs) > 0 {
 		ev.keep(r)
 		n.disk.wantSync()
 	}
 	ev.reconsider()
+}
+
+// worthKeeping returns a receipt's items. One with no date can name all that a former host held, so it loses those that need nobody's word here.
+func (ev *evidence) worthKeeping(r *datedReceipt) []item.ID {
+	s := ev.space
+	return slices.DeleteFunc(slices.Clone(r.IDs), func(id item.ID) bool {
+		e := s.item(id)
+		return r.Date.IsZero() && e != nil && e.supported && !e.scope.staleSupport && e.ref <= s.arrivals.leased
+	})
+}
+
+// leavesWithHolder reports whether this node has lost the scope of someone else's item, and may be the peer that saved it.
+func (e *entry) leavesWithHolder() bool {
+	return !e.scope.held && !e.own() && (e.direct || e.scope.s.dismissed())
+}
+
+// nameWhatIsHandedOver makes receipts with no date for the versions that counted here in the scopes that are lost.
+// This node may never hear that their authors have been cut, and they would otherwise look like work that nobody had saved.
+func (ev *evidence) nameWhatIsHandedOver() {
+	s := ev.space
+	for _, sc := range s.scopes {
+		if sc.handOver == nil || ev.named[sc] == sc.handOver {
+			continue
+		}
+		put(&ev.named, sc, sc.handOver)
+		var list []item.ID
+		for _, e := range sc.entries {
+			if e.kind == item.Version && (e.supported && (e.direct || !e.builtOn) || e.awaitsVerdict()) && e.leavesWithHolder() {
+				list = append(list, e.id)
+			}
+		}
+		for batch := range slices.Chunk(list, protocol.MaxIDs) {
+			ev.list = append(ev.list, &datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock(), due: true})
+		}
+	}
 }
 
 // addOwn takes the date at which this node got an item whose signer has been cut. The store has it already.
@@ -128,10 +160,10 @@ func (ev *evidence) prune() {
 	s := ev.space
 	ev.added = 0
 	ev.drop(func(r *datedReceipt) bool {
-		return (!r.due || !s.host) && !slices.ContainsFunc(r.IDs, func(id item.ID) bool {
+		return (!r.due || !s.judges()) && !slices.ContainsFunc(r.IDs, func(id item.ID) bool {
 			e := s.items[id]
 			if e == nil {
-				return ev.isTestimony(r) // It comes ahead of its items.
+				return false
 			} else if !e.signer.live {
 				return !e.supported || e.scope.staleSupport || e.scope.heldOver || !e.scope.held
 			}
@@ -170,11 +202,6 @@ func (ev *evidence) drop(unwanted func(*datedReceipt) bool) {
 func (ev *evidence) resume() {
 	ev.afterCut()
 	ev.prune()
-	for _, r := range ev.list {
-		if ev.isTestimony(r) {
-			ev.noteTestimony(r)
-		}
-	}
 }
 
 // afterCut follows the cutting of some signers.
@@ -186,13 +213,14 @@ func (ev *evidence) afterCut() {
 			return e == nil && s.host || e != nil && !e.signer.live
 		})
 	}
+	ev.nameWhatIsHandedOver()
 	ev.reconsider()
 }
 
 // reconsider follows anything that may let a receipt be shown or judged.
 func (ev *evidence) reconsider() {
 	s := ev.space
-	if !slices.ContainsFunc(ev.list, func(r *datedReceipt) bool { return r.due && (!s.host || len(ev.undecided(r)) > 0) }) {
+	if ev.askedAt.IsZero() && !slices.ContainsFunc(ev.list, func(r *datedReceipt) bool { return r.due && (!s.host || len(ev.undecided(r)) > 0) }) {
 		return
 	}
 	if s.wakeIn(0); ev.askedAt.IsZero() {
@@ -205,10 +233,10 @@ func (ev *evidence) reconsider() {
 	}
 }
 
-// undecided returns a receipt's items that are here, and that a verdict would give support to.
+// undecided returns a receipt's items that are here, and whose fate it may yet change.
 func (ev *evidence) undecided(r *datedReceipt) []*entry {
 	return slices.DeleteFunc(ev.space.entries(r.IDs), func(e *entry) bool {
-		return e.signer.live || len(e.unsupported()) == 0 || e.scope.inTime()(e)
+		return e.signer.live || !slices.ContainsFunc(e.unsupported(), r.mayChange) || e.scope.inTime()(e)
 	})
 }
 
@@ -222,6 +250,8 @@ func (ev *evidence) tick() {
 	s := ev.space
 	switch began, held := s.leaseBegan(); {
 	case ev.askedAt.IsZero():
+	case !s.host && s.judges():
+		ev.judge(nil)
 	case !s.host:
 		ev.askedAt = time.Time{}
 		ev.show()
@@ -232,12 +262,13 @@ func (ev *evidence) tick() {
 	}
 }
 
-// show sends the hosts the receipts that are due, ahead of any hand-over.
+// show sends the judges the receipts that are due, ahead of any hand-over.
 func (ev *evidence) show() {
 	s := ev.space
 	for _, c := range s.channels {
+		judges := c.host || s.hostless() && s.graph.IsOwner(c.link.peer)
 		for _, r := range ev.list {
-			if !r.due || !c.host || slices.Contains(r.shownOn, c) || r.spare && len(ev.undecided(r)) == 0 {
+			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && len(ev.undecided(r)) == 0 {
 				continue
 			} else if len(c.queue.lanes[storedLane]) >= maxQueuedLive {
 				ev.askedAt = s.wakeIn(retryEvery)
@@ -260,55 +291,6 @@ func (ev *evidence) toShow(r *datedReceipt) *protocol.Dated {
 		date.Readings, date.Witness = date.Readings[1:], false
 	}
 	return protocol.SignDated(n.cfg.Device, date, r.IDs)
-}
-
-// judge vouches for the items that were in time. Those that are still open wait for the next lease.
-func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
-	s := ev.space
-	ev.askedAt = time.Time{}
-	present := clocks.Present{Now: s.n.clock(), Offsets: offsets}
-	deadlinesOf, ballots := deadlines(), map[authority.RecordID]clocks.Ballot{}
-	var changed []*scope
-	ev.drop(func(r *datedReceipt) bool {
-		held, tooLate := clocks.Held{Date: r.Date}, 0
-		held.Date.Witness = r.Date.Witness && s.graph.IsHost(r.signer)
-		if !r.claimed.IsZero() {
-			held.Claimed = present.Now.Add(r.claimed.Sub(s.n.now))
-		}
-		for _, e := range ev.undecided(r) {
-			best := clocks.NotBefore
-			for _, d := range deadlinesOf(e) {
-				if _, known := ballots[d.cut]; !known {
-					ballots[d.cut] = s.ballotOn(d.cut)
-				}
-				verdict := clocks.Before
-				switch {
-				case !e.scope.believes(r.signer, d.cut):
-					verdict = clocks.NotBefore
-				case r.Date.Before != d.cut || s.graph.Record(d.cut).Signer() != r.signer:
-					verdict = present.Judge(held, ballots[d.cut])
-				}
-				if s.pending.doubts(r.signer) { // Its appointment may yet be confirmed.
-					verdict = min(verdict, clocks.Open)
-				}
-				switch best = max(best, verdict); {
-				case d.metBy(e):
-				case verdict == clocks.Before:
-					put(&ev.before, precedence{e.id, d.cut}, true)
-					changed = append(remove(changed, e.scope), e.scope)
-				case verdict == clocks.Open:
-					ev.askedAt = s.n.now.Add(1)
-				}
-			}
-			if best == clocks.NotBefore {
-				tooLate++
-			}
-		}
-		return tooLate == len(r.IDs)
-	})
-	for _, sc := range changed {
-		sc.recountAndTell(sc.inTime())
-	}
 }
 
 // ballotOn returns the hosts' votes for a cut.
@@ -353,34 +335,7 @@ func (s *space) firstVotes(cut authority.RecordID, hosts []identity.DeviceID) []
 
 // believes reports whether a device's dates count against a cut in the scope: whether it could vouch there itself.
 // A host that has been dismissed since the cut may not have been asked about that, even if it is a host again.
-// But one that the others replaced, having heard nothing from it since before the cut, never had its say. It could have vouched had it been in reach.
-// That holds only for a revoke or a remove which shows that it is not by release 0.4.0. What that set aside has been out of sight, and must not come back over later work.
 func (sc *scope) believes(device identity.DeviceID, cut authority.RecordID) bool {
-	s, g := sc.s, sc.s.graph
-	dismissals := s.voting.past.dismissalsSince(g, device, cut)
-	switch {
-	case g.DeviceLevel(device, sc.id) >= authority.Write:
-		return true
-	case len(dismissals) == 0:
-		return g.IsHost(device)
-	}
-	byPerson := func(id authority.RecordID) bool {
-		return !g.Record(id).ByHosts() && !g.Covers([]authority.RecordID{cut}, id)
-	}
-	person, _ := g.PersonOf(device)
-	expelled := func(x authority.Grant) bool {
-		return slices.ContainsFunc(g.CutsEnding(device, sc.id, []authority.RecordID{x.ID}), byPerson)
-	}
-	hadItsSay := func(v *votes.Vote) bool {
-		if v.Voter != device || v.Covers(g, dismissals[0]) {
-			return false
-		}
-		// It may hear of the cut before it hears that it is out, as from the leaver. A vote that it casts then is no host's.
-		dismissed, known := s.voting.book.ConfirmedAt(g, dismissals[0], len(g.HostingAt(dismissals[0]).Hosts))
-		return !known || !v.At.After(dismissed)
-	}
-	r := g.Record(cut)
-	ofThisRelease := (r.Kind() == authority.KindRevoke || r.Kind() == authority.KindRemove) && r.Heritable()
-	return ofThisRelease && len(dismissals) == 1 && !byPerson(dismissals[0]) && slices.Contains(g.HostingAt(cut).Hosts, device) &&
-		!slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: person}), expelled) && !slices.ContainsFunc(s.voting.book.FirstWith(g, cut), hadItsSay)
+	g := sc.s.graph
+	return g.DeviceLevel(device, sc.id) >= authority.Write || g.IsHost(device) && len(sc.s.voting.past.dismissalsSince(g, device, cut)) == 0
 }

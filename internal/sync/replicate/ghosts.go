@@ -181,7 +181,7 @@ func (d *document) lineage(parents []item.ID) (nearest []item.ID, steps map[item
 func (s *space) withoutGhosts(it *item.Item) (parents, needs []item.ID) {
 	sc, d := s.byScope[it.Scope], s.documents[it.Resource]
 	switch {
-	case it.Kind == item.Erasure || it.Kind.Answers():
+	case it.Kind == item.Erasure || it.Kind == item.Verdict || it.Kind.Answers():
 		return nil, nil
 	case it.Kind == item.Salvage:
 		return slices.DeleteFunc(slices.Clone(it.Parents), d.isGhost), nil

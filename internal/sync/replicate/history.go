@@ -19,6 +19,8 @@ type Revision struct {
 	Parents  []item.ID
 	Author   identity.DeviceID
 	SetAside bool
+	// Disputed is set if it is set aside, and may be from before its author was cut.
+	Disputed bool
 	// Dormant is set if it is a merge, and is set aside only because a parent is.
 	Dormant bool
 	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
@@ -37,7 +39,7 @@ func newestFirst(a, b line) int {
 }
 
 func (e *entry) revision() Revision {
-	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, SetAside: !e.supported, Dormant: e.dormant, AfterGap: e.doc.signedParents[e.id] != nil}
+	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, SetAside: !e.supported, Disputed: e.disputed(), Dormant: e.dormant, AfterGap: e.doc.signedParents[e.id] != nil}
 }
 
 // History lists a resource's versions, oldest first, in the same order on every peer.

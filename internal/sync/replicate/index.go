@@ -41,6 +41,7 @@ type entry struct {
 	copies    copies
 	direct    bool // one device gave it to another, so no host may have it
 	returned  bool // this device wrote it, and another peer has sent it back
+	counted   bool // its signer was live when it came
 	early     bool // the observer is to hear of it again when its blobs come
 	holding   holding
 	archived  bool // see past.go
@@ -131,6 +132,7 @@ type contents struct {
 	erasures erasures
 	spent    spentEnvelopes
 	keyLinks keyLinks
+	verdicts verdicts
 }
 
 // itemSet is the items that one digest covers.
@@ -217,7 +219,7 @@ func (s *space) insert(st stored) *entry {
 		d.thaw()
 	}
 	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
-		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, merged: it.Merged}
+		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, counted: st.counted, merged: it.Merged}
 	if !e.own() {
 		e.copies = onAnother
 	}
@@ -243,7 +245,11 @@ func (s *space) insert(st stored) *entry {
 		s.n.archiver.news += min(len(it.Parents), 1)
 	case item.Vouch:
 		e.links = s.entries(it.Needs)
-		e.awaitVouched(it.Needs)
+		if e.awaitVouched(it.Needs); !e.signer.live && s.judges() {
+			sc.recountSoon()
+		}
+	case item.Verdict:
+		sc.noteVerdict(it)
 	case item.Erasure, item.Erased, item.Refusal, item.Consent:
 		sc.erasures.index(e, it)
 	case item.Envelope:
@@ -260,7 +266,6 @@ func (s *space) insert(st stored) *entry {
 		sc.keyLinks.add(e, it)
 	}
 	s.account(e, 1)
-	s.evidence.heed(e)
 	return e
 }
 

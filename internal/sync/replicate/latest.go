@@ -39,7 +39,7 @@ func (p *previewed) describe(resource item.ResourceID) (Document, bool) {
 		return Document{}, false
 	}
 	doc := Document{Resource: resource, Scope: p.scope.id, Versions: int(d.Versions), SetAside: int(d.SetAside),
-		Partial: true, Pinned: p.scope.s.blobs.pinned[resource], Previewed: true}
+		Disputed: slices.Clone(d.Disputed), Partial: true, Pinned: p.scope.s.blobs.pinned[resource], Previewed: true}
 	if !p.doubted[resource] {
 		doc.Heads = slices.Clone(d.Heads)
 	}

@@ -83,7 +83,7 @@ const (
 	// tagOwnMilestone and tagTheirMilestone have a host in place of a space. They are passed over.
 	tagOwnMilestone
 	tagTheirMilestone
-	// tagRetiring has a device that this one has retired in place of a space, and the incarnation of the store.
+	// tagRetiring has a device that this one has retired in place of a space, and the incarnation of the store. It is only skipped.
 	tagRetiring
 	// tagUnshared says whether the space was made here and has met no other peer.
 	tagUnshared
@@ -91,6 +91,8 @@ const (
 	tagKeptLease
 	// tagVanished says whether the store has lost entries since the space was last current.
 	tagVanished
+	// tagCutCame has a cut, and its cutArrival.
+	tagCutCame
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,
@@ -101,7 +103,8 @@ type stored struct {
 	rawSize, size uint32
 	// holding is inline or bare.
 	holding holding
-	direct  bool
+	// direct and counted are as in an entry.
+	direct, counted bool
 }
 
 func meta(tag metaTag, space authority.SpaceID, room int) []byte {

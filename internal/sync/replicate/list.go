@@ -47,6 +47,8 @@ type Document struct {
 	Unseen []item.ID
 	// Versions counts them all, and SetAside those that are.
 	Versions, SetAside int
+	// Disputed are those that are set aside and may be from before their author was cut, the latest first.
+	Disputed []item.ID
 	// Damaged is set while some of it is being fetched again.
 	Damaged bool
 	// Partial is set if some of its blobs are not here, and Pinned if they should all be.
@@ -57,7 +59,7 @@ type Document struct {
 
 func (d *document) describe() Document {
 	return Document{Resource: d.id, Scope: d.scope.id, Heads: ids(d.soundFirst()), Versions: len(d.versions) + d.archivedVersions(), SetAside: d.setAside, Damaged: d.damaged > 0,
-		Unseen: d.unseen(), Partial: d.blobs.absent > 0, Pinned: d.pinned()}
+		Unseen: d.unseen(), Disputed: d.disputed(), Partial: d.blobs.absent > 0, Pinned: d.pinned()}
 }
 
 // Documents lists the resources of a scope that have a version.

@@ -283,7 +283,7 @@ func (page *describing) full() bool {
 // describe adds a document to a page, and queues its heads unless they have gone with its history.
 func (p *previewer) describe(page *describing, d *document) {
 	heads, about := d.heads[:min(len(d.heads), protocol.MaxPreviewedHeads)], d.describe()
-	page.documents = append(page.documents, protocol.Previewed{Resource: d.id, Heads: ids(heads),
+	page.documents = append(page.documents, protocol.Previewed{Resource: d.id, Heads: ids(heads), Disputed: about.Disputed[:min(len(about.Disputed), protocol.MaxPreviewedHeads)],
 		Versions: uint32(about.Versions), SetAside: uint32(about.SetAside), Whole: p.whole[d]})
 	if p.whole[d] {
 		return

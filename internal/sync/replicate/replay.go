@@ -68,7 +68,6 @@ func (n *Node) replay() error {
 		case tagOwnMilestone, tagTheirMilestone:
 			return nil
 		case tagRetiring:
-			n.Cuts.restoreRetiring(&r)
 			return nil
 		}
 		s := n.space(r.Key())
@@ -105,6 +104,8 @@ func (n *Node) replay() error {
 			s.late.restore(r.Key(), recordStatus(r.Uint8()))
 		case tagArrival:
 			records.arrivals.came = r.Uint8()
+		case tagCutCame:
+			s.arrivals.restoreCut(&r)
 		case tagDatedReceipt:
 			s.evidence.restore(&r, ref)
 		case tagNewcomers:

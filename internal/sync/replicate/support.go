@@ -41,6 +41,8 @@ type signer struct {
 	grants []authority.RecordID
 	// live is set if its versions and vouches count. It is what the graph's Speaks says now.
 	live bool
+	// cutsStored is set once an item of its has come after its cuts, in this run.
+	cutsStored bool
 	// number is its position in the archive, if it has one.
 	number uint32
 }
@@ -181,6 +183,9 @@ func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 		sc.recount()
 		sc.keepSupported(inTime)
 	}
+	if sc.noteShown(); inTime != nil && sc.held && !sc.owesVouches && !sc.disputeUndated() && sc.s.n.disk.failing() {
+		sc.recountSoon()
+	}
 	for i, d := range sc.documents {
 		if !slices.Equal(d.heads, former[i]) {
 			d.announceChange()
@@ -228,23 +233,35 @@ func (sc *scope) keepSupported(inTime func(*entry) bool) {
 
 // vouch reports whether it could for them all.
 func (sc *scope) vouch(versions []*entry) bool {
-	all := true
+	return sc.signFor(versions, sc.vouchLevel(), item.Body{Kind: item.Vouch})
+}
+
+// signFor publishes a vouch or a verdict for each batch of some versions, and reports whether it could for them all.
+func (sc *scope) signFor(versions []*entry, level authority.Level, body item.Body) bool {
 	for batch := range slices.Chunk(versions, item.MaxLinks) {
-		var it *item.Item
-		stamp, err := sc.stamp(sc.vouchLevel())
-		if err == nil {
-			it, err = item.Sign(sc.s.n.cfg.Device, item.Body{Stamp: stamp, Kind: item.Vouch, Needs: ids(batch)})
-		}
-		if err == nil {
-			err = sc.s.publish(it, nil, false)
-		}
-		if err != nil {
-			sc.s.n.cfg.Log.Warn("could not vouch for a removed writer's versions", "error", err)
-			all = false
+		body.Needs = ids(batch)
+		if err := sc.sign(level, body); err != nil {
+			sc.s.n.cfg.Log.Warn("could not store what is known of a removed writer's versions", "error", err)
+			return false
 		}
 	}
-	return all
+	return true
 }
+
+// sign stamps, signs and publishes one of the items that the node makes by itself.
+func (sc *scope) sign(level authority.Level, body item.Body) (err error) {
+	if body.Stamp, err = sc.stamp(level); err != nil {
+		return err
+	}
+	it, err := item.Sign(sc.s.n.cfg.Device, body)
+	if err != nil {
+		return err
+	}
+	return sc.s.publish(it, nil, false)
+}
+
+// recountSoon has the versions that lack support looked at again.
+func (sc *scope) recountSoon() { sc.owesVouches, sc.s.recounts.at = true, sc.s.wakeIn(recountAfter) }
 
 // vouchLevel returns the level that makes this node's vouch count, or None.
 func (sc *scope) vouchLevel() authority.Level {
@@ -304,6 +321,7 @@ func (s *space) afterCut(revoker bool) {
 	for _, sc := range s.scopes {
 		switch retired := sc.retireSigners(); {
 		case len(retired) == 0 && !sc.heldOver:
+			some = some || sc.handOver != nil
 			continue
 		case sc.recountsAtOnce(revoker):
 			sc.recountAndTell(sc.inTime())
@@ -338,7 +356,7 @@ func (sc *scope) askForVouches() {
 // vouchAgain follows an erasure in some documents. A vouch names only the latest version, which may be the one that is gone.
 func (sc *scope) vouchAgain(docs []*document) {
 	if s := sc.s; slices.ContainsFunc(docs, func(d *document) bool { return d.setAside > 0 }) {
-		sc.owesVouches, s.recounts.at = true, s.wakeIn(recountAfter)
+		sc.recountSoon()
 		s.evidence.reconsider()
 	}
 }
@@ -347,6 +365,7 @@ func (sc *scope) vouchAgain(docs []*document) {
 func (s *space) resumeVouching() {
 	for _, sc := range s.scopes {
 		sc.resumeKeptView()
+		sc.noteShown()
 	}
 	s.arrivals.resume()
 	s.evidence.resume()

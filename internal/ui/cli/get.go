@@ -157,6 +157,13 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 // writeDocuments writes the current versions of some documents under root, each at the place for its path.
 func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client.Document, root *os.Root, place func(string) string) (exported, error) {
 	files, leftOut := folder.ExportNames(docs, place)
+	var disputed error
+	for i, file := range slices.Backward(files) {
+		if len(file.Disputed) > 0 {
+			e.note("Left out %s: its text is disputed.", file.Path)
+			files, disputed = slices.Delete(files, i, i+1), errLeftOutDisputed
+		}
+	}
 	for _, doc := range leftOut {
 		e.note("Skipped %s: a repository's own files can make it run a program. Name it to get it.", doc.Path)
 	}
@@ -173,8 +180,11 @@ func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client
 		group.Go(func() error { return export(ctx, c, file.Document, root, file.Name, bar) })
 	}
 	defer bar.stop()
-	return result, group.Wait()
+	return result, cmp.Or(group.Wait(), disputed)
 }
+
+var errLeftOutDisputed = &client.Error{Code: client.CodeConflict, Message: "the documents with a disputed text are left out, and the others are written",
+	Hint: "`harborline set-aside` lists the versions that a writer must accept or decline"}
 
 // noteGroups names the groups that an export of a whole scope leaves out. They have
 // other readers, so to write them into the same directory would invite a leak.

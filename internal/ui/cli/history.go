@@ -116,6 +116,7 @@ func versionRow(v client.Version) []string {
 		strings.ReplaceAll(string(v.Action), "_", " "),
 		when(v.Deleted && v.Action != client.MovedAway, "deleted"),
 		when(v.SetAside, "set aside"),
+		when(v.Disputed, "disputed"),
 		when(v.LeftBehind && !v.CrossedDeletion, "left behind by a move"),
 		when(v.CrossedDeletion, "left behind by a deletion"),
 		when(v.Locked, "no key yet"),
@@ -197,8 +198,9 @@ func (l setAsideListCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 
 // review is the arguments of a decision about a set-aside version.
 type review struct {
-	Version string `arg:"" help:"A version from \"harborline set-aside list\", or the start of one."`
-	Yes     bool   `short:"y" help:"Do not ask before new readers get it."`
+	Version     string `arg:"" optional:"" help:"A version from \"harborline set-aside list\", or the start of one."`
+	AllDisputed string `placeholder:"SCOPE" complete:"scope" help:"Decide so on every disputed version in a space or group, in place of one version."`
+	Yes         bool   `short:"y" help:"Do not ask before new readers get it."`
 	waitFlags
 }
 
@@ -218,19 +220,48 @@ func (d setAsideDeclineCmd) Run(ctx context.Context, e *env, c *client.Client) e
 func (r review) decide(ctx context.Context, e *env, c *client.Client, doing string,
 	op func(context.Context, client.Doc, string, client.WriteOptions) (client.Written, error),
 ) error {
-	versions, err := c.SetAside(ctx, "")
+	if (r.Version == "") == (r.AllDisputed == "") {
+		return usage("`harborline set-aside list` shows the versions", "give either a version or --all-disputed SCOPE")
+	}
+	versions, err := c.SetAside(ctx, r.AllDisputed)
 	if err != nil {
 		return err
 	}
-	v, err := pickVersion(versions, r.Version, "set-aside list")
-	if err != nil {
-		return err
-	}
-	return e.written(withConsent(ctx, e, consentFlags{Yes: r.Yes}, func(consent client.Consent, _ string) (client.Written, error) {
-		opts := r.options()
-		opts.Consent = consent
-		return during(e, doing, func() (client.Written, error) {
-			return op(ctx, client.Doc{Scope: v.Scope, Resource: v.Resource}, v.Version, opts)
+	decide := func(v client.Version) (client.Written, error) {
+		return withConsent(ctx, e, consentFlags{Yes: r.Yes}, func(consent client.Consent, _ string) (client.Written, error) {
+			opts := r.options()
+			opts.Consent = consent
+			return during(e, doing, func() (client.Written, error) {
+				return op(ctx, client.Doc{Scope: v.Scope, Resource: v.Resource}, v.Version, opts)
+			})
 		})
-	}))
+	}
+	if r.Version != "" {
+		v, err := pickVersion(versions, r.Version, "set-aside list")
+		if err != nil {
+			return err
+		}
+		return e.written(decide(v))
+	}
+	decided := []client.Written{}
+	for _, v := range latestDisputed(versions) {
+		written, err := decide(v)
+		if err != nil {
+			return err
+		}
+		decided = append(decided, written)
+	}
+	return e.result(decided, func() { e.say("Decided on %s.", count(len(decided), "disputed version")) })
+}
+
+// latestDisputed leaves out those that another builds on, since a decision covers a version's ancestors.
+func latestDisputed(versions []client.Version) []client.Version {
+	versions = slices.DeleteFunc(versions, func(v client.Version) bool { return !v.Disputed })
+	followed := map[string]bool{}
+	for _, v := range versions {
+		for _, parent := range v.Parents {
+			followed[parent] = true
+		}
+	}
+	return slices.DeleteFunc(versions, func(v client.Version) bool { return followed[v.Version] })
 }

@@ -29,3 +29,35 @@ func TestAListingNamesADocumentThatIsOnlySetAside(t *testing.T) {
 	b.click("Accept this version")
 	b.editorReads("She said so.\n")
 }
+
+func TestADisputedDocumentShowsNoTextUntilSomeoneChooses(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	n.editor.Write("Courier:draft.md", "Jo said so.\n", client.Saved)
+	deputy := n.hire(t, "Deputy", n.editor, "Courier", client.Write)
+	intern := n.hire(t, "Intern", n.editor, "Courier", client.Write)
+	deputy.AwaitText("Courier:draft.md", "Jo said so.\n")
+	intern.AwaitText("Courier:draft.md", "Jo said so.\n")
+	n.reporter.Stop()
+	n.editor.Stop()
+	n.host.Stop()
+	deputy.Write("Courier:draft.md", "A clerk said so.\n", client.Saved)
+	deputy.Stop()
+	intern.Stop()
+	n.host.Start()
+	n.editor.Start()
+	for _, who := range []string{"Intern", "Deputy"} {
+		must(n.editor.Revoke(t.Context(), client.RevokeRequest{Who: who, Scope: "Courier"}))(t)
+	}
+	intern.Start()
+
+	b := open(t, n.editor)
+	b.click("Courier")
+	b.see("Disputed")
+	b.click("draft.md")
+	b.see("There is no current text")
+	b.click("To review")
+	b.click("Read the change")
+	b.click("Accept this version")
+	b.editorReads("A clerk said so.\n")
+}

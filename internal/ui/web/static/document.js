@@ -52,7 +52,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       const otherSide = scopeOf(scope).for_guest ? 'the team' : 'a guest';
       fill(byline, 'Changed by ', doc.passed_on ? otherSide : named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
       const line = lineage(scopeOf(scope));
-      const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.damaged, doc.online_only, doc.pinned, line, mayPublish(scope)]);
+      const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.disputed, doc.damaged, doc.online_only, doc.pinned, line, mayPublish(scope)]);
       if (shownHeading === key) return;
       shownHeading = key;
       const trail = crumbs(line);
@@ -71,7 +71,8 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
         doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
-        doc.set_aside > 0 && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
+        doc.disputed && banner('bad', `This document’s text is disputed: nobody can tell whether a change was made before or after its author was removed. ${may('write', scope) ? 'Accept or decline it in the history.' : 'A writer has to choose.'}`, toHistory),
+        doc.set_aside > 0 && !doc.disputed && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
     }
 
@@ -98,6 +99,10 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
         showHeading();
         if (tab !== '') return showState(doc.state);
         if (editing) return;
+        if (doc.disputed && !draftOf(resource)?.unsent) {
+          showing = undefined;
+          return fill(body, empty('There is no current text', 'Both texts are in the history.'));
+        }
         if (!draftOf(resource)?.unsent && (doc.version === refused || doc.deleted || isOpaque(doc))) return showFile();
         [editing, showing] = [true, undefined];
         editor(body, signal, doc, { showState, passages: comments?.passages, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });

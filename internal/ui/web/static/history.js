@@ -85,6 +85,7 @@ export function historyView(el, signal, at, wanted) {
 
 function tagOf(v) {
   if (v.current) return h('span.tag.good', 'Current');
+  if (v.disputed) return h('span.tag.warn', 'Disputed');
   if (v.set_aside) return h('span.tag.warn', 'Set aside');
   if (v.left_behind) return h('span.tag.warn', 'Left behind');
   return v.head && h('span.tag.warn', 'Made at the same time');
@@ -133,7 +134,8 @@ function showChange(el, v, current, rivals, entries) {
       h('h2', peopleOf(v), ' · ', when(v.time)),
       !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, v.versions)), action()])),
     rivalChoice(v, entries, compare),
-    v.set_aside && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
+    v.disputed && banner('warn', 'Nobody can tell whether this was written before or after its author was removed. The document has no current text until you accept or decline it.'),
+    v.set_aside && !v.disputed && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
     v.crossed_deletion && banner('warn', 'This was written while the document was being deleted. Accepting it brings the document back, with these changes.'),
     v.left_behind && !v.crossed_deletion && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
     body);

@@ -11,8 +11,8 @@ import { changed, fromStore, may, store } from './store.js';
 import { button, dialog, primary, reviewCard as card } from './ui.js';
 import { docHref, explain, place, scopeHref } from './words.js';
 
-/** The newest set-aside version of each document that the user can decide on. */
-const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write', v.scope)), (v) => v.resource).values()].map(([newest]) => newest);
+/** The newest disputed or else set-aside version of each document that the user can decide on. */
+const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write', v.scope)), (v) => v.resource).values()].map((all) => all.find((v) => v.disputed) ?? all[0]);
 
 /** Changes that a synced folder holds back until the user decides. */
 const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).filter((p) => p.kind === 'held').map((p) => ({ folder, ...p })));
@@ -66,6 +66,10 @@ function setAsideCard(version) {
   if (version.left_behind) {
     return card([named(version.path), ' has a change that a move left behind'],
       h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ' while the document was being moved elsewhere. It is not in the document yet.'), read);
+  }
+  if (version.disputed) {
+    return card([named(version.path || 'A locked document'), ' has a disputed change'],
+      h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', and nobody can tell whether that was before they were removed. The document cannot be opened until someone chooses.'), read);
   }
   return card([named(version.path || 'A locked document'), ' has a change that was set aside'],
     h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', but it arrived after they were removed. It may be honest offline work, so it was kept for you to read.'),

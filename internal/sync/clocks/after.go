@@ -1,0 +1,33 @@
+package clocks
+
+import (
+	"slices"
+	"time"
+)
+
+// After reports whether an item was surely not held until some host had a cut. An item that is neither that nor [Before] is disputed.
+func (p Present) After(held Held, b Ballot) bool {
+	return !held.Date.IsZero() && slices.ContainsFunc(b.Votes, func(v Vote) bool { return p.follows(held, v) })
+}
+
+// follows takes two measures of how long after a vote the item was held, and both must put it later. The first is by a comparison of
+// clocks from before that moment, or by their faces. The second is by the comparisons of now, so drift and resets mislead it the other way.
+func (p Present) follows(held Held, v Vote) bool {
+	first := held.Date.Readings[0]
+	reading, read := held.Date.by(v.Host)
+	if !read {
+		reading = first
+	}
+	lag := time.Unix(0, reading.At).Sub(v.At)
+	if read && reading.Run == v.Run && held.Date.Doubt > 0 && lag > held.Date.Doubt+longestPath { // Within one run, drift has a bound.
+		return true
+	}
+	voter, voterCompared := p.Offsets[v.Host]
+	heldAt := held.Claimed
+	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host {
+		if signed := time.Unix(0, first.At).Add(-signer.Most); heldAt.IsZero() || signed.Before(heldAt) {
+			heldAt = signed
+		}
+	}
+	return voterCompared && lag > longestPath && heldAt.After(v.At.Add(-voter.Least))
+}

@@ -1,0 +1,115 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/clocks"
+	"harborline/internal/sync/item"
+)
+
+// hearing sets the dated receipts that a judge holds against the hosts' votes, at one moment.
+type hearing struct {
+	space       *space
+	present     clocks.Present
+	deadlinesOf func(*entry) []deadline
+	ballots     map[authority.RecordID]clocks.Ballot
+	// proven are the scopes in which something has turned out to be older than a cut.
+	proven []*scope
+}
+
+// outcome is what one receipt shows of one item, unless that turns out to be in time.
+type outcome struct {
+	receipt *datedReceipt
+	entry   *entry
+	// late is set if it is dated after a cut, and open if another vote or comparison may yet show that it came first.
+	late, open bool
+}
+
+// judge vouches for the items that were in time, and signs a verdict on the rest. An open dispute is heard again under each lease, until this node stops.
+func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
+	s := ev.space
+	ev.askedAt = time.Time{}
+	h := hearing{space: s, present: clocks.Present{Now: s.n.clock(), Offsets: offsets}, deadlinesOf: deadlines()}
+	var dated, undated []outcome
+	for _, r := range ev.list {
+		for _, e := range ev.undecided(r) {
+			if r.Date.IsZero() {
+				undated = append(undated, h.weigh(r, e))
+			} else {
+				dated = append(dated, h.weigh(r, e))
+			}
+		}
+	}
+	for _, sc := range h.proven {
+		sc.recountAndTell(sc.inTime())
+	}
+	signed := h.rule(dated) && (len(undated) == 0 || s.filled() && h.rule(undated)) // Vouches are fetched last.
+	if !signed || s.host && slices.ContainsFunc(slices.Concat(dated, undated), func(o outcome) bool { return o.open }) {
+		ev.askedAt = s.n.now.Add(1)
+	}
+}
+
+func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
+	s, out, held := h.space, outcome{receipt: r, entry: e}, clocks.Held{Date: r.Date}
+	held.Date.Witness = r.Date.Witness && s.graph.IsHost(r.signer)
+	if !r.claimed.IsZero() {
+		held.Claimed = h.present.Now.Add(r.claimed.Sub(s.n.now))
+	}
+	for _, d := range h.deadlinesOf(e) {
+		if d.metBy(e) {
+			continue
+		} else if _, known := h.ballots[d.cut]; !known {
+			put(&h.ballots, d.cut, s.ballotOn(d.cut))
+		}
+		order := clocks.Before
+		switch {
+		case !e.scope.believes(r.signer, d.cut):
+			order = clocks.NotBefore
+		case r.Date.Before != d.cut || s.graph.Record(d.cut).Signer() != r.signer:
+			order = h.present.Judge(held, h.ballots[d.cut])
+		}
+		if s.pending.doubts(r.signer) { // Its appointment may yet be confirmed.
+			order = min(order, clocks.Open)
+		}
+		if order == clocks.Before {
+			put(&s.evidence.before, precedence{e.id, d.cut}, true)
+			h.proven = append(remove(h.proven, e.scope), e.scope)
+		} else {
+			out.late, out.open = out.late || h.present.After(held, h.ballots[d.cut]), out.open || order == clocks.Open
+		}
+	}
+	return out
+}
+
+// rule signs the verdicts that some outcomes call for, one for each run of them that says the same. It reports whether it could.
+func (h *hearing) rule(outcomes []outcome) bool {
+	var versions []*entry
+	for i, o := range outcomes {
+		sc := o.entry.scope
+		if !sc.inTime()(o.entry) {
+			versions = append(versions, slices.DeleteFunc(o.entry.unsupported(), func(e *entry) bool { return len(o.receipt.verdictsOn(e)) > 0 })...)
+		}
+		if next := outcomes[min(i+1, len(outcomes)-1)]; i+1 < len(outcomes) && next.receipt == o.receipt && next.late == o.late && next.entry.scope == sc {
+			continue
+		}
+		if !sc.rule(item.Finding{Disputed: !o.late, Holder: o.receipt.signer, Date: o.receipt.Date.ID()}, versions) {
+			return false
+		}
+		versions = nil
+	}
+	return true
+}
+
+// verdictsOn returns those that the receipt has had for a version. One with no date adds nothing to any other word of its signer.
+func (r *datedReceipt) verdictsOn(version *entry) []verdict {
+	return slices.DeleteFunc(slices.Clone(version.scope.verdicts.on[version.id]), func(v verdict) bool {
+		return v.Holder != r.signer || !r.Date.IsZero() && v.Date != r.Date.ID()
+	})
+}
+
+// mayChange reports whether the receipt has yet to have a final verdict for a version.
+func (r *datedReceipt) mayChange(version *entry) bool {
+	return !slices.ContainsFunc(r.verdictsOn(version), func(v verdict) bool { return !v.Disputed || v.restored })
+}

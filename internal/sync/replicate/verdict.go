@@ -1,0 +1,115 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+)
+
+// A version whose author has been cut is one of three things, and items say which, so peers agree and a restart changes nothing.
+//
+//  1. In time, if it has support, as support.go says.
+//  2. Disputed, if some peer held it as part of its document, and that cannot be ordered against the cut. The document then
+//     has no current text until a person has accepted or declined the version.
+//  3. Late otherwise. It is set aside, and the document goes on without it.
+//
+// A peer that has shown a version takes it for disputed until the first verdict on it comes, and so never goes back to an older text by itself.
+// A dispute makes nothing current. So any member's counts, also once that member has gone.
+
+// verdict is what a Verdict item says of a version.
+type verdict struct {
+	item.Finding
+	// restored is set if it was in the store at the start.
+	restored bool
+}
+
+// verdicts are those of one scope.
+type verdicts struct {
+	on map[item.ID][]verdict
+	// shown has the versions that were part of their documents here, and have no support now.
+	shown map[item.ID]bool
+}
+
+// noteVerdict takes in a new Verdict item, which may come ahead of its versions.
+func (sc *scope) noteVerdict(it *item.Item) {
+	s := sc.s
+	finding, _ := item.ParseFinding(it.Sealed) // Parse has checked it.
+	for _, id := range it.Needs {
+		put(&sc.verdicts.on, id, append(sc.verdicts.on[id], verdict{finding, s.n.opening}))
+		if e := s.items[id]; e != nil && e.kind == item.Version && !e.supported && !s.n.opening {
+			e.doc.announceChange()
+		}
+	}
+}
+
+func (e *entry) ruledDisputed() bool {
+	return slices.ContainsFunc(e.scope.verdicts.on[e.id], func(v verdict) bool { return v.Disputed })
+}
+
+func (e *entry) awaitsVerdict() bool {
+	return !e.supported && e.scope.verdicts.shown[e.id] && len(e.scope.verdicts.on[e.id]) == 0
+}
+
+func (e *entry) disputed() bool {
+	return !e.supported && !e.dormant && (e.ruledDisputed() || e.awaitsVerdict())
+}
+
+// disputed returns the versions that are, the latest first.
+func (d *document) disputed() (list []item.ID) {
+	if d.setAside == 0 {
+		return nil
+	}
+	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() })
+	for _, e := range slices.SortedFunc(slices.Values(versions), byCurrency) {
+		list = append(list, e.id)
+	}
+	return list
+}
+
+// noteShown follows a recount. This device's own versions count only if they were saved, and no host will see the receipt.
+func (sc *scope) noteShown() {
+	sc.verdicts.shown = nil
+	deadlinesOf := deadlines()
+	for _, e := range sc.entries {
+		if e.signer.live || len(e.unsupported()) == 0 {
+			continue
+		}
+		for _, d := range deadlinesOf(e) {
+			sc.s.arrivals.storeCut(d.cut)
+		}
+		if e.kind == item.Version && (!e.own() || e.saved() && sc.s.hostless()) && len(deadlinesOf(e)) > 0 && (e.counted || cameBefore(e, deadlinesOf(e))) {
+			put(&sc.verdicts.shown, e.id, true)
+		}
+	}
+}
+
+// disputeUndated follows the vouching after a recount. It disputes what no host will be shown a date for: the versions that this node
+// showed where there were no hosts or in spite of the cut, and those that have only the vouch of someone who has gone.
+func (sc *scope) disputeUndated() bool {
+	s, deadlinesOf := sc.s, deadlines()
+	var versions []*entry
+	for _, e := range sc.entries {
+		switch {
+		case e.signer.live || len(e.unsupported()) == 0:
+		case e.kind == item.Vouch && s.judges() && len(deadlinesOf(e)) > 0,
+			e.awaitsVerdict() && (s.hostless() || !cameBefore(e, deadlinesOf(e)) || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
+			versions = append(versions, e.unsupported()...)
+		}
+	}
+	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, (*entry).ruledDisputed))
+}
+
+// rule signs a verdict on some versions, and reports whether it could. A dispute covers their ancestors too, as a receipt does.
+func (sc *scope) rule(finding item.Finding, versions []*entry) bool {
+	var named []*entry
+	for seen := map[*entry]bool{}; len(versions) > 0; versions = versions[1:] {
+		if e := versions[0]; !seen[e] && !e.supported {
+			seen[e], named = true, append(named, e)
+			if finding.Disputed {
+				versions = append(versions, e.links...)
+			}
+		}
+	}
+	return sc.signFor(named, authority.Hold, item.Body{Kind: item.Verdict, Sealed: finding.Encode()})
+}
