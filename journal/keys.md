@@ -32,7 +32,7 @@ readers open the new key and a removed device does not. One run, on one core of 
 
 ## The choice
 
-Inline up to 96 devices, and flat above.
+Inline up to 96 devices, and flat above. Inline was [later given up](#keys-that-the-gate-can-withhold).
 
 - The 250 ms target does not need buckets. A write needs only the epoch, with envelopes for its maker and the owners.
   In the product, with 30,000 readers, the worst of ten revocations had the next write saved in 144 ms.
@@ -47,6 +47,32 @@ The cost is real. Among 30,000 readers, the last gets its key about 2.3 s after 
 read new writes until then. Each such revocation leaves 11 MB on every host, and a device may keep 256 MiB of keys in a
 space, so one device can rekey a scope of that size only about 24 times. Old envelopes are never deleted. If scopes of
 thousands see frequent single removals, buckets with addressed items are the next step.
+
+## Keys that the gate can withhold
+
+Every holder gets every epoch and bequest. Two tests showed what that cost: a reader who was removed and let in again without history opened old versions, and so could the heir of a hand-over that failed.
+
+| Option | Result |
+|---|---|
+| New keys at the second grant | Not built. The old key is still inside an item that the reader gets |
+| Withhold the epoch itself | Not built. Holders of a scope would no longer have equal sets to compare |
+| An envelope for every reader, owners too | Not built. If the maker dies between an epoch and its envelopes, a saved write would open only with a recovery code |
+| An envelope for every reader but the maker and the owners | Taken. A former owner who returns without history still gets the keys of their time |
+| An heir's keys in envelopes to their devices | Not built. A recovered device could not ask for those |
+| An heir's keys in envelopes to "the owners" | Taken where there are hosts |
+| The same without hosts | Not built. The only copy would be on the device that is leaving. Instead the heir must be online before any key is given |
+
+`go test -run - -bench Rekey -benchtime 20x ./internal/content/vault` times a grant, a removal and the next write until it is saved. Old and new ran alternately, three times each, on four cores of a busy machine.
+
+| Readers | Inline | Envelopes | A host stores | A reader fetches |
+|---|---|---|---|---|
+| 5 | 5.9 to 6.6 ms | 6.3 to 7.3 ms | 1.0 KB, now 2.4 | 1.0 KB, now 0.9 |
+| 30 | 8.1 to 8.5 ms | 10.5 to 12.2 ms | 3.2 KB, now 11.4 | 3.2 KB, now 0.9 |
+| 95 | 10.4 to 14.0 ms | 18.0 to 27.0 ms | 8.9 KB, now 34.8 | 8.9 KB, now 0.9 |
+
+Hosts drop spent envelopes, which they could not do with inline ones. Other writes pay nothing.
+
+A wrong guess: a device that returns after 300 removals would find envelopes for the epochs in use. Those had been dropped as spent. An admin now sends them again when it names those epochs.
 
 ## Smaller decisions
 

@@ -79,3 +79,39 @@ A follower sees one version and no history, and refuses any serial lower than it
 | Hosts prefer a withdrawal, and followers take one with any serial | A host could replay an old withdrawal, and make followers delete a story |
 | An admin's device withdraws again, on top of both | Followers keep the text until an admin is online. It is kept for when two withdrawals cross |
 | A withdrawal raises the serial's high half | Taken. One order serves hosts, members and followers. Taking over a link raises it too, which ends the old original's claim |
+
+## Who holds the public scope
+
+A model tester, as a guest of one document, listed all of a space's publications and their publishers. The options here and below were weighed by reasoning, and only those taken were built.
+
+| Option | Result |
+|---|---|
+| Filter in the reader's program | It was so for replaced versions, whose text was in the store all the same |
+| Send some members only current versions | Holders would have unequal sets to compare, and an item names its author |
+| Give the scope only to hosts, admins and readers of the root with history | Taken. The records cannot tell a guest from a member of only a group, so those lose the list too |
+| Keep it from admins without history as well | They could then withdraw nothing, which is worse than storing text that was once public. The program's filter stays for them |
+
+A writer without the scope took each copy for one in another space, so a move would have withdrawn it. A copy now has a space of its own, and admins note each withdrawal beside the link.
+
+## A publication that has not seen its story end
+
+| Option | Result |
+|---|---|
+| Refuse to publish offline | It takes a documented feature away |
+| A tag by which hosts know the copies of one original | Withdrawing a duplicate would take both down, and a deleted original has no copy to compare with |
+| Hold the upload until the device has caught up | The version would still arrive just ahead of its withdrawal |
+| Sign it for members only, and again after catching up | Taken. Even a hostile host cannot make a follower accept it |
+
+An update of a copy that is up is signed at once, since the story would otherwise vanish for a while. So is a publication by a device that has not yet noticed that it is cut off.
+A withdrawal by the public name, which is what the web app sends, left no recall. It now does, if that was the original's last copy.
+
+## A removed admin's signing keys
+
+A link commits to one key, and whatever that key can sign the removed admin can sign too, including a hand-over to a new key. A chain up to the owners would name the space, and a hostile host would leave out the revocation.
+So no signature can help a follower who hears only from a hostile host. Honest hosts refuse a removed admin's items, and a follower now needs most of the offers to agree on a text.
+The cost is that a correction waits for most hosts, and that a new text from a single host waits for the others to answer or fail.
+
+## Originals that an earlier release moved away
+
+Withdrawing all such copies at the upgrade would end live links. Instead a device that can follow the original says so in a note, and its mover counts without one. When no such device may write any more, an admin withdraws the copy.
+A departure can so take a story down unasked, which was first held against this. A copy that outlives an erasure is worse.

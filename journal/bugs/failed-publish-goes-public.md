@@ -15,4 +15,4 @@ So is the undoing of a publication that failed halfway, which is reported as in 
 
 **Test.** `TestOnAFullDiskAFailureChangesNothingAndAnythingElseIsCarriedOut` plays 19 requests, before and after the peer has noticed the full disk. `TestADeletionThatAFullDiskStopsSaysThatThePublicCopyComesDown` fills it between two steps.
 
-**Cost.** One more sync in those three commands, if anything is unsynced. A step that waits for room is forgotten if the peer stops first.
+**Cost.** One more sync in those three commands, if anything is unsynced. A step that waits for room is forgotten if the peer stops first, except a publication's undoing. Its intent is a file, which success deletes, for three more syncs (`TestAnUnansweredPublicationIsUndoneAfterARestart`). A note in the store would not do, since a full disk refuses the note that clears it.
