@@ -38,6 +38,7 @@ A write with no removal costs nothing more.
 
 - A saver that is removed first never hears that the author was cut too, so it had no reason to speak. A peer that loses a scope now names what it held there.
 - At first an author disputed her own saved versions until a verdict came. A restart changed which of them looked saved, and no verdict ever came for those. She now leaves that to her receipts.
+- One reading of a voter's clock, if it was later by more than drift explains, at first made a write late. Seed 6042 had one that was 20 s ahead. "Late" now always takes two measures.
 - A stored preview leaves out a disputed document's heads. A first version took them out of the preview in memory too, which seed 5095 showed.
 
 ## Two seeds of 0.5.0

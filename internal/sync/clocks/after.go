@@ -12,6 +12,7 @@ func (p Present) After(held Held, b Ballot) bool {
 
 // follows takes two measures of how long after a vote the item was held, and both must put it later. The first is by a comparison of
 // clocks from before that moment, or by their faces. The second is by the comparisons of now, so drift and resets mislead it the other way.
+// A reading alone is only an upper bound, which a slow answer can put far ahead.
 func (p Present) follows(held Held, v Vote) bool {
 	first := held.Date.Readings[0]
 	reading, read := held.Date.by(v.Host)
@@ -19,12 +20,9 @@ func (p Present) follows(held Held, v Vote) bool {
 		reading = first
 	}
 	lag := time.Unix(0, reading.At).Sub(v.At)
-	if read && reading.Run == v.Run && held.Date.Doubt > 0 && lag > held.Date.Doubt+longestPath { // Within one run, drift has a bound.
-		return true
-	}
 	voter, voterCompared := p.Offsets[v.Host]
 	heldAt := held.Claimed
-	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host {
+	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host && (held.Date.Witness || !heldAt.IsZero()) {
 		if signed := time.Unix(0, first.At).Add(-signer.Most); heldAt.IsZero() || signed.Before(heldAt) {
 			heldAt = signed
 		}
