@@ -182,6 +182,7 @@ func TestACutThatWasMadeOfflineIsNotUndone(t *testing.T) {
 		t.Errorf("before the join, get tells of %d clashes, and has the cut: %v", content.Clashes, string(got) == cut)
 	}
 	n.host.Start()
+	n.ana.Start()
 	n.awaitTexts(n.cat.Start(), cut, "copy: "+edit)
 }
 

@@ -17,7 +17,8 @@ Later versions that bring no content, such as a rename, stay stranded. The fix's
 
 **Tests.** `TestAVersionThatIsDamagedEverywhereHidesNoLaterOne`, `TestAnEntryThatIsLostFromItsOnlyDiskHidesNoLaterVersion`, `TestWorkThatBuildsOnALostEntryIsSavedAndHidesNoColleaguesEdit`, `TestWritersWhoLinkPastALostEntryDifferentlyAgree`.
 
-**Cost.** It needs a writer's device that has the damaged item, or a later one. An edit that crossed the lost version, came before the next one and was never merged, becomes history.
+**Cost.** It needs a writer's device that has the damaged item, or a later one. An edit that crossed the lost version, came before the next one and was never merged, became history.
+An order now says that its parents are guessed, and a writer's device makes a conflict copy of each one by another device whose last change the next version lacks (`TestAnEditThatCrossedALostEntryIsNotPassedOver`). If the lost version had undone that change on purpose, the copy is one too many.
 
 **Hosts that stopped serving.** When every host and every admin has lost an entry, none can know that it was no removal. They wait for `host release`, as hosts that were restored together do.
 With that command a newcomer gets the current text on real processes. The hosts' `verify` had found nothing because the script also destroyed the later version there.

@@ -19,7 +19,7 @@ folder merged it, if an admin who had not heard removed her again, or if she was
 **Options that failed.** A remover's vouch that counts only while no rival cut is known can be undone a year later by an admin who was away, and the work of that time would then drop out.
 A merge that counts only if each parent is vouched for by name drops a colleague's edit after an ordinary removal, since a vouch names only the latest versions.
 
-**What is left.** A merge that arrives after the decline is a head until a writer's device joins the two. A conflict copy of a late edit is a document of its own, and stays.
+**What is left.** A merge that arrives after the decline is a head until a writer's device joins the two. A conflict copy of a late edit was a document of its own, and stayed. It now [follows that edit](../removed-words.md).
 
 Where two removals cross, neither remover vouches, so a write from their last seconds rests on the hosts' dates alone. Seed 2814 shows one that goes to review, since its saver was dismissed too, and is expected to fail.
 The remover could vouch as soon as so many hosts have its cut that the rest could not have confirmed the other. That was not built.

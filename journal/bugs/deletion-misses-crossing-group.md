@@ -7,3 +7,4 @@
 - **What was not done.** An owner's device could delete such a group by itself. But under 0.4.0 it stayed writable, and may have been in use for months. An old order would then go off at the upgrade, and destroy work that its signer never saw.
 - **Test.** `TestAGroupThatCrossedADeletionAboveItIsNamedUntilItIsDeleted`.
 - **Cost.** The documents stay until an owner acts.
+- **Closed.** New deletions carry a mark, and an owner's device deletes any group below one that has it (`TestAGroupThatCrossedADeletionAboveItIsDeletedToo`). Old ones only name the group, as above.

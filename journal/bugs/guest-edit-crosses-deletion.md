@@ -8,3 +8,4 @@
 - **What the fix broke.** Its tester, a model, showed a newcomer reading a name that had been added just before the deletion. So if a reader has come since, the deleted text is merged only if it adds no words. [A later fix](name-returns-after-deletion.md) deals with what it took out.
 - **Tests.** `TestAnEditThatWinsOverADeletionShowsANewcomerNothingThatWasAddedBeforeIt`, `TestAGuestsEditWinsOverADeletionAndKeepsTheCutBeforeIt`.
 - **Cost.** If an earlier release left such an edit, its document comes back after the upgrade.
+- **Replaced.** The edit now waits for review, and the document stays deleted: see [removed words](../removed-words.md).

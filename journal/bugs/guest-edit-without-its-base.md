@@ -6,3 +6,4 @@
 - **Fix.** With no twin to build on, the edit becomes a conflict copy, and stays in the guest's history. It keeps its own date. One that crossed a move is left behind like a colleague's, and follows or waits for review.
 - **Test.** `TestAGuestsEditOfAnErasedVersionBringsNothingBack`, `TestAGuestsEarlierEditLosesToTheTeamsLaterOne`, `TestAGuestsEditFollowsAMoveThatNoAdminSaw`.
 - **Cost.** A conflict copy where another admin's device could have merged. An edit with no base that also crossed a move to new readers stays in the share's group.
+- **Closed.** Such an edit now goes into the original's history, marked so that it is never current. After a move or a deletion it waits for review there (`TestAGuestsEditOfAnErasedVersionWaitsForReviewIfTheStoryHasGone`).

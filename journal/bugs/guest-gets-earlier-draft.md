@@ -8,4 +8,4 @@
 - **Third fix.** A third model tester found two more ways. A restored draft was merged with a guest's edit, and the next edit released it: any merge with one harmless side was trusted to have the cut. It has that only if the two sides' base is itself an earlier draft, and the other side restored nothing since. And once the shared version was erased, any version after a gap was taken to follow it. Now only one that names it as a parent is.
 - **Test.** `TestAnErasureAmongTheEditsOfAHeldDraftDoesNotReleaseIt`, `TestAMergeDoesNotReleaseADraftThatWasRestoredApart`, `TestAnOldDraftThatIsEditedAfterTheShareIsHeld`, `TestADraftFromBeforeTheShareReachesItsGuestOnlyWithConsent`, `TestWorkOnADraftFromBeforeTheShareIsNotPassedOn`, `TestAGuestsEditDoesNotReleaseADraftThatIsHeld`.
 - **Cost.** Such a version needs one more `share`. So do all later edits of it, unless it has been merged with the shared text without a conflict. So does a text that the guest has yet to get, if every version from the shared one up to it has been erased or thinned.
-- **Open.** If the restored version is erased, nothing shows that its child came from it, and the next edit is sent (`TestKnownIssueErasingARestoredDraftReleasesItsEdits`). Holding every version after a gap would stop a share at each erased slip that no admin had yet passed on. A note of the held version helps only if an admin was online to write it. Neither was built.
+- **Fourth fix.** If the restored version was erased, nothing showed that its child came from it, and the next edit was sent. A version that the guest lacks is now held if an erased one lies before it, other than the shared one (`TestErasingARestoredDraftDoesNotReleaseItsEdits`). So an erased slip whose correction no admin had yet passed on needs one more `share`.

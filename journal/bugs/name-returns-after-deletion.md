@@ -16,3 +16,4 @@
 - **Not chosen.** Dropping only the replaced words leaves sentences that nobody wrote. Dropping the sentence with no copy changes a story in silence.
 - **Tests.** `TestAnEditThatCrossesADeletionBringsNoNameBack`, `TestConcurrentWorkIsAllKept`, `TestAnEditThatCrossesADeletionBringsNoErasedNameBack`, `TestWithoutDropsTheWholeSentencesThatKeepACutWord`.
 - **Cost.** A story can come back without a sentence that both changed, or empty if that was all. More conflict copies, and such a copy has the name, as in any conflict with a redaction. The edit is current for a second or more before the join.
+- **Replaced.** A deletion now wins, and these rules are gone: see [removed words](../removed-words.md).

@@ -17,4 +17,6 @@ Never joining those would let his later saves bring the name back, since an eras
 
 **Tried and undone.** Making that copy at once. A second tester erased each version that had the name, oldest first, as the manual says, and the copy from the first erasure outlasted both.
 
-**Test.** `TestARenameThatTheEraserHadSeenLeavesNoCopyOfTheirErasedBase`, seen to fail before. e2e/known/hidden_edit_surfaces_after_erasure.py shows what is left. The tester's script passes for a rename.
+**Test.** `TestARenameThatTheEraserHadSeenLeavesNoCopyOfTheirErasedBase`, seen to fail before. The tester's script passes for a rename.
+
+**Closed.** The copy is now made at once, since it goes with the version that it shows: see [removed words](../removed-words.md).

@@ -100,7 +100,7 @@ func TestAWordThatMergesMovedIsNotLost(t *testing.T) {
 	converge(having(heads...), ann.add("news"))
 }
 
-func TestEditsSurviveDeletionsAndFollowRenames(t *testing.T) {
+func TestEditsWaitForReviewAfterDeletionsAndFollowRenames(t *testing.T) {
 	n, ann, bob := pair(t, files{"deleted": "1", "renamed": "2", "both": "3"})
 	n.apart(map[*desk]func(*desk){
 		ann: func(d *desk) {
