@@ -77,6 +77,7 @@ async function openChoices(draft, kept, other) {
  */
 async function decide(draft, { kept, other, copy }, reword) {
   const list = h('');
+  let choosing = Promise.resolve();
   /** @param {Choice[]} choices @param {string} [news] */
   const draw = (choices, news) => fill(list, news && h('p', { role: 'status' }, news), choices.map(offer),
     choices.length === 0 && h('p', 'There is nothing left to choose.'));
@@ -84,12 +85,13 @@ async function decide(draft, { kept, other, copy }, reword) {
   function offer(choice) {
     const [here, there] = [words(choice.here), words(choice.there)];
     // A colleague may have chosen meanwhile, so the choice is looked up again.
-    const choose = (/** @type {(passage: Passage) => string} */ wording) => async () => {
+    const apply = async (/** @type {(passage: Passage) => string} */ wording) => {
       const like = (await openChoices(draft, kept, other)).filter((now) => words(now.here) === here && words(now.there) === there);
       const passage = (like.length === 1 ? like[0] : like.find((now) => now.passage.lead === choice.passage.lead))?.passage;
       const done = passage && reword?.(passage, wording(passage));
       draw(await openChoices(draft, kept, other), done ? 'It is in the document now.' : 'That passage has changed meanwhile.');
     };
+    const choose = (/** @type {(passage: Passage) => string} */ wording) => () => (choosing = apply(wording));
     const show = (/** @type {Span[]} */ side) => (words(side).trim() ? h('p', { dir: 'auto' }, spans(side)) : h('p.muted', 'Nothing'));
     const { suggestion } = choice;
     return h('.wordings', h('small', 'In the document'), show(choice.here), h('small', 'In the copy'), show(choice.there),
@@ -107,6 +109,6 @@ async function decide(draft, { kept, other, copy }, reword) {
       form.querySelector('a')?.addEventListener('click', close);
       listen(closed, (/** @type {object} */ event) => aboutErasure(event) && openChoices(draft, kept, other).catch(close));
     },
-    submit: () => settled(draft.doc).then(() => call('delete', ref(copy))),
+    submit: () => choosing.then(() => settled(draft.doc)).then(() => call('delete', ref(copy))),
   });
 }
