@@ -60,6 +60,11 @@ func (s *scope) openNote(it *item.Item) (note seal.Note, _ error) {
 		note, err = key.OpenNote(it.Author, it.Sealed)
 		return err
 	})
+	if errors.Is(err, ErrNoKey) {
+		if _, unread := s.item(item.Epoch, it.Epoch); isAwaited(unread) {
+			return note, errors.Join(errInventoryUnread, unread)
+		}
+	}
 	return note, err
 }
 

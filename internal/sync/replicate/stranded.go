@@ -140,6 +140,7 @@ func (s *space) placeStrandedOn(arrived item.ID) {
 // place does for a stranded item what keep does for one that has just come.
 func (s *space) place(st stored) {
 	e := s.insert(st)
+	s.n.audit(e.audited())
 	if it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize); err != nil {
 		s.damage.found(e)
 	} else if e.scope.everReadable {

@@ -54,7 +54,7 @@ var bugs = []bug{
 		{gate, "case !v.Successor && !Holds(v.Graph, to, scope):", "case v.Graph == nil || !v.Graph.EverHeld(to, scope):"},
 	}},
 	{"restart-forgets-cuts", check.NothingAfterRevocation, []edit{
-		{replicate + "replay.go", "list, refOf[r] = append(list, r), ref", "if r.IsCut() {\nbreak\n}\nlist, refOf[r] = append(list, r), ref"},
+		{replicate + "recordcopies.go", "list = append(list, e.record)", "if e.record.IsCut() {\nbreak\n}\nlist = append(list, e.record)"},
 	}},
 	{"cited-heads-ignored", check.NoNewEnemy, []edit{
 		{replicate + "intake.go", "if len(s.absent(slices.Clone(it.Heads))) > 0 {", "if false {"},
