@@ -21,6 +21,8 @@ type conn struct {
 	net.Conn
 	port   *Port
 	remote int // -1 unless this end dialled a known peer
+	// stamped is set, before anything is sent, if the other end adds the delay.
+	stamped bool
 
 	// heldData and heldErr arrived during a partition. Only Read touches them.
 	heldData []byte
@@ -136,20 +138,21 @@ func (c *conn) Write(p []byte) (int, error) {
 	case c.failed != nil:
 		return 0, c.failed
 	case len(p) > 0:
-		c.send(bytes.Clone(p), time.Now())
+		c.send(bytes.Clone(p), time.Now().Add(c.port.fabric.delay))
 	}
 	return len(p), nil
 }
 
 func (c *conn) transmit(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
-	c.port.line.sent.Add(int64(n))
+	if !c.stamped { // Those are counted without their stamps.
+		c.port.line.sent.Add(int64(n))
+	}
 	return n, err
 }
 
-// send puts data in flight from the time at which it leaves the peer.
-func (c *conn) send(data []byte, leaves time.Time) {
-	due := leaves.Add(c.port.fabric.delay)
+// send has data written to the socket when it is due.
+func (c *conn) send(data []byte, due time.Time) {
 	c.queue = append(c.queue, segment{due, data})
 	c.inFlight += len(data)
 	if c.pumping {
@@ -170,7 +173,6 @@ func (c *conn) send(data []byte, leaves time.Time) {
 func (c *conn) pump() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fabric := c.port.fabric
 	for first := true; len(c.queue) > 0; first = false {
 		next := c.queue[0]
 		late := time.Since(next.due)
@@ -178,9 +180,8 @@ func (c *conn) pump() {
 			c.timer.Reset(-late)
 			return
 		}
-		if first && fabric.delay > 0 {
-			fabric.delayed.Add(int64(fabric.delay + late))
-			fabric.delays.Add(1)
+		if first && !c.stamped {
+			c.port.fabric.noteHeld(late)
 		}
 		c.mu.Unlock()
 		err := c.deliver(next.data)
@@ -226,7 +227,7 @@ func (c *conn) Close() error {
 		return c.Conn.Close()
 	}
 	err := c.linger()
-	c.send(nil, time.Now())
+	c.send(nil, time.Now().Add(c.port.fabric.delay))
 	return err
 }
 

@@ -20,6 +20,15 @@ const (
 	pieceTime      = time.Millisecond
 	maxPiece       = 44 * packetSize
 	contendedPiece = 2 * packetSize
+	// feedSlack is how long a connection leaves room in a full queue unused, so that it wakes for several pieces.
+	feedSlack = 5 * time.Millisecond
+	// gatherTime is the longest that a reader is left asleep with part of a TLS record.
+	gatherTime = 25 * time.Millisecond
+	// behindAfter is how long a piece may wait for a downlink before its socket is no longer read.
+	// What waits by then must keep the link busy while the next stamps run out.
+	behindAfter = 3 * queueTime
+	// A socket is read smallRead bytes at a time, and largeRead while it has more.
+	smallRead, largeRead = 4 << 10, 128 << 10
 	// stuckAfter is how overdue a connection's data must be before it stops using its
 	// link, as TCP does when the other end takes or acknowledges nothing.
 	stuckAfter = 20 * time.Millisecond

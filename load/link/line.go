@@ -23,7 +23,8 @@ type Links struct {
 type line struct {
 	// shaped is set if the peer has a link.
 	shaped         bool
-	up, down       queue
+	up             queue
+	down           downlink
 	sent, received atomic.Int64
 }
 
@@ -51,7 +52,20 @@ func (q *queue) piece(now time.Time, n int) int {
 	if q.empty.Sub(now) > queueTime {
 		return min(n, contendedPiece)
 	}
-	return min(n, max(int(q.rate*pieceTime.Seconds()), packetSize), maxPiece)
+	return min(n, q.pieceSize())
+}
+
+// pieceSize is the size of a piece while the queue has room.
+func (q *queue) pieceSize() int {
+	return min(max(int(q.rate*pieceTime.Seconds()), packetSize), maxPiece)
+}
+
+// takes returns how long n bytes occupy the link.
+func (q *queue) takes(n int) time.Duration {
+	if q.rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(n) / q.rate * float64(time.Second))
 }
 
 // add returns when there is room for n more bytes, and when they have crossed the link.
@@ -61,7 +75,7 @@ func (q *queue) add(now time.Time, n int) (enters, leaves time.Time) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.empty = later(q.empty, now).Add(time.Duration(float64(n) / q.rate * float64(time.Second)))
+	q.empty = later(q.empty, now).Add(q.takes(n))
 	return later(now, q.empty.Add(-queueTime)), q.empty
 }
 

@@ -1,7 +1,7 @@
 // Package link carries the traffic between the peers of a load test over real
 // TCP, and adds delay, partitions and the limits of each peer's link to it.
 //
-// Each end delays what it sends by half the round trip. A partition is enforced
+// What either end sends is delayed by half the round trip. A partition is enforced
 // by the end that dialled, in both directions, because only it knows who is at
 // the other end. A peer's link is enforced by its own end, so it does not matter
 // which process or machine has the other.
@@ -87,7 +87,7 @@ func (f *Fabric) line(peer int) *line {
 	l, ok := f.lines.Load(peer)
 	if !ok {
 		rates, shaped := f.links.Of(peer)
-		l, _ = f.lines.LoadOrStore(peer, &line{shaped: shaped, up: queue{rate: rates.Up}, down: queue{rate: rates.Down}})
+		l, _ = f.lines.LoadOrStore(peer, &line{shaped: shaped, up: queue{rate: rates.Up}, down: downlink{queue: queue{rate: rates.Down}}})
 	}
 	return l.(*line)
 }
@@ -96,6 +96,14 @@ func (f *Fabric) line(peer int) *line {
 // were. Those that a partition or a full socket held longer are left out.
 func (f *Fabric) Held() (time.Duration, int64) {
 	return time.Duration(f.delayed.Load()), f.delays.Load()
+}
+
+// noteHeld counts a write that was held back for the delay, and so much longer.
+func (f *Fabric) noteHeld(late time.Duration) {
+	if f.delay > 0 {
+		f.delayed.Add(int64(f.delay + late))
+		f.delays.Add(1)
+	}
 }
 
 // blocked returns nil if a and b can talk, and else a channel that closes when that may have changed.

@@ -1,23 +1,23 @@
 package link
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net"
-	"os"
+	"sync"
 	"time"
 )
 
 // shapedConn is a connection of a peer that has a link.
 //
 // What is written waits in unsent, as in a socket's buffer, until the uplink's
-// queue has room, and then becomes a segment of the conn that is due when it has
-// crossed. What the socket receives goes through the downlink's queue at once,
-// whether or not the peer is reading. The conn's lock guards all fields.
+// queue has room. If the other end has a link too, it is then stamped and sent at
+// once. Otherwise it becomes a segment of the conn that is due when it has crossed.
+// What the socket receives goes through the downlink. The conn's lock guards all fields.
 type shapedConn struct {
 	*conn
+	inbound
 	maxUnsent int
 	unsent    []byte
 	// resume is when the last piece enters the queue, so that the next may follow.
@@ -26,12 +26,9 @@ type shapedConn struct {
 	ended  bool
 	// pace stands for the other end's downlink. No TCP sender gets further ahead of
 	// that than its queue, but the buffers of a loopback socket would let it.
+	// It is nil until the other end is known.
 	pace      *queue
 	roundTrip time.Duration
-
-	arriving []segment
-	unread   int
-	readErr  error
 }
 
 // greeting is what the end that dials tells a shaped end ahead of the peer's own
@@ -45,17 +42,18 @@ type greeting struct {
 const greetingMark = 0xff
 
 func newShapedConn(c *conn) *shapedConn {
-	s := &shapedConn{conn: c, maxUnsent: unsentLimit(c.Conn), pace: &queue{}, roundTrip: 2 * c.port.fabric.delay}
+	s := &shapedConn{conn: c, maxUnsent: unsentLimit(c.Conn), inbound: inbound{alarm: time.NewTimer(0)}}
 	c.drained = s.feed
 	return s
 }
 
 // meet notes who is at the other end, and how far away.
 func (s *shapedConn) meet(peer int, roundTrip time.Duration) {
-	rates, _ := s.port.fabric.links.Of(peer)
+	rates, shaped := s.port.fabric.links.Of(peer)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pace, s.roundTrip = &queue{rate: rates.Down}, roundTrip
+	s.pace, s.roundTrip, s.stamped = &queue{rate: rates.Down}, roundTrip, shaped
+	s.feed()
 }
 
 func (s *shapedConn) Write(p []byte) (written int, err error) {
@@ -71,33 +69,75 @@ func (s *shapedConn) Write(p []byte) (written int, err error) {
 			err = s.wait(nil, s.writeDeadline)
 		default:
 			n := min(room, len(p)-written)
-			s.unsent = append(s.unsent, p[written:written+n]...)
+			s.offer(p[written : written+n])
 			written += n
-			s.feed()
 		}
 	}
 	return written, err
 }
 
+// offer adds to what is unsent. It copies only what has to wait.
+func (s *shapedConn) offer(data []byte) {
+	if len(s.unsent) > 0 {
+		s.unsent = append(s.unsent, data...)
+		s.feed()
+		return
+	}
+	s.unsent = data
+	s.feed()
+	s.unsent = bytes.Clone(s.unsent)
+}
+
 // feed moves unsent bytes into the uplink's queue for as long as it has room.
 func (s *shapedConn) feed() {
 	defer s.notify()
-	for now := time.Now(); len(s.unsent) > 0 && s.failed == nil; {
-		if s.inFlight >= window+s.port.line.up.holds() || len(s.queue) > 0 && now.Sub(s.queue[0].due) > stuckAfter {
-			return // the conn calls again when it has delivered something
-		}
-		if now.Before(s.resume) {
-			s.feedAt(s.resume)
-			return
-		}
+	if s.pace == nil {
+		return // meet calls again
+	}
+	batch, now, delay := batches.Get().(*[]byte), time.Now(), s.port.fabric.delay
+	defer batches.Put(batch)
+	for *batch = (*batch)[:0]; len(s.unsent) > 0 && s.failed == nil && s.mayFeed(now); {
 		n, leaves := s.cross(now)
-		s.send(s.unsent[:n:n], leaves)
+		if s.stamped {
+			*batch = appendStamped(*batch, s.unsent[:n], leaves.Sub(now)+delay)
+			s.port.line.sent.Add(int64(n))
+		} else {
+			s.send(bytes.Clone(s.unsent[:n]), leaves.Add(delay))
+		}
 		s.unsent = s.unsent[n:]
+	}
+	s.sendNow(*batch, now)
+	if len(s.unsent) > 0 && s.failed == nil {
+		return
 	}
 	s.unsent = nil
 	if s.closed && !s.ended {
 		s.ended = true
-		s.send(nil, time.Now())
+		s.send(nil, now.Add(delay))
+	}
+}
+
+var batches = sync.Pool{New: func() any { return new([]byte) }}
+
+// mayFeed reports whether another piece may enter the uplink's queue. If not, feed will be called again.
+func (s *shapedConn) mayFeed(now time.Time) bool {
+	if s.inFlight >= window+s.port.line.up.holds() || len(s.queue) > 0 && now.Sub(s.queue[0].due) > stuckAfter {
+		return false // until the conn has delivered something
+	}
+	if now.Before(s.resume) {
+		s.feedAt(s.resume.Add(feedSlack))
+		return false
+	}
+	return true
+}
+
+// sendNow writes to the socket without waiting, and leaves to the conn what has to wait.
+func (s *shapedConn) sendNow(data []byte, now time.Time) {
+	if len(data) > 0 && !s.pumping && s.blocked() == nil {
+		data = data[writeNow(s.Conn, data):]
+	}
+	if len(data) > 0 {
+		s.send(bytes.Clone(data), now)
 	}
 }
 
@@ -131,33 +171,10 @@ func (s *shapedConn) cross(now time.Time) (n int, leaves time.Time) {
 	return n, leaves
 }
 
-// fill reads the socket until it ends.
-func (s *shapedConn) fill(accepted bool) {
-	var data []byte
-	var err error
-	if accepted {
-		data, err = s.readGreeting()
-	}
-	for size := packetSize; s.arrive(data) && err == nil; {
-		// An idle connection keeps only a small buffer.
-		var n int
-		buffer := make([]byte, size)
-		if n, err = s.Conn.Read(buffer); n == size {
-			size = min(4*size, maxPiece)
-		} else {
-			size = packetSize
-		}
-		data = buffer[:n]
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.readErr = cmp.Or(err, net.ErrClosed)
-	s.notify()
-}
-
 // readGreeting returns the first byte if it is the peer's own, as from a dialler outside the fabric.
 func (s *shapedConn) readGreeting() ([]byte, error) {
-	var g greeting
+	g := greeting{Peer: -1, RoundTrip: 2 * s.port.fabric.delay}
+	defer func() { s.meet(int(g.Peer), g.RoundTrip) }()
 	raw := make([]byte, binary.Size(g))
 	if n, err := io.ReadFull(s.Conn, raw[:1]); err != nil || raw[0] != greetingMark {
 		return raw[:n], err
@@ -166,79 +183,7 @@ func (s *shapedConn) readGreeting() ([]byte, error) {
 		return nil, err
 	}
 	_, err := binary.Decode(raw, binary.BigEndian, &g)
-	s.meet(int(g.Peer), g.RoundTrip)
 	return nil, err
-}
-
-// arrive passes data through any partition and the downlink's queue. It reports whether the connection is still open.
-func (s *shapedConn) arrive(data []byte) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	down := &s.port.line.down
-	for enters := time.Now(); !s.closed; {
-		// The waits end early at any change, and their errors show in the next round.
-		now := time.Now()
-		if over := s.blocked(); over != nil || s.unread >= window+down.holds() {
-			_ = s.wait(over, time.Time{})
-			continue
-		}
-		if now.Before(enters) {
-			_ = s.wait(nil, enters)
-			continue
-		}
-		if len(data) == 0 {
-			return true
-		}
-		n, leaves := len(data), now
-		if s.port.fabric.shaping.Load() {
-			n = down.piece(now, n)
-			enters, leaves = down.add(now, n)
-		}
-		s.arriving, s.unread, data = append(s.arriving, segment{leaves, data[:n]}), s.unread+n, data[n:]
-		if len(s.arriving) == 1 {
-			s.notify()
-		}
-	}
-	return false
-}
-
-func (s *shapedConn) Read(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for {
-		now, until := time.Now(), s.readDeadline
-		switch {
-		case s.closed:
-			return 0, net.ErrClosed
-		case !until.IsZero() && !now.Before(until):
-			return 0, os.ErrDeadlineExceeded
-		case len(s.arriving) == 0 && s.readErr != nil:
-			return 0, s.readErr
-		case len(s.arriving) == 0:
-		case !now.Before(s.arriving[0].due):
-			return s.take(p, now), nil
-		case until.IsZero() || s.arriving[0].due.Before(until):
-			until = s.arriving[0].due
-		}
-		_ = s.wait(nil, until) // the next round tells why it ended
-	}
-}
-
-// take copies out what has crossed the downlink.
-func (s *shapedConn) take(p []byte, now time.Time) (n int) {
-	if s.unread >= window {
-		s.notify()
-	}
-	for n < len(p) && len(s.arriving) > 0 && !now.Before(s.arriving[0].due) {
-		first := &s.arriving[0]
-		copied := copy(p[n:], first.data)
-		if n, first.data = n+copied, first.data[copied:]; len(first.data) == 0 {
-			*first, s.arriving = segment{}, s.arriving[1:]
-		}
-	}
-	s.unread -= n
-	s.port.count(n)
-	return n
 }
 
 // Close returns at once. The other end learns of it after what was written.
@@ -249,18 +194,9 @@ func (s *shapedConn) Close() error {
 		return net.ErrClosed
 	}
 	s.closed = true
+	s.port.line.down.drop(&s.flow)
+	s.alarm.Reset(0)
 	err := s.linger()
 	s.feed()
 	return err
-}
-
-func (s *shapedConn) SetDeadline(t time.Time) error {
-	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
-}
-
-// SetReadDeadline leaves the socket alone, since only fill reads it.
-func (s *shapedConn) SetReadDeadline(t time.Time) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.setDeadline(&s.readDeadline, t)
 }

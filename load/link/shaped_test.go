@@ -14,7 +14,12 @@ import (
 
 // linked gives the peers 0 and 1 these links. A zero value is no link.
 func linked(loss float64, rates ...Rates) Links {
-	return Links{Loss: loss, Of: func(peer int) (Rates, bool) { return rates[peer], rates[peer] != Rates{} }}
+	return Links{Loss: loss, Of: func(peer int) (Rates, bool) {
+		if peer < 0 {
+			return Rates{}, false
+		}
+		return rates[peer], rates[peer] != Rates{}
+	}}
 }
 
 var fast = Rates{Up: 1e9, Down: 1e9}

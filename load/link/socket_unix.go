@@ -21,3 +21,14 @@ func unsentLimit(c net.Conn) int {
 	}
 	return limit
 }
+
+// writeNow writes as much as a socket takes without waiting. A later write finds any error.
+func writeNow(c net.Conn, data []byte) (n int) {
+	if socket, err := c.(syscall.Conn).SyscallConn(); err == nil {
+		_ = socket.Write(func(fd uintptr) bool {
+			n, _ = unix.Write(int(fd), data)
+			return true
+		})
+	}
+	return max(n, 0)
+}
