@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -116,6 +117,20 @@ func TestSmoke(t *testing.T) {
 	if text, err := os.ReadFile(page); err != nil || !bytes.Contains(text, []byte("partition at 9 s")) {
 		t.Errorf("the page does not mark the partition: %v", err)
 	}
+}
+
+func TestTheControlDeliversEveryWriteAndClaimsNoCheck(t *testing.T) {
+	slow.Test(t)
+	dir := t.TempDir()
+	out, err := command(t, "run", smoke, "--control", "--duration", "5s", "--rtt", "20ms", "--json", "--dir", dir).Output()
+	var r result
+	if err = errors.Join(err, json.Unmarshal(out, &r)); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	if r.Saved.Count == 0 || r.Delivered.Count == 0 || r.Saved.Late+r.Delivered.Late > 0 || r.Delivered.P50 < 20 || len(r.Checks) > 0 {
+		t.Errorf("saved %+v and delivered %+v, with the checks %v", r.Saved, r.Delivered, r.Checks)
+	}
+	expectEmpty(t, dir)
 }
 
 func TestAnInterruptedRunCleansUp(t *testing.T) {

@@ -16,9 +16,10 @@ import (
 )
 
 type runCommand struct {
-	File string        `arg:"" help:"The workload."`
-	Seed *int64        `help:"Replace the workload's seed." placeholder:"N"`
-	RTT  time.Duration `name:"rtt" help:"Add this round trip between peers." placeholder:"40ms"`
+	File    string        `arg:"" help:"The workload."`
+	Seed    *int64        `help:"Replace the workload's seed." placeholder:"N"`
+	RTT     time.Duration `name:"rtt" help:"Add this round trip between peers." placeholder:"40ms"`
+	Control bool          `help:"Play the writes over a bare tree of relays, with no faults, to show what the tool and the machines allow."`
 	output
 
 	Duration   time.Duration `group:"Changing the workload" help:"Replace its duration, and drop the events after it." placeholder:"30s"`
@@ -70,7 +71,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 func (c *runCommand) options() (o machine.Options, err error) {
 	o = machine.Options{
-		RoundTrip: c.RTT, RateFactor: c.RateFactor, Index: c.Index, Port: c.Port,
+		RoundTrip: c.RTT, RateFactor: c.RateFactor, Control: c.Control, Index: c.Index, Port: c.Port,
 		HostsApart: c.HostsApart, OutsideLinks: c.OutsideLinks, OutsideFaults: c.OutsideFaults,
 		Dir: c.Dir, DataDir: c.Data, Keep: c.Keep, ProfileDir: c.Profile, Verbose: c.Verbose, Progress: os.Stderr,
 	}

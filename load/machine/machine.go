@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options) (report.Summary, error) {
 	m.peers = m.layout.Share(m.Index, len(m.plan.Peers))
 	m.summary = report.Summary{
 		Format: report.Format, Workload: m.Workload, Plan: m.plan.Fingerprint(), RoundTrip: m.RoundTrip, RateFactor: m.RateFactor,
-		Machine: m.Index, Machines: len(m.Hosts), Cores: runtime.GOMAXPROCS(0),
+		Control: m.Control, Machine: m.Index, Machines: len(m.Hosts), Cores: runtime.GOMAXPROCS(0),
 		Roles: map[workload.Role]*report.Usage{workload.Community: {}, workload.Device: {}}, Problems: map[string]int{},
 	}
 	m.makePacks()
@@ -144,6 +144,9 @@ func (m *machine) supervise(ctx context.Context, resumed *state) error {
 	group, during := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.showProgress(during) })
 	group.Go(func() error { return m.probeDisk(during) })
+	if m.Control {
+		return errors.Join(group.Wait(), m.sleepUntil(ctx, m.plan.End+plan.Settle))
+	}
 	group.Go(func() error { return m.followPartitions(during) })
 	group.Go(func() error { return m.followSpares(during) })
 	for _, p := range m.packs {

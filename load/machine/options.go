@@ -23,6 +23,8 @@ type Options struct {
 	RoundTrip time.Duration
 	// RateFactor is what the workload's rates have been multiplied by. It picks the targets.
 	RateFactor float64
+	// Control has a bare tree of relays play the writes, with no faults and no checks.
+	Control bool
 
 	// Hosts are the addresses of all machines, and Index is this one's. Without
 	// any, the run keeps to this machine's loopback interface.
@@ -84,6 +86,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--index is %d; with %d machines it must be from 0 to %d", o.Index, machines, machines-1)
 	case o.RoundTrip < 0:
 		return errors.New("--rtt must not be negative")
+	case o.Control && o.OutsideFaults:
+		return errors.New("--control survives no fault; leave out --outside-faults")
 	case o.apart() >= machines:
 		return fmt.Errorf("--hosts-apart needs a machine for each of the %d community peers, and at least one more for the devices", o.apart())
 	case o.Start.IsZero() && (len(o.Hosts) > 1 || o.OutsideFaults):

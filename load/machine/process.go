@@ -86,7 +86,7 @@ func (m *machine) spawn(p *pack) (_ *process, err error) {
 	}()
 	config := worker.Config{
 		Dirs: m.dirs, Workload: m.Workload, Hosts: m.Hosts, Port: m.Port, RoundTrip: m.RoundTrip, Peers: p.peers, Verbose: m.Verbose,
-		Apart: m.apart(), OutsideLinks: m.OutsideLinks, Preloaded: m.loadsInBulk(),
+		Apart: m.apart(), OutsideLinks: m.OutsideLinks, Control: m.Control, Preloaded: m.loadsInBulk(),
 		Crashes: m.OutsideFaults || p.role == workload.Community || len(m.plan.Peers[p.peers[0]].Faults) > 0,
 	}
 	for _, c := range m.plan.Cascades {

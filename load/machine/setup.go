@@ -20,7 +20,7 @@ import (
 
 // loadsInBulk reports whether the stores are filled before the peers start. On one
 // machine peers import their records, owners write the documents, and the product spreads them.
-func (m *machine) loadsInBulk() bool { return len(m.Hosts) > 1 }
+func (m *machine) loadsInBulk() bool { return len(m.Hosts) > 1 && !m.Control }
 
 // setUp starts every peer and makes it current.
 func (m *machine) setUp(ctx context.Context) error {
@@ -60,6 +60,9 @@ func (m *machine) setUp(ctx context.Context) error {
 			return fmt.Errorf("start the peers in time (allow more before --start): %w", err)
 		}
 	}
+	if m.Control {
+		return m.rest(ctx)
+	}
 
 	clients := map[plan.PeerID]*client.Client{}
 	for _, id := range m.peers {
@@ -94,9 +97,6 @@ func (m *machine) setUp(ctx context.Context) error {
 		go func() { flushDisks(); flushed() }()
 		<-flushing.Done()
 	}
-	m.mu.Lock()
-	m.summary.SetUp = time.Since(m.began)
-	m.mu.Unlock()
 	return m.rest(ctx)
 }
 
@@ -113,6 +113,9 @@ func (m *machine) devicesDue(deadline time.Time) time.Time {
 // rest stops the devices that start offline, and starts the clock. With a start
 // time they stay until just before it, because other machines may still be writing.
 func (m *machine) rest(ctx context.Context) error {
+	m.mu.Lock()
+	m.summary.SetUp = time.Since(m.began)
+	m.mu.Unlock()
 	m.say("set-up is done")
 	if !m.Start.IsZero() {
 		start := m.clock.local(m.Start)

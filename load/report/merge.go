@@ -20,6 +20,8 @@ import (
 type Report struct {
 	Workload workload.Workload `json:"workload"`
 	Machines int               `json:"machines"`
+	// Control is set if a bare tree of relays played the writes. It passes if none was lost.
+	Control bool `json:"control,omitempty"`
 	// Passed is set if every check passed. Targets do not count.
 	Passed   bool                      `json:"passed"`
 	Checks   map[string]string         `json:"checks"`
@@ -137,7 +139,7 @@ func Merge(summaries []Summary) (*Report, error) {
 	var checks []check.Summary
 	var outages []plan.Span
 	for _, s := range summaries {
-		if s.Plan != fingerprint || s.Machines != first.Machines || s.RoundTrip != first.RoundTrip {
+		if s.Plan != fingerprint || s.Machines != first.Machines || s.RoundTrip != first.RoundTrip || s.Control != first.Control {
 			return nil, fmt.Errorf("machine %d ran another plan; use one program, workload and set of flags for all machines and for the merge", s.Machine)
 		}
 		checks, outages = append(checks, s.Check), append(outages, s.Outages...)
@@ -164,7 +166,20 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addPhases(r)
 	r.OtherSpaces = m.otherSpaces()
 	r.CatchUps, r.Timeline, r.Links = m.catchUps(), m.timeline(), m.linkUse()
+	if first.Control {
+		return r.ofControl(len(summaries) == first.Machines), nil
+	}
 	return r, nil
+}
+
+// ofControl returns the part of a report that a control run measures.
+func (r *Report) ofControl(complete bool) *Report {
+	return &Report{
+		Workload: r.Workload, Machines: r.Machines, Control: true, Passed: complete && r.Saved.Late+r.Delivered.Late+len(r.Problems) == 0,
+		Saved: r.Saved, Delivered: r.Delivered, Phases: r.Phases, BeforeEvents: r.BeforeEvents, OtherSpaces: r.OtherSpaces, LargestSpaces: r.LargestSpaces,
+		Rates: r.Rates, Roles: r.Roles, Links: r.Links, Busiest: r.Busiest, Network: r.Network, Fsync: r.Fsync, Lag: r.Lag, SetUp: r.SetUp,
+		Problems: r.Problems, Notes: r.Notes, Timeline: r.Timeline, windows: r.windows,
+	}
 }
 
 func (m *merger) mergeSeries() error {

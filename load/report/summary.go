@@ -31,6 +31,8 @@ type Summary struct {
 	// Plan is the fingerprint of the plan that the machine derived.
 	Plan      string        `json:"plan"`
 	RoundTrip time.Duration `json:"rtt_ns"`
+	// Control is set if a bare tree of relays played the writes.
+	Control bool `json:"control,omitempty"`
 	// RateFactor is by how much the workload's rates were multiplied.
 	RateFactor float64       `json:"rate_factor,omitempty"`
 	Machine    int           `json:"machine"`

@@ -55,7 +55,12 @@ func (r *Report) Title() string {
 
 // Verdict sums the checks up.
 func (r *Report) Verdict() string {
-	if r.Passed {
+	switch {
+	case r.Control && r.Passed:
+		return "CONTROL: a bare tree of relays delivered every write. These are not Harborline's figures"
+	case r.Control:
+		return failed + ": the control, a bare tree of relays, did not deliver every write"
+	case r.Passed:
 		return "PASS: every check holds"
 	}
 	return failed + ": not every check holds"
@@ -116,9 +121,13 @@ func (r *Report) tables() []table {
 		}
 		checks = append(checks, []string{string(id), verdict, fmt.Sprint(e.Examined), violations})
 	}
+	traffic := trafficTable(r.Roles)
+	if r.Control {
+		traffic, checks = nil, nil
+	}
 
 	var tables []table
-	for _, t := range []table{saved, delivered, splitTable(r.Splits), catchUp, other, rates, linkTable(r.Links), trafficTable(r.Roles), roles, checks} {
+	for _, t := range []table{saved, delivered, splitTable(r.Splits), catchUp, other, rates, linkTable(r.Links), traffic, roles, checks} {
 		if len(t) > 1 {
 			tables = append(tables, t)
 		}

@@ -41,6 +41,8 @@ type Config struct {
 	RoundTrip time.Duration
 	// OutsideLinks is set if something else limits the community peers' links.
 	OutsideLinks bool
+	// Control has a bare tree of relays play the writes, in place of the product.
+	Control bool
 	// Peers is one community peer, or some devices.
 	Peers []plan.PeerID
 	// Editors are the people whom the plan's cascades revoke.

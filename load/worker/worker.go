@@ -134,9 +134,6 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 	if w.began, w.down = w.now(), c.Down; c.Partition != nil {
 		w.fabric.Partition(c.Partition.Sides)
 	}
-	for _, id := range w.Peers {
-		w.members[id] = w.newMember(id)
-	}
 	if w.Profile != "" {
 		group.Go(func() error { return w.profile(ctx) })
 	}
@@ -161,13 +158,12 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 		}
 	})
 
-	if err := w.eachMember(func(m *member) error { return m.boot(ctx) }); err != nil {
-		return err
+	var peers cast = w
+	if w.Control {
+		peers = w.newStandIns()
 	}
-	if w.plan != nil && w.began == plan.SetUp {
-		if err := w.rehearse(); err != nil {
-			return err
-		}
+	if err := peers.prepare(ctx); err != nil {
+		return err
 	}
 	w.ready.Store(true)
 	for {
@@ -175,13 +171,14 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 			w.fabric.Shape(false)
 		}
 		if c.Rest {
-			if err := w.eachMember((*member).rest); err != nil {
+			if err := peers.restOffline(); err != nil {
 				return err
 			}
 			w.rested.Store(true)
 		}
 		if !c.Start.IsZero() {
-			w.play(ctx, group)
+			group.Go(func() error { w.meter(ctx); return nil })
+			peers.play(ctx, group)
 		}
 		select {
 		case c = <-commands:
@@ -193,6 +190,26 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 		}
 	}
 }
+
+// cast is who plays the worker's part: real peers, or the control's stand-ins.
+type cast interface {
+	prepare(context.Context) error
+	// restOffline stops the devices that start offline.
+	restOffline() error
+	play(context.Context, *errgroup.Group)
+}
+
+func (w *worker) prepare(ctx context.Context) error {
+	for _, id := range w.Peers {
+		w.members[id] = w.newMember(id)
+	}
+	if err := w.eachMember(func(m *member) error { return m.boot(ctx) }); err != nil || w.plan == nil || w.began != plan.SetUp {
+		return err
+	}
+	return w.rehearse()
+}
+
+func (w *worker) restOffline() error { return w.eachMember((*member).rest) }
 
 func (w *worker) eachMember(do func(*member) error) error {
 	var group errgroup.Group
@@ -208,7 +225,6 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 	for _, m := range w.members {
 		group.Go(func() error { m.followSessions(ctx); return nil })
 	}
-	group.Go(func() error { w.meter(ctx); return nil })
 	group.Go(func() error { w.ask(ctx); return nil })
 	if w.plan != nil {
 		group.Go(func() error { w.drive(ctx); return nil })
