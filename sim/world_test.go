@@ -2,6 +2,7 @@ package sim
 
 import (
 	"container/heap"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"hash"
@@ -17,7 +18,10 @@ import (
 	"harborline/internal/sync/replicate"
 )
 
-var trace = flag.Bool("frames", false, "print every frame and fault")
+var (
+	trace       = flag.Bool("frames", false, "print every frame and fault")
+	transcripts = flag.Bool("transcripts", false, "print a digest of each test's frames and their times, to show that a change leaves them alone")
+)
 
 // TestMain spends memory to save time: a simulation makes much garbage, and all its peers check the same signatures.
 func TestMain(m *testing.M) {
@@ -70,7 +74,12 @@ var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 func newWorld(t *testing.T, seed uint64) *world {
 	t.Helper()
 	cryptotest.SetGlobalRandom(t, seed)
-	return worldOf(t, seed)
+	w := worldOf(t, seed)
+	if *transcripts {
+		w.history = sha256.New()
+		t.Cleanup(func() { fmt.Printf("transcript of %s: %x\n", t.Name(), w.history.Sum(nil)) })
+	}
+	return w
 }
 
 // worldOf returns a world whose keys are random, so that it does not replay.
