@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The peer does not answer. Start it again.
+      - alert: HarborlineUnreachable
+        expr: harborline_unreachable > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Other community peers cannot dial this one. See harborline status, and check the firewall.
       - alert: HarborlineWithoutMajority
         expr: harborline_spaces_without_majority > 0
         for: 5m

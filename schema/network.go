@@ -21,6 +21,8 @@ type NetworkPeer struct {
 // PeerHealth is how a community peer stands. It names no person and no space.
 type PeerHealth struct {
 	Version string `json:"version"`
+	// Unreachable is set while other community peers try to dial it, and cannot.
+	Unreachable bool `json:"unreachable"`
 	// Spaces counts those that it hosts.
 	Spaces int `json:"spaces"`
 	// ShortOfCopies counts those with a host that is down, full or catching up.

@@ -1,13 +1,16 @@
 package peer_test
 
 import (
+	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/ui/cluster"
 	"harborline/tools/testnet"
 )
 
@@ -62,4 +65,48 @@ func TestALostCopyAndALostMajorityShowInTheMetricsTheLogAndTheNetworksHealth(t *
 	}
 	_, err := ana.NetworkHealth(ctx)
 	wantCode(t, err, client.CodeInvalid)
+}
+
+func TestACommunityPeerSaysThatNobodyCanDialItUntilItsPortIsForwarded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for three checks")
+	}
+	t.Parallel()
+	ctx, host, log := t.Context(), testnet.Community(t, 2)[1], new(logBuffer)
+	inside := host.Running.Self.Address()
+	host.Stop()
+	host.Config.Log, host.Config.ReviewEvery = slog.New(slog.NewTextHandler(log, nil)), 50*time.Millisecond
+	host.Config.Advertise = must(cluster.FreeAddress())(t)
+	host.Start()
+	says := func(unreachable bool, logged, metric string) {
+		t.Helper()
+		until(t, "the status, the health, the metrics and the log to say that peers "+logged, func() bool {
+			problems := strings.Join(must(host.Status(ctx))(t).Problems, "\n")
+			return log.has(logged) && hasMetric(host, metric) && strings.Contains(problems, "cannot dial this one at "+host.Config.Advertise) == unreachable &&
+				slices.ContainsFunc(must(host.NetworkHealth(ctx))(t).Peers, func(p client.NetworkPeer) bool {
+					return p.Device == host.Self.Device && p.Health != nil && p.Health.Unreachable == unreachable
+				})
+		})
+	}
+	says(true, "cannot dial this one", "unreachable 1")
+	forwardPort(t, host.Config.Advertise, inside)
+	says(false, "can dial this one", "unreachable 0")
+}
+
+// forwardPort passes connections on, as a router does.
+func forwardPort(t *testing.T, from, to string) {
+	router := must(net.Listen("tcp", from))(t)
+	t.Cleanup(func() { _ = router.Close() })
+	pass := func(dst, src net.Conn) {
+		_, _ = io.Copy(dst, src)
+		_ = dst.Close()
+	}
+	go func() {
+		for outer, err := router.Accept(); err == nil; outer, err = router.Accept() {
+			if inner, err := net.Dial("tcp", to); err == nil {
+				go pass(inner, outer)
+				go pass(outer, inner)
+			}
+		}
+	}()
 }

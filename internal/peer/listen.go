@@ -43,6 +43,10 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 		return s, schema.Errorf(schema.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
 			WithHint("pass --advertise HOST:PORT")
 	}
+	s.ListenPicked = c.Listen == "" && (s.ListenPicked || s.Listen == "") && (s.Community || s.Advertise != "")
+	if _, port, err := net.SplitHostPort(s.Advertise); err == nil && s.ListenPicked {
+		s.Listen = ":" + port
+	}
 	seeds, err := input.ResolveAll(c.Peers, parsePeers)
 	if err != nil {
 		return s, schema.Errorf(schema.CodeInvalid, "cannot use a --peer: %v", err).

@@ -64,3 +64,32 @@ func TestOnlyAnAddressThatTheUserChoseIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestThePortIsTheAdvertisedOneUnlessTheUserChoseAnother(t *testing.T) {
+	advertise := Config{Advertise: "peer.invalid:7411"}
+	for name, c := range map[string]struct {
+		starts []Config
+		want   string
+	}{
+		"alone":                    {[]Config{advertise, {}}, ":7411"},
+		"after a start with none":  {[]Config{{}, advertise}, ":7411"},
+		"after another":            {[]Config{{Advertise: "peer.invalid:9"}, advertise}, ":7411"},
+		"behind a forwarded port":  {[]Config{{Listen: "127.0.0.1:8000"}, advertise}, "127.0.0.1:8000"},
+		"with a port chosen later": {[]Config{advertise, {Listen: "127.0.0.1:8000"}, advertise}, "127.0.0.1:8000"},
+	} {
+		for _, community := range []bool{true, false} {
+			s := home.Settings{Community: community}
+			for _, start := range c.starts {
+				var err error
+				s, err = start.apply(s)
+				mustDo(t)(nil, err)
+				if community && s.Listen == "" {
+					s.Listen = ":43211" // as the system picks one
+				}
+			}
+			if s.Listen != c.want {
+				t.Errorf("%s, community %v: it listens on %q", name, community, s.Listen)
+			}
+		}
+	}
+}

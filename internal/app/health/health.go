@@ -44,7 +44,7 @@ func (m *Monitor) Own() schema.PeerHealth {
 	h := schema.PeerHealth{
 		Version: m.Version, Spaces: copies.Hosted, ShortOfCopies: copies.Short, WithoutMajority: copies.WithoutMajority,
 		Released: copies.Released, Full: copies.Full, HandingOver: copies.HandingOver,
-		SlowReceipts: m.slowReceipts.Load(), SlowUplink: m.slowUplink.Load(),
+		SlowReceipts: m.slowReceipts.Load(), SlowUplink: m.slowUplink.Load(), Unreachable: m.Mesh.Status().Unreachable,
 	}
 	if uplink.Capacity > 0 {
 		h.UplinkUse = math.Round(100*min(uplink.Sending/uplink.Capacity, 1)) / 100
@@ -82,6 +82,10 @@ func when(wrong bool, attributes ...any) []any {
 }
 
 var conditions = [...]condition{
+	{"other community peers cannot dial this one", "other community peers can dial this one",
+		func(h schema.PeerHealth) []any {
+			return when(h.Unreachable, "check", "the firewall, --listen and --advertise")
+		}},
 	{"spaces are short of a copy: one of their hosts is down, full or catching up", "every space has all its copies",
 		spaces(func(h schema.PeerHealth) int { return h.ShortOfCopies })},
 	{"spaces have too few hosts in reach for a majority, so their delivery pauses", "every space has a majority of its hosts",

@@ -34,6 +34,8 @@ type Settings struct {
 	Advertise   string `json:"advertise,omitempty"`
 	Metrics     string `json:"metrics,omitempty"`
 	Gateway     string `json:"gateway,omitempty"`
+	// ListenPicked says that the peer picked Listen itself, so that it follows the port of Advertise.
+	ListenPicked bool `json:"listen_picked,omitempty"`
 	// Peers are the community peers through which to find the network.
 	Peers []Peer `json:"peers,omitempty"`
 	// RecoveryFile is where `init` was told to write the person's secret.

@@ -58,6 +58,11 @@ func (r *Reporter) WriteMetrics(w io.Writer) {
 	network := r.Mesh.Status()
 	gauge("directory_peers", "Community peers known.", network.Peers)
 	gauge("directory_live_peers", "Community peers not known to be down.", network.Live)
+	unreachable := 0
+	if network.Unreachable {
+		unreachable = 1
+	}
+	gauge("unreachable", "1 while other community peers cannot dial this one.", unreachable)
 	gauge("outbox_notices", "Notices not yet acknowledged.", network.Outbox)
 	gauge("mailboxes", "People whose home peer this is.", network.Mailboxes)
 	gauge("splices", "Connections being relayed between devices.", network.Splices)

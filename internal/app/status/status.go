@@ -89,6 +89,10 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 	if network.Expelled {
 		out.Problems = append(out.Problems, "the network has expelled this peer: keep it on until `harborline ls` lists nothing, so that it can hand its spaces over")
 	}
+	if network.Unreachable {
+		out.Problems = append(out.Problems, "other community peers cannot dial this one at "+out.Address+", and it listens on "+r.Self.Home.Settings.Get().Listen+
+			": open or forward the port, or correct --listen or --advertise")
+	}
 	if network.Unadmitted {
 		out.Problems = append(out.Problems, "the network is for members only, and has not admitted this peer: "+
 			"send the card from `harborline id` to a member's operator, who runs `harborline network admit CARD`")

@@ -67,7 +67,11 @@ func watch(ctx context.Context, c *wire.Conn, period time.Duration) (stop func()
 func (m *Mesh) over(c *wire.Conn) caller {
 	return func(ctx context.Context, q *request) (*reply, error) {
 		frame := codec.Marshal(q)
-		defer watch(ctx, c, m.patience(len(frame)))()
+		patience := m.patience(len(frame))
+		if q.CallBack != "" { // The reply follows a dial, by a peer that may be more patient than this one.
+			patience += 2 * m.attempt()
+		}
+		defer watch(ctx, c, patience)()
 		if err := c.WriteFrame(frame); err != nil {
 			return nil, err
 		}

@@ -68,6 +68,15 @@ const (
 	splicesPerSec = 1
 )
 
+// How a community peer finds out whether it can be dialled.
+const (
+	callersPerCheck = 3  // so that one peer's own trouble is not taken for this one's
+	missedChecks    = 2  // in a row, before it calls itself unreachable
+	roundsPerCheck  = 12 // idle rounds of gossip between checks, while all is well
+	callbackBurst   = 32 // calls that it makes for others at once
+	callbacksPerSec = 2  // and after that
+)
+
 // timing holds the intervals that shape the protocol, so that tests can shorten them.
 type timing struct {
 	attempt    time.Duration // a dial, or a request and its reply

@@ -150,6 +150,7 @@ type Mesh struct {
 	expulsions *expulsions
 	guests     *guests
 	gossiper   *gossiper
+	callbacks  *callbacks
 	office     *postOffice
 	relay      *relay
 	pool       *pool
@@ -213,6 +214,8 @@ func (m *Mesh) openCommunity() (err error) {
 	}
 	m.gossiper = newGossiper(m, m.config.Advertise)
 	m.gossiper.advertise()
+	m.callbacks = &callbacks{mesh: m, pace: rate.NewLimiter(callbacksPerSec, callbackBurst)}
+	m.tasks.start(m.callbacks.run)
 	m.tasks.start(m.gossiper.spread)
 	m.tasks.start(m.gossiper.search)
 	m.tasks.start(m.office.sweep)
@@ -260,6 +263,8 @@ type Status struct {
 	Attached    bool // to a home peer
 	// Unadmitted is set on a community peer that its network turns away.
 	Unadmitted bool
+	// Unreachable is set on one that the others have tried to dial, and could not.
+	Unreachable bool
 	// Expelled is set on one that its network has put out.
 	Expelled  bool
 	Outbox    int // notices not yet acknowledged
@@ -279,6 +284,7 @@ func (m *Mesh) Status() Status {
 	if m.office != nil {
 		s.Expelled = m.expulsions.expelled(m.config.Device.ID())
 		s.Unadmitted = m.roster.turnedAway.Load() && !s.Expelled
+		s.Unreachable = m.callbacks.unreachable()
 		m.office.mu.Lock()
 		s.Mailboxes = len(m.office.boxes)
 		m.office.mu.Unlock()

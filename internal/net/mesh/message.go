@@ -36,6 +36,8 @@ type request struct {
 	Answer *callToken `cbor:"9,keyasint,omitempty"`
 	// Health asks for the peer's report on itself.
 	Health bool `cbor:"11,keyasint,omitempty"`
+	// CallBack asks the peer to dial the caller at this address, which must be the one in its listing.
+	CallBack string `cbor:"19,keyasint,omitempty"`
 	// Expel passes expulsions on. The reply has the peer's.
 	Expel *expelQuery `cbor:"12,keyasint,omitempty"`
 	// Spaces has inquiries, each of which asks for the fingerprint of one space. Public asks for those of the public documents whose IDs start so.
@@ -79,6 +81,8 @@ type reply struct {
 	Voucher      *voucher   `cbor:"12,keyasint,omitempty"`
 	// Leaving is set in the reply to a Put if the peer is being drained, which the directory may not say yet.
 	Leaving bool `cbor:"13,keyasint,omitempty"`
+	// Reached is set in the reply to a CallBack that got through.
+	Reached bool `cbor:"14,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

@@ -46,6 +46,8 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 			return
 		case q.Attach != nil && attached == nil:
 			attached, err = m.office.attach(c, q.Attach)
+		case q.CallBack != "" && attached == nil:
+			err = send(c, m.callbacks.answer(ctx, c.Peer(), q.CallBack))
 		default:
 			if attached != nil {
 				attached.acknowledge(q.Had[:min(len(q.Had), maxNotices)])
