@@ -47,6 +47,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Gossip, and placement by the owner's hash](directory.md) | An idle peer sends 274 B/s among 350, where heartbeats would take 1,517 |
 | [Gossip is taken only from members](admission.md) | A stranger cannot become a host |
 | [Five hosts, which replace each other](repair.md) | No space stuck or lost in five simulated years, with no owner online |
+| [One numbered line of rosters](rosters.md) | Changes of hosts cannot cross. An exhaustive model found that plain Paxos forks when a host loses its disk |
 | [TLS over TCP, with X25519 only](transport.md) | A handshake takes 1,312 bytes, against 3,584 |
 | [TCP with BBR, and not QUIC](quic.md) | 60 of the 71 ms that QUIC gains on a hop, for a fifth of its CPU or less |
 

@@ -105,6 +105,9 @@ type Host struct {
 	Device    string `json:"device"`
 	Address   string `json:"address"`
 	Connected bool   `json:"connected"`
+	// Joining is set from when it is added, and Leaving from when it is removed, until most of the hosts have signed that.
+	Joining bool `json:"joining,omitempty"`
+	Leaving bool `json:"leaving,omitempty"`
 	// LastSync is when this peer and the host last agreed about the space.
 	LastSync time.Time `json:"last_sync,omitzero"`
 }

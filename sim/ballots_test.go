@@ -16,7 +16,8 @@ func TestALateEditGainsNothingFromAVotersDismissal(t *testing.T) {
 	n.cut(n.ada)
 	w.run(time.Second)
 	late := n.edit()
-	n.cut(n.hosts[2])
+	w.must(n.remove(n.owner, n.hosts[2], n.root))
+	n.awaitHosts(n.hosts[:2]...)
 	n.hosts[2].crash()
 	w.net.withhold = func(from *end, frame []byte) bool {
 		_, m, _ := protocol.Decode(frame)
@@ -149,7 +150,7 @@ func TestAHostThatWasDismissedAndIsBackIsNoWitnessAgainstAnEarlierVote(t *testin
 	}
 	w.net.split(away, n.ada)
 	w.must(n.remove(n.owner, n.ada, n.root))
-	n.cut(away)
+	n.abandon(away)
 	w.run(5 * time.Second)
 	late := n.edit()
 	w.must(n.grant(n.owner, away, n.root, authority.Hold))
@@ -170,7 +171,7 @@ func TestAHostThatIsBackIsNotBelievedAboutTheTimeOfItsDismissal(t *testing.T) {
 	n.releaseIfWaiting(senior)
 	w.run(10 * time.Second)
 	w.must(n.remove(n.owner, n.ada, n.root))
-	n.cut(away)
+	n.abandon(away)
 	w.run(5 * time.Second)
 	late := n.edit()
 	senior.resetClock(0)

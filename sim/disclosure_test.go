@@ -55,7 +55,7 @@ func (w *world) disclosureOf(m protocol.Message) disclosure {
 		*protocol.ReadPublic, *protocol.RawPublic,
 		// or are about records, which checkNamed, checkRecord and checkLineage cover.
 		*protocol.RawRecords, *protocol.Check, *protocol.Checked, *protocol.WantVotes, *protocol.Votes, *protocol.Voids, *protocol.Dismiss,
-		*protocol.Lineage, *protocol.Motion, *protocol.Approval:
+		*protocol.Lineage, *protocol.Motion, *protocol.Approval, *protocol.Election:
 	default:
 		w.t.Fatalf("disclosureOf does not know what a %s discloses", describe(m))
 	}

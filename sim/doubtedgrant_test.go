@@ -8,12 +8,13 @@ import (
 )
 
 // The host that has the grant in force adds no other host meanwhile, so it cannot count the third one's vote.
-func TestHalfOfTheHostsVoidTheGrantOfAHostThatIsStillInDoubt(t *testing.T) {
+func TestAHostThatWasCutOffWithAThiefFindsHisAppointmentVoid(t *testing.T) {
 	w, n := newBureau(t, 2)
 	n.linkLaptop()
 	r := n.turnRogue(n.laptop)
-	w.net.split(n.laptop, n.hosts[1], n.spare[0])
 	w.must(n.grant(n.owner, n.spare[1], n.root, authority.Hold))
+	n.awaitHosts(append(n.hosts, n.spare[1])...)
+	w.net.split(n.laptop, n.hosts[1], n.spare[0])
 	w.run(20 * time.Second)
 	_, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) { return n.relayedRetire(g, n.laptop) })
 	w.must(err)
@@ -32,9 +33,9 @@ func TestAHostThatWasDismissedUnseenDoesNotHelpToConfirmAThiefsHost(t *testing.T
 	r := n.turnRogue(n.laptop)
 	dismissed, apart := n.hosts[1], []*peer{n.laptop, n.ben, n.hosts[2], n.spare[0]}
 	w.net.split(apart...)
-	n.cut(dismissed)
-	w.run(20 * time.Second)
 	w.must(n.grant(n.owner, n.spare[1], n.root, authority.Hold))
+	w.run(20 * time.Second)
+	n.cut(dismissed)
 	w.run(20 * time.Second)
 	n.retireLaptop()
 	w.run(pastLease)

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/replicate"
 )
 
-// Its own vote is needed to confirm the new hosts, and it has no room for that.
-func TestAFullHostIsNotCurrentBesideHostsThatItDoubts(t *testing.T) {
+// Its own signature is needed to seat the new hosts, and it has no room for that.
+func TestAFullHostSeatsOthersOnceItHasRoom(t *testing.T) {
 	w, n := newBureau(t, 1)
 	full := n.hosts[0]
 	n.watch()
@@ -21,9 +22,12 @@ func TestAFullHostIsNotCurrentBesideHostsThatItDoubts(t *testing.T) {
 	}
 	work := n.write(n.owner, n.root, "story")
 	w.run(30 * time.Second)
-	if !n.spare[1].has(n.id, work.entry.Version) || full.node.Freshness(n.id, n.root).State.Current() {
-		t.Error("the new hosts lack the write, or the full one is current without it")
+	if len(n.owner.graphs[n.id].Hosts()) > 1 || work.state() == replicate.Replicated {
+		t.Error("the hosts changed with no signature on a disk, or the write is called replicated")
 	}
+	full.disk.SetCapacity(-1)
+	n.awaitHosts(append(n.spare[:2:2], full)...)
+	w.within(30*time.Second, "the new hosts have the write", func() bool { return n.spare[1].has(n.id, work.entry.Version) })
 }
 
 func TestADismissalThatOnlyRepeatsAnotherIsNotConfirmedByOneHost(t *testing.T) {

@@ -72,7 +72,7 @@ func TestANewcomerDoubtsAHostThatItsLinkDidNotName(t *testing.T) {
 
 			w.net.link(newcomer, honest, true)
 			w.within(2*time.Minute, "it has a first copy", func() bool { return newcomer.graphs[n.id] != nil })
-			if !newcomer.graphs[n.id].IsHost(thiefs.id) {
+			if newcomer.graphs[n.id].Membership(thiefs.id) != authority.Member {
 				t.Fatal("its first copy lacks the thief's host")
 			}
 			if restarts {

@@ -2,12 +2,10 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/sync/protocol"
 )
 
 // letHostsAct has the owner set a policy over all the hosts, or with none wanted withdraw it.
@@ -128,35 +126,4 @@ func TestAResignationWithAnOldPastUndoesNoAppointment(t *testing.T) {
 	if g := n.ben.graphs[n.id]; len(g.Hosts()) != 4 || len(n.status(n.ben).Pending) > 0 {
 		t.Errorf("a device that was away counts %d hosts, or waits for one", len(g.Hosts()))
 	}
-}
-
-// It is never sent the owner's review, so for it the dismissal stays disputed.
-func TestADismissedHostStillVotesOnItsDismissalThatAnOwnersCrossed(t *testing.T) {
-	w, n := newBureau(t, 4)
-	n.letHostsAct(4)
-	senior := w.byID[n.owner.graphs[n.id].Senior(n.owner.graphs[n.id].Hosts())]
-	others := slices.DeleteFunc(slices.Clone(n.hosts), func(p *peer) bool { return p == senior })
-	r := n.turnRogue(others[0])
-	r.hostile = false
-	others[1].crash()
-	others[2].crash()
-	w.net.split(r.peer)
-	dismissal, err := r.graph.MoveRevoke(r.device, r.id)
-	w.must(err)
-	second, err := r.graph.MoveGrant(r.device, r.device.Person(), true) // The owner's dismissal ends this, so it is sent that too.
-	w.must(err)
-	r.carry(second, others[1:]...)
-	r.carry(dismissal, others[1:]...)
-	w.must(n.remove(n.owner, others[1], n.root))
-	w.run(15 * time.Second)
-	w.net.heal()
-	w.run(20 * time.Second)
-	n.review()
-	voted := false
-	w.net.withhold = func(from *end, frame []byte) bool {
-		m, ok := decoded[*protocol.Checked](frame)
-		voted = voted || ok && from.owner == r.peer && slices.Contains(m.Kept, r.signed[1].ID())
-		return false
-	}
-	w.within(time.Minute, "it votes", func() bool { return voted })
 }

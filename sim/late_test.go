@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/tools/crashfs"
 )
@@ -65,12 +66,67 @@ func (r *rogue) grant(to *peer, level authority.Level) {
 // takeOver makes a community peer the only host, and has its operator say that it may serve.
 func (r *rogue) takeOver(host *peer, from []*peer) {
 	host.hostile = true
-	r.grant(host, authority.Hold)
+	r.forgeFirstRoster(host)
 	r.remove(from...)
 	r.w.run(5 * time.Second)
 	if host.running() && host.node.Cuts.Release(r.s.id) == nil {
 		host.settle()
 	}
+}
+
+// forgeFirstRoster starts another line of rosters, as if the space had never had hosts, and ends it with one host.
+// It tries keys until peers would prefer that line to the true one.
+func (r *rogue) forgeFirstRoster(host *peer) {
+	if !r.graph.IsOwner(r.id) || r.graph.IsHost(host.id) {
+		return
+	}
+	g, err := authority.New(r.graph.At(0))
+	r.w.must(err)
+	truth, helper := r.graph.RostersSince(nil)[0].Roster().ID(), host.device
+	for codec.CompareIDs(g.Roster().Next([]identity.DeviceID{helper.ID()}).ID(), truth) > 0 {
+		helper = identity.NewDevice(identity.NewRecovery())
+	}
+	if helper != host.device {
+		r.w.byID[helper.ID()] = &peer{w: r.w, name: "nobody", id: helper.ID(), community: true, hostile: true}
+	}
+	var forged []*authority.Record
+	add := func(records []*authority.Record, err error) {
+		r.w.must(err)
+		for _, record := range records {
+			if r.w.must(g.Add(record)); !r.graph.Has(record.ID()) {
+				forged = append(forged, record)
+			}
+		}
+	}
+	appoint := func(d *identity.Device) {
+		_, all, err := g.GrantCard(r.device, d.Card(), authority.Terms{Scope: r.s.root, Level: authority.Hold})
+		add(all, err)
+	}
+	add(g.Admit(r.device.Card()))
+	appoint(helper)
+	if add(one(g.FoundRoster(r.device))); helper != host.device {
+		appoint(host.device)
+		add(g.Remove(r.device, authority.Audience{Person: helper.Person()}, r.s.root, false))
+		add(elected(g, []*identity.Device{helper}, host))
+	}
+	if host.running() { // It gets them first, as a thief's own program would see to.
+		var line []*authority.Record
+		for i := range g.Len() {
+			line = append(line, g.At(i))
+		}
+		host.mustUnlessFull(host.node.ImportRecords(line))
+	}
+	r.sign(forged, nil)
+}
+
+// elected returns the next roster, signed with some keys whether or not an election was held.
+func elected(g *authority.Graph, by []*identity.Device, hosts ...*peer) ([]*authority.Record, error) {
+	var approvals []authority.HostApproval
+	next := g.Roster().Next(idsOf(hosts...))
+	for _, d := range by {
+		approvals = append(approvals, next.Approve(d, 1))
+	}
+	return one(g.Elect(by[0], next.Hosts, 1, approvals))
 }
 
 // succession makes someone the only owner, with the approval of the only owner before.

@@ -261,6 +261,7 @@ func playFull(t *testing.T, fill func(*peer)) {
 	n.ada.filled = true
 	n.write(n.ben, n.root, "buffered") // A disk is found to be full only when this is synced.
 	w.run(10 * time.Second)
+	n.ada.node.Commit()
 	large, err := n.tryWrite(n.ben, n.root, "large", 200_000)
 	w.must(err)
 	w.run(70 * time.Second)

@@ -79,18 +79,12 @@ func playMove(t *testing.T, seed uint64) {
 	}
 	steps := slices.Concat(m.old, m.next)
 	w.rand.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
-	knowsSuccessor, crossed := map[*peer]bool{}, false
 	for _, p := range steps {
 		if slices.Contains(m.next, p) {
 			p.setQuota(pick(w, []int64{0, 250_000, 250_000}))
 			w.must(m.grant(m.owner, p, m.root, authority.Hold))
 		} else {
-			by := pick(w, []*peer{m.owner, m.owner, p})
-			for earlier := range knowsSuccessor {
-				crossed = crossed || by.graphs[m.id].IsHost(earlier.id)
-			}
-			knowsSuccessor[p] = slices.ContainsFunc(m.next, func(o *peer) bool { return by.graphs[m.id].IsHost(o.id) })
-			w.must(m.remove(by, p, m.root))
+			w.must(m.remove(pick(w, []*peer{m.owner, m.owner, p}), p, m.root))
 		}
 		if w.rand.IntN(4) == 0 {
 			w.net.split(m.owner)
@@ -108,16 +102,9 @@ func playMove(t *testing.T, seed uint64) {
 	}
 	m.passTime(time.Minute, m.old)
 	m.mustGoOn()
-	if crossed { // A dismissed host never hears of the other dismissal, and may wait for the votes of the hosts that it ended.
-		w.must(m.owner.node.Cuts.Override(m.id, m.ownersKey))
-		m.owner.settle()
-	}
-	m.passTime(time.Minute, m.old)
 	for _, p := range m.old {
-		if p.running() && !knowsSuccessor[p] { // As its status asks.
-			w.must(m.grant(m.owner, p, m.root, authority.Hold))
-			w.run(time.Minute)
-			w.must(m.remove(m.owner, p, m.root))
+		if p.running() { // This stands in for its search of the directory, which shows it nothing but whom to call.
+			w.must(p.node.Join(m.id, idsOf(m.next...)))
 		}
 	}
 	if m.passTime(time.Minute, m.old); slices.ContainsFunc(m.old, (*peer).running) {
@@ -275,7 +262,6 @@ func TestAHostAtItsQuotaIsNotDamaged(t *testing.T) {
 
 func TestAHostThatLostItsDiskHasNoVoteOnItsDismissal(t *testing.T) {
 	w, n := newNewsroom(t, 3)
-	w.must(n.grant(n.owner, w.host("fourth"), n.root, authority.Hold))
 	w.run(time.Minute)
 	away, wiped := n.hosts[0], n.hosts[2]
 	away.crash()

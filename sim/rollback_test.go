@@ -152,6 +152,7 @@ func TestARestartedHostTakesWritesAndNamesTheHostThatItWaitsFor(t *testing.T) {
 			if n.hosts[2].node != nil {
 				n.hosts[2].crash()
 			}
+			n.hosts[0].node.Commit()
 			n.hosts[0].restart()
 			if w.until(pastLease, n.counts(n.hosts[0])) {
 				t.Error("its proof outlasts a restart")

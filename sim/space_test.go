@@ -43,11 +43,28 @@ func (w *world) space(owner *peer, hosts ...*peer) *space {
 	w.must(err)
 	w.must(owner.node.AddRecords([]*authority.Record{genesis}))
 	s := &space{w: w, id: genesis.Space(), root: genesis.Space().Root(), owner: owner}
-	for _, host := range hosts {
-		w.must(s.grant(owner, host, s.root, authority.Hold))
-	}
+	s.firstHosts(hosts...)
 	s.invite(owner, owner)
 	return s
+}
+
+// firstHosts has the owner appoint some hosts all at once, as a new space gets them.
+func (s *space) firstHosts(hosts ...*peer) {
+	s.appointed = append(s.appointed, hosts...)
+	_, err := s.change(s.owner, func(held *authority.Graph) (all []*authority.Record, _ error) {
+		g, err := held.Revised(held.IsVoid, nil)
+		s.w.must(err)
+		for _, p := range hosts {
+			_, records, err := g.GrantCard(s.owner.device, p.device.Card(), authority.Terms{Scope: s.root, Level: authority.Hold})
+			s.w.must(err)
+			for _, r := range records {
+				s.w.must(g.Add(r))
+			}
+			all = append(all, records...)
+		}
+		return all, nil
+	})
+	s.w.must(err)
 }
 
 // change builds records against a peer's graph, and adds them.

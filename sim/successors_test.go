@@ -43,41 +43,23 @@ func (d office) replaceOthers(count int, drained bool) {
 	}
 }
 
-// checkLineage requires a host to show a former member nothing but the hosts' appointments, and the devices of those appointed.
-// One that a person signed comes only with a host's vote that names it.
+// checkLineage requires a host to show a former member nothing but rosters.
 func (p *peer) checkLineage(to *peer, m *protocol.Lineage) {
-	var shown []authority.RecordID
-	for _, raw := range m.List {
-		id, err := authority.IDOf(raw)
-		p.w.must(err)
-		shown = append(shown, id)
+	r, err := authority.ParseTrusted(m.Roster)
+	p.w.must(err)
+	if g := p.graphs[r.Space()]; r.Kind() != authority.KindRoster || !g.IsHost(p.id) || g.Membership(to.id) != authority.Former {
+		p.w.t.Fatalf("%s showed %s a %v record as its lineage", p, to, r.Kind())
 	}
-	attested := false
-	for _, v := range m.Votes {
-		named := slices.Concat(v.Withheld, v.Void)
-		if slices.ContainsFunc(v.Heads, func(id authority.RecordID) bool { return slices.Contains(shown, id) }) {
-			attested = true
-		} else {
-			named = append(named, v.Heads...)
-		}
-		for _, g := range p.graphs {
-			if slices.ContainsFunc(named, func(id authority.RecordID) bool { return g.Has(id) && !g.Covers(g.Removal(to.id), id) }) {
-				p.w.t.Fatalf("%s showed %s a vote on records from after its removal", p, to)
-			}
-		}
-	}
-	for _, raw := range m.List {
-		r, err := authority.ParseTrusted(raw)
-		p.w.must(err)
-		g := p.graphs[r.Space()]
-		shows := r.Kind() == authority.KindGrant && (r.ByHosts() || attested && r.Level() == authority.Hold) && !r.Learner() || r.Kind() == authority.KindDevice && p.w.byID[r.Chain().Device()].community
-		if !shows || !g.IsHost(p.id) || g.Membership(to.id) != authority.Former {
-			p.w.t.Fatalf("%s showed %s a %v record as its lineage", p, to, r.Kind())
-		}
-	}
-	if len(m.List) > 0 {
+	if slices.Contains(r.Roster().Hosts, p.id) && p.w.isTrueRoster(r) {
 		to.successors[p] = true
 	}
+}
+
+// isTrueRoster reports whether an honest peer made a roster. What its sender or its receiver believes plays no part.
+func (w *world) isTrueRoster(r *authority.Record) bool {
+	return slices.ContainsFunc(w.peers, func(p *peer) bool {
+		return !p.hostile && p.everHeld[r.ID()] && (r.Signer() == p.id || r.Signer() == p.recovery.SigningKey())
+	})
 }
 
 // handsOverTo reports whether this is a former member, to which a true host has shown its lineage.

@@ -56,11 +56,10 @@ func TestAReappointedHostIsNotCurrentOnTheWordOfOneThatTakesItForDismissed(t *te
 	w.must(n.grant(n.owner, back, n.root, authority.Hold))
 	w.must(n.remove(n.ben, n.ben, n.root))
 	w.run(2 * time.Minute)
-	if !back.graphs[n.id].IsHost(back.id) {
+	if !back.graphs[n.id].IsLearner(back.id) {
 		t.Fatal("the host has not heard of its appointment")
 	}
 	n.owner.crash()
-	n.hosts[1].crash() // The senior host's word is then all that it gets.
 	w.net.heal()
 	w.within(2*time.Minute, "the host's records are current", func() bool {
 		defer back.settle()

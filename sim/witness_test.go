@@ -53,13 +53,14 @@ func TestARemovedHostIsNoWitnessOfARestoredHost(t *testing.T) {
 	}
 	backup := senior.disk.Copy()
 	w.net.split(junior, n.ada, n.ben, n.cam)
-	n.cut(junior)
-	n.cut(n.ada)
-	w.run(pastLease)
+	w.must(n.remove(n.owner, junior, n.root))
+	w.must(n.remove(n.owner, n.ada, n.root))
+	if w.run(pastLease); len(n.status(n.owner).Pending) != 2 {
+		t.Error("one of two hosts confirmed a removal")
+	}
 	if junior.node.RecordFreshness(n.id).State.Current() {
 		t.Error("the removed host calls its records current")
 	}
-	n.owner.crash()
 	senior.restoreInPlace(backup)
 	w.net.heal()
 	w.run(pastLease)

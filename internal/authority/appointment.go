@@ -32,11 +32,15 @@ type motionFields struct {
 }
 
 // ByHosts reports whether a record is a grant or a revoke that rests on the hosts' approvals.
-func (r *Record) ByHosts() bool { return r.fields&hasApprovals != 0 && r.kind != KindSuccession }
+func (r *Record) ByHosts() bool {
+	return r.fields&hasApprovals != 0 && (r.kind == KindGrant || r.kind == KindRevoke)
+}
 
 // ApprovingHosts returns the devices that have approved a record that is ByHosts, in order.
-func (r *Record) ApprovingHosts() (hosts []identity.DeviceID) {
-	for _, a := range r.motion().approvals {
+func (r *Record) ApprovingHosts() []identity.DeviceID { return approvers(r.motion().approvals) }
+
+func approvers(approvals []HostApproval) (hosts []identity.DeviceID) {
+	for _, a := range approvals {
 		hosts = append(hosts, a.By)
 	}
 	return hosts
@@ -49,15 +53,20 @@ func (r *Record) motion() motionFields {
 	return *r.rare.motion
 }
 
+func unpackHostApprovals(packed []byte) (list []HostApproval, _ error) {
+	approvals, err := unpackApprovals(packed)
+	for _, a := range approvals {
+		list = append(list, HostApproval{identity.DeviceID(a.By), a.Signature})
+	}
+	return list, err
+}
+
 func (r *Record) decodeMotion(rare rawRareFields) (*motionFields, error) {
-	approvals, err := unpackApprovals(rare.approvals)
+	approvals, err := unpackHostApprovals(rare.approvals)
 	if err != nil {
 		return nil, err
 	}
-	m := &motionFields{}
-	for _, a := range approvals {
-		m.approvals = append(m.approvals, HostApproval{identity.DeviceID(a.By), a.Signature})
-	}
+	m := &motionFields{approvals: approvals}
 	bare := slices.Concat([]byte{r.raw[0] - 1}, r.raw[1:rare.approvalsAt.start], r.raw[rare.approvalsAt.end:]) // The first byte counts the fields.
 	m.id, err = IDOf(bare)
 	return m, err
@@ -100,7 +109,13 @@ func (g *Graph) backersOf(r *Record, target *grant) (backers []*grant) {
 	}
 	// People are counted, since a host can enrol as many devices as it likes.
 	hosting, approving := map[*person]bool{}, map[*person]bool{}
+	roster := lastOf(g.lineIn(past))
 	for _, e := range g.holderDevices() {
+		if roster.lists(e) {
+			hosting[e.person] = true
+		} else if roster != nil {
+			continue
+		}
 		for _, x := range e.person.grants {
 			if x.makesHost() && x.record != r && past.has(x.at) && !g.deadIn(x, past) && e.liveIn(past) {
 				if hosting[e.person] = true; slices.Contains(approvers, e.chain.Device()) {
@@ -115,12 +130,12 @@ func (g *Graph) backersOf(r *Record, target *grant) (backers []*grant) {
 	return backers
 }
 
-// dismissalsOf yields the cuts that kill some backers, but for a host's own resignation. Otherwise
+// dismissalsOf yields the cuts that kill the backers of a record, but for a host's own resignation. Otherwise
 // any one host could sign a resignation with an old past, and so undo all that it had ever approved.
-func (g *Graph) dismissalsOf(backers []*grant) iter.Seq[*cut] {
+func (g *Graph) dismissalsOf(backers []*grant, r *Record) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
 		for _, x := range backers {
-			for c := range g.killers(x) {
+			for c := range g.killersFor(x, r) {
 				if !c.resigns(x) && !yield(c) {
 					return
 				}
@@ -191,6 +206,9 @@ func (g *Graph) foundation(r *Record) []*grant {
 	return g.backersOf(r, lookup[grant](g, r.Target()))
 }
 
+// founded reports whether x is an owner's grant, or one that enough hosts approved (rule 15).
+func (g *Graph) founded(x *grant) bool { return !x.record.ByHosts() || g.appointed[x].backers != nil }
+
 // annulled reports whether x is a founded grant by the hosts that is void. Its holder may have begun to work, so it is a former member.
 func (g *Graph) annulled(x *grant) bool {
 	return g.IsVoid(x.record.id) && g.foundation(x.record) != nil
@@ -204,7 +222,7 @@ func (g *Graph) addAppointment(x *grant) (doomed bool) {
 		return true
 	}
 	g.appointments = append(g.appointments, a)
-	for c := range g.dismissalsOf(a.backers) { // None has seen it.
+	for c := range g.dismissalsOf(a.backers, x.record) { // None has seen it.
 		if !slices.Contains(a.ends, c) {
 			a.ends = append(a.ends, c)
 		}
@@ -230,7 +248,7 @@ func (g *Graph) undermine(c *cut) {
 		if past.has(a.at) {
 			continue
 		}
-		for dismissal := range g.dismissalsOf(a.backers) {
+		for dismissal := range g.dismissalsOf(a.backers, a.record) {
 			if dismissal == c {
 				a.ends = append(a.ends, c)
 				g.killSubtree(c, a.grant)
@@ -308,7 +326,7 @@ func (m Motion) Carry(host *identity.Device, approvals []HostApproval) (*Record,
 	}.Sign(host)
 }
 
-// KnowsOfHosts reports whether all of a motion's past is held, and has every hold grant, every end of one and every policy that is.
+// KnowsOfHosts reports whether all of a motion's past is held, and has every hold grant, every end of one, every policy and the roster.
 func (g *Graph) KnowsOfHosts(m Motion) bool {
 	parents, err := g.parentsOf(m.Record, g.linksOf(m.Record), nil)
 	if err != nil {
@@ -316,6 +334,7 @@ func (g *Graph) KnowsOfHosts(m Motion) bool {
 	}
 	past := g.pastOf(parents...)
 	unseen := func(x *grant) bool { return x.level == Hold && (!past.has(x.at) || g.deadIn(x, past) == x.live()) }
-	return !slices.ContainsFunc(g.holders, func(p *person) bool { return slices.ContainsFunc(p.grants, unseen) }) &&
+	last := lastOf(g.rosters.line)
+	return (last == nil || last.in(past)) && !slices.ContainsFunc(g.holders, func(p *person) bool { return slices.ContainsFunc(p.grants, unseen) }) &&
 		!slices.ContainsFunc(g.policies, func(p *policy) bool { return !past.has(p.at) })
 }

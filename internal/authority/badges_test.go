@@ -21,7 +21,7 @@ func TestBadgesFollowEveryChange(t *testing.T) {
 				id := dev(name).ID()
 				var member, host bool
 				for _, e := range g.enrolmentsOf(id) {
-					member, host = member || e.member(), host || e.host()
+					member, host = member || e.member(), host || e.appointed()
 				}
 				equal(t, "member", g.Membership(id) == Member, member)
 				equal(t, "host", g.IsHost(id), host)

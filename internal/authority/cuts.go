@@ -33,12 +33,12 @@ func (g *Graph) enders(c *cut) iter.Seq[*cut] {
 				}
 			}
 		}
-		for ender := range g.dismissalsOf(c.backers) {
+		for ender := range g.dismissalsOf(c.backers, c.record) {
 			if !yield(ender) {
 				return
 			}
 		}
-		g.killers(c.via)(yield)
+		g.killersFor(c.via, c.record)(yield)
 	}
 }
 
@@ -128,6 +128,7 @@ func (g *Graph) addCut(c *cut) {
 	g.cuts = append(g.cuts, c)
 	g.strike(c, victims)
 	g.undermine(c)
+	g.reseat()
 }
 
 // victims returns the held grants that c touches.
@@ -239,7 +240,12 @@ func (e *enrolment) liveIn(v view) bool { return slices.ContainsFunc(e.records, 
 
 // deadIn reports whether the cuts in v are enough to kill x, which need not be
 // in v itself.
-func (g *Graph) deadIn(x *grant, v view) bool { return !x.live() && v.hasAny(g.killers(x)) }
+func (g *Graph) deadIn(x *grant, v view) bool {
+	if g.takenUp(x) {
+		return v.hasAny(g.killersIn(x, v))
+	}
+	return !x.live() && v.hasAny(g.killers(x))
+}
 
 func (v view) hasAny(cuts iter.Seq[*cut]) bool {
 	for c := range cuts {
@@ -254,6 +260,10 @@ func (v view) hasAny(cuts iter.Seq[*cut]) bool {
 // x has none.
 func (g *Graph) killers(x *grant) iter.Seq[*cut] {
 	return func(yield func(*cut) bool) {
+		if g.takenUp(x) {
+			g.killersIn(x, g.everything())(yield)
+			return
+		}
 		// No cut passes down through a live grant, so the walk ends at one.
 		var child *grant
 		for x := x; x != nil && !x.live(); child, x = x, x.via {

@@ -43,6 +43,8 @@ type Draft struct {
 	Approvals     []Approval
 	HostApprovals []HostApproval
 	Policy        Policy
+	Roster        Roster
+	Round         uint64
 	Chain         identity.Chain
 	Notice        *identity.Retirement
 	Rules         uint64
@@ -81,6 +83,8 @@ type body struct {
 	Learner       bool         `cbor:"25,keyasint,omitempty"`
 	Among         []byte       `cbor:"26,keyasint,omitempty"`
 	Heritable     bool         `cbor:"27,keyasint,omitempty"`
+	Number        uint64       `cbor:"28,keyasint,omitempty"`
+	Round         uint64       `cbor:"29,keyasint,omitempty"`
 }
 
 // Encode returns the signed record without checking it. signer is nil for a
@@ -97,6 +101,9 @@ func (d Draft) Encode(signer Signer) []byte {
 		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
 		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need + d.Policy.Hosts),
 		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among), Heritable: d.Heritable,
+	}
+	if d.Kind == KindRoster {
+		b.Nonce, b.Among, b.Number, b.Round = optional(d.Roster.Follows), pack(d.Roster.Hosts), d.Roster.Number, d.Round
 	}
 	if d.Kind == KindSuccession {
 		b.Owners = pack(d.Owners)

@@ -34,6 +34,7 @@ type Graph struct {
 	policies     []*policy      // in order of addition
 	appointments []*appointment // likewise, without the unfounded
 	appointed    map[*grant]*appointment
+	rosters      rosters
 	horizons     map[*scope][]horizon // in order of addition
 	holders      []*person            // those ever granted hold
 	admins       []*person            // those ever granted admin
@@ -53,7 +54,7 @@ func New(genesis *Record) (*Graph, error) {
 	if genesis.kind != KindGenesis {
 		return nil, malformed("a space starts with a genesis, not a %s record", genesis.kind)
 	}
-	if genesis.Rules() > RulesWithPolicy { // Rule 10.
+	if genesis.Rules() > LatestRules { // Rule 10.
 		return nil, fmt.Errorf("rule set %d: %w", genesis.Rules(), ErrUnknownRules)
 	}
 	g := &Graph{
@@ -122,6 +123,10 @@ func (g *Graph) add(r *Record, void bool) error {
 		if p, err = g.resolvePolicy(r, l); err == nil {
 			g.append(r, parents, nil)
 			g.policies = append(g.policies, p)
+		}
+	case KindRoster:
+		if err = g.resolveRoster(r); err == nil {
+			g.addRoster(r, g.append(r, parents, nil), void)
 		}
 	case KindSetting:
 		var s *setting

@@ -90,7 +90,7 @@ func (g *Graph) Moot(id RecordID) bool {
 	if r.kind == KindGrant { // A signed retire says which grants stay. The hosts appoint again if they still should.
 		return r.ByHosts() || g.Reviewed(lookup[grant](g, id).signer.chain)
 	}
-	moot := false
+	moot := r.kind == KindRoster
 	g.supposeVoid(id, func(ended []*grant) { moot = len(ended) == 0 })
 	return moot
 }

@@ -12,18 +12,21 @@ import (
 // Learner reports whether a hold grant makes a learner, and not a host.
 func (r *Record) Learner() bool { return r.fields&hasLearner != 0 }
 
-func (e *enrolment) learner() bool {
-	return !e.dead && !e.host() && slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.record.Learner() })
+func (g *Graph) learning(e *enrolment) bool {
+	if e.appointed() {
+		return !g.hosting(e) && g.candidate(e.person) == e
+	}
+	return !e.dead && !g.hosting(e) && slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.record.Learner() })
 }
 
-// IsLearner reports whether a device has a learner's grant, and is no host.
+// IsLearner reports whether a device has a learner's grant or is Appointed, and is no host.
 func (g *Graph) IsLearner(id identity.DeviceID) bool {
-	return slices.ContainsFunc(g.enrolmentsOf(id), (*enrolment).learner)
+	return slices.ContainsFunc(g.enrolmentsOf(id), g.learning)
 }
 
 // Learners returns the devices that are, in order.
 func (g *Graph) Learners() []identity.DeviceID {
-	return deviceIDs(g.holderDevices(), (*enrolment).learner)
+	return deviceIDs(g.holderDevices(), g.learning)
 }
 
 // FailedLearners returns the devices that are no members now, each with how often it has been a learner since it was last made a host.

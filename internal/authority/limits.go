@@ -14,6 +14,8 @@ const (
 	MaxTrustees = 16
 	// MaxCandidates is the most devices that a policy names.
 	MaxCandidates = 256
+	// MaxHosts is the most devices that a roster names.
+	MaxHosts = 256
 	// maxApprovals is the most approvals in a record.
 	maxApprovals = 256
 	// MaxGroupDepth is how far below the space a group may be.

@@ -74,7 +74,7 @@ func (g *Graph) admitted(e *enrolment, records []position, grants []*grant) bool
 	})
 }
 
-// Removal returns the cuts that show a Former device that it is out, choosing
+// Removal returns the cuts, or for a host the roster, that show a Former device that it is out, choosing
 // the earliest so that their past reveals as little as it can. It returns nil
 // for any other device.
 func (g *Graph) Removal(id identity.DeviceID) []RecordID {
@@ -111,6 +111,9 @@ func (g *Graph) removalOf(e *enrolment) []*cut {
 		if end := g.endOf(x); !end.stillborn || g.annulled(x) {
 			cuts = append(cuts, end.first)
 		}
+	}
+	if roster := g.unseatedBy(e.person); roster != nil {
+		cuts = append(cuts, roster)
 	}
 	for _, s := range e.person.seats {
 		cuts = append(cuts, g.earliest(s.cuts))
@@ -174,11 +177,7 @@ func (g *Graph) IsHost(id identity.DeviceID) bool {
 			return false
 		}
 	}
-	return slices.ContainsFunc(g.enrolmentsOf(id), (*enrolment).host)
-}
-
-func (e *enrolment) host() bool {
-	return !e.dead && e.person.hosting(liveOnly) && slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && x.makesHost() })
+	return slices.ContainsFunc(g.enrolmentsOf(id), g.hosting)
 }
 
 // ChainOf returns the chain of a device that has a device record, live or not.
@@ -244,10 +243,14 @@ func (g *Graph) hasRetire(chain identity.Chain, counts func(*cut) bool) bool {
 	})
 }
 
-// Hosts returns the live devices of people with a live hold grant that is not a relay's, in order.
+// Hosts returns those that the roster names, in order. In a space without one, they are
+// the live devices of people with a live hold grant that is neither a relay's nor a learner's.
 func (g *Graph) Hosts() []identity.DeviceID {
+	if last := lastOf(g.rosters.line); last != nil {
+		return slices.Clip(last.Hosts)
+	}
 	if g.hosts == nil {
-		g.hosts = deviceIDs(g.holderDevices(), (*enrolment).host)
+		g.hosts = deviceIDs(g.holderDevices(), (*enrolment).appointed)
 	}
 	return g.hosts
 }
@@ -256,7 +259,8 @@ func (g *Graph) Hosts() []identity.DeviceID {
 // but that are not Hosts now, in order.
 func (g *Graph) FormerHosts() []identity.DeviceID {
 	return deviceIDs(g.holderDevices(), func(e *enrolment) bool {
-		return slices.ContainsFunc(e.person.grants, (*grant).makesHost) && !g.IsHost(e.chain.Device()) && g.wasMember(e)
+		ended := func(x *grant) bool { return x.makesHost() && (e.dead || !x.live()) }
+		return slices.ContainsFunc(e.person.grants, ended) && !g.IsHost(e.chain.Device()) && g.wasMember(e)
 	})
 }
 

@@ -222,7 +222,7 @@ func (t *tally) count(level Level, delta int32) {
 	}
 }
 
-// liveAt returns the oldest of t's live grants of exactly this level. There must be one.
+// liveAt returns the oldest of t's live grants of exactly this level. There is none for a host that only the roster keeps.
 func (g *Graph) liveAt(t *tally, level Level) *grant {
 	if t.witness == nil || t.witness.level != level {
 		t.witness = nil
@@ -235,9 +235,9 @@ func (g *Graph) liveAt(t *tally, level Level) *grant {
 	return t.witness
 }
 
-// older returns the one of two grants that every peer takes to be older. The first may be nil.
+// older returns the one of two grants that every peer takes to be older. Either may be nil.
 func (g *Graph) older(a, b *grant) *grant {
-	if a != nil && g.compareAge(a.at, b.at) < 0 {
+	if b == nil || a != nil && g.compareAge(a.at, b.at) < 0 {
 		return a
 	}
 	return b

@@ -46,6 +46,8 @@ const (
 	hasLearner
 	hasAmong
 	hasHeritable
+	hasNumber
+	hasRound
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
@@ -63,6 +65,7 @@ var shapes = [...]struct{ must, may fieldSet }{
 	KindHorizon:    {byMember | hasScope, hasSeen},
 	KindSuccession: {hasSpace | hasSigner | hasList | hasOwners, hasSeen | hasTrustees | hasNeed | hasApprovals | hasHeritable},
 	KindPolicy:     {byMember, hasSeen | hasList | hasNeed | hasAmong},
+	KindRoster:     {hasSpace | hasSigner | hasNumber, hasSeen | hasNonce | hasAmong | hasRound | hasApprovals | hasChain},
 }
 
 // IDOf returns the ID of an encoded record without decoding or verifying it.
@@ -88,7 +91,7 @@ func Parse(raw []byte) (*Record, error) {
 	sig := [signatureSize]byte(raw[len(raw)-signatureSize:])
 	if r.has(fieldSigner) && !identity.Verify(r.Signer(), recordDomain, r.id[:], sig) ||
 		!r.has(fieldSigner) && sig != [signatureSize]byte{} ||
-		slices.ContainsFunc(r.charter().approvals, func(a Approval) bool { return !a.Approves(r) }) || !r.motion().verified() {
+		slices.ContainsFunc(r.charter().approvals, func(a Approval) bool { return !a.Approves(r) }) || !r.motion().verified() || !r.roster().verified() {
 		return nil, malformed("%w", identity.ErrSignature)
 	}
 	return r, nil
@@ -140,6 +143,7 @@ type rawRareFields struct {
 	owners, trustees idList
 	among            idList
 	need, until      uint64
+	number, round    uint64
 	approvals        []byte
 	// approvalsAt is where that field lies, with its key.
 	approvalsAt extent
@@ -162,7 +166,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		start := s.Offset()
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasHeritable) {
+		if !s.Require(field > r.fields && field <= hasRound) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -194,6 +198,12 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		case hasNeed:
 			rare.need = s.Uint()
 			s.Require(rare.need > 0 && rare.need <= MaxTrustees)
+		case hasNumber:
+			rare.number = s.Uint()
+			s.Require(rare.number > 0)
+		case hasRound:
+			rare.round = s.Uint()
+			s.Require(rare.round > 0)
 		case hasUntil:
 			rare.until = s.Uint()
 			s.Require(rare.until > 0 && rare.until <= uint64(maxEndDate))
@@ -209,7 +219,7 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	switch err := s.Close(); {
 	case err != nil:
 		return rare, malformed("%w", err)
-	case kind < uint64(KindGenesis) || kind > uint64(KindPolicy):
+	case kind < uint64(KindGenesis) || kind > uint64(KindRoster):
 		return rare, malformed("kind %d is unknown", kind)
 	case level > uint64(Admin):
 		return rare, malformed("level %d is unknown", level)
@@ -236,6 +246,14 @@ func (r *Record) decodeRare(rare rawRareFields, parse proofParsers) (err error) 
 	case r.kind == KindPolicy:
 		r.rare = &rareFields{}
 		r.rare.policy, err = r.decodePolicy(rare)
+	case r.kind == KindRoster:
+		r.rare = &rareFields{}
+		if rare.chain != nil {
+			if r.rare.chain, err = parse.chain(rare.chain); err != nil {
+				return malformed("%w", err)
+			}
+		}
+		r.rare.roster, err = r.decodeRoster(rare)
 	case r.ByHosts():
 		r.rare = &rareFields{until: EndDate(rare.until)}
 		r.rare.motion, err = r.decodeMotion(rare)

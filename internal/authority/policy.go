@@ -101,6 +101,9 @@ func (g *Graph) Policy() Policy {
 	return Policy{}
 }
 
+// HadPolicy reports whether an owner has ever set one.
+func (g *Graph) HadPolicy() bool { return len(g.policies) > 0 }
+
 // SetPolicy returns an owner's record that replaces the policy.
 func (g *Graph) SetPolicy(signer *identity.Device, p Policy) (*Record, error) {
 	d, e, err := g.draft(KindPolicy, signer)

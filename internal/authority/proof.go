@@ -20,7 +20,7 @@ func (g *Graph) Proof(id identity.DeviceID, on ScopeID, want Level) ([]RecordID,
 		if e.dead {
 			continue
 		}
-		if want == Hold && e.host() && g.HasScope(on) { // Its dismissal ends that one, and not a relay's or a reader's beside it.
+		if want == Hold && e.appointed() && g.HasScope(on) { // Its dismissal ends that one, and not a relay's or a reader's beside it.
 			return []RecordID{g.hostGrant(e.person).record.id}, true
 		}
 		if path, ok := g.route(e.person, on, want); ok && e.person.owner() {
@@ -103,7 +103,7 @@ func (g *Graph) Entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 	return g.entitled(id, on, want, grants, heads, false)
 }
 
-// SeemedEntitled is Entitled for a peer that may not have known a grant to be void. What it wrote is kept, and counts for nothing.
+// SeemedEntitled is Entitled for a peer that may not have known a record to be void. What it wrote is kept, and counts for nothing.
 func (g *Graph) SeemedEntitled(id identity.DeviceID, on ScopeID, want Level, grants, heads []RecordID) bool {
 	return g.entitled(id, on, want, grants, heads, true)
 }
@@ -125,7 +125,7 @@ func (g *Graph) entitled(id identity.DeviceID, on ScopeID, want Level, grants, h
 				break
 			}
 		}
-		if x == nil || !past.has(x.at) || g.deadIn(x, past) && (!despiteVoid || !g.belowVoid(x)) {
+		if x == nil || !past.has(x.at) || g.deadIn(x, past) && (!despiteVoid || !g.belowVoid(x) && !g.seemedFenced(x, past)) {
 			return false
 		}
 		named = append(named, x)

@@ -14,6 +14,8 @@ const (
 	Rules               = 1
 	RulesWithSuccession = 2
 	RulesWithPolicy     = 3
+	// LatestRules is the only set that has not been released, so every new rule goes into it.
+	LatestRules = 4
 )
 
 // Kind says what a record does.
@@ -32,9 +34,10 @@ const (
 	KindHorizon                    // parts a scope's keys, which no rule depends on
 	KindSuccession                 // replaces the owners and the trustees
 	KindPolicy                     // lets the hosts replace each other
+	KindRoster                     // names all the hosts
 )
 
-var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession", "policy"}
+var kindNames = [...]string{"none", "genesis", "device", "group", "grant", "revoke", "remove", "retire", "setting", "horizon", "succession", "policy", "roster"}
 
 // String returns the kind's name.
 func (k Kind) String() string { return nameOf(kindNames[:], k) }
@@ -95,6 +98,7 @@ type rareFields struct {
 	charter *charterFields
 	policy  *Policy
 	motion  *motionFields
+	roster  *rosterFields
 }
 
 func (r *Record) has(f idField) bool { return r.fields&(1<<f) != 0 }
@@ -206,8 +210,8 @@ func (r *Record) Rules() uint64 { return r.extras().rules }
 // Lease returns the length that a setting gives the lease.
 func (r *Record) Lease() LeaseSeconds { return r.extras().lease }
 
-// Chain returns the device that a genesis or device record enrols, or that a
-// retire cuts.
+// Chain returns the device that a genesis or device record enrols, that a
+// retire cuts, or that founds a roster.
 func (r *Record) Chain() identity.Chain { return r.extras().chain }
 
 // Notice returns the retirement notice that a retire carries, or nil.

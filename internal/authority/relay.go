@@ -10,11 +10,23 @@ import (
 // A relay passes a space's live writes on to readers. Its grant is a hold grant with a mark, so the
 // rules answer for it as they do for a host. But it keeps no copy, and counts in no majority.
 
-func (x *grant) makesHost() bool { return x.level == Hold && !x.record.Relay() && !x.record.Learner() }
+func (x *grant) makesHost() bool { return x.level == Hold && x.record.Appoints() }
 
-// onlyRelays reports whether p has no part in the space but a relay's.
+// Appoints reports whether a record is a hold grant that is neither a relay's nor a learner's.
+func (r *Record) Appoints() bool { return r.level == Hold && !r.Relay() && !r.Learner() }
+
+// onlyRelays reports whether p has no part in the space but a relay's. A place on the roster counts among the live grants.
 func (p *person) onlyRelays() bool {
-	return !p.owner() && p.hosting(liveOnly) && !slices.ContainsFunc(p.grants, func(x *grant) bool { return x.live() && !x.record.Relay() })
+	if p.owner() || !p.hosting(liveOnly) {
+		return false
+	}
+	var relays int32
+	for _, x := range p.grants {
+		if x.live() && x.record.Relay() {
+			relays++
+		}
+	}
+	return relays == p.liveGrants
 }
 
 // Relays returns the members' devices that have a relay's grant and no other, in order.

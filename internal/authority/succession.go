@@ -158,6 +158,7 @@ func (g *Graph) addSuccession(c *cut, follows []*term, void bool) {
 	g.cuts = append(g.cuts, c)
 	g.strike(c, slices.DeleteFunc(g.atStake(c.term), func(x *grant) bool { return !g.unseats(c, x) }))
 	g.undermine(c)
+	g.reseat()
 }
 
 // addTerm seats the owners of a genesis or a succession, and ends the seats that it leaves out.
@@ -279,9 +280,12 @@ func (g *Graph) Charters() (charters []Charter) {
 // Rules returns the rule set that the space's records need.
 func (g *Graph) Rules() int {
 	rules := int(g.At(0).Rules())
-	if len(g.policies) > 0 {
-		return RulesWithPolicy
-	} else if len(g.terms) > 1 {
+	switch {
+	case len(g.rosters.records) > 0:
+		return LatestRules
+	case g.HadPolicy():
+		return max(rules, RulesWithPolicy)
+	case len(g.terms) > 1:
 		return max(rules, RulesWithSuccession)
 	}
 	return rules

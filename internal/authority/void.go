@@ -12,7 +12,9 @@ import (
 
 // Voidable reports whether a record is of a kind that can be late, and so void.
 // A late grant is dead by the rules, unless all that ends its device is a relayed retire, or it is by the hosts.
-func (r *Record) Voidable() bool { return r.NeedsConfirming() || r.kind == KindGrant }
+func (r *Record) Voidable() bool {
+	return r.NeedsConfirming() || r.kind == KindGrant || r.Warrant() == Elected || r.Warrant() == Founded
+}
 
 // NeedsConfirming reports whether a record is a cut or a setting.
 func (r *Record) NeedsConfirming() bool { return r.IsCut() || r.kind == KindSetting }
@@ -61,7 +63,7 @@ func (g *Graph) Revised(void func(RecordID) bool, each func(*Graph, *Record)) (*
 
 // Enders returns the records that make another late. That need not be held, and has none if its past is not.
 func (g *Graph) Enders(r *Record) []RecordID {
-	ids := g.Withdrawals(r)
+	ids := append(g.Withdrawals(r), g.RosterRivals(r)...)
 	for ender := range g.lateBy(r) {
 		if !slices.Contains(ids, ender.record.id) {
 			ids = append(ids, ender.record.id)
@@ -133,6 +135,13 @@ func (g *Graph) belowVoid(x *grant) bool {
 	return false
 }
 
+// seemedFenced reports whether a grant has a void cut in its past, which may have fenced it from all that kill it in v (rule 4).
+func (g *Graph) seemedFenced(x *grant, v view) bool {
+	known := g.pastOf(x.at)
+	return slices.ContainsFunc(g.void, func(id RecordID) bool { return g.Record(id).IsCut() && known.has(g.positions[id]) }) &&
+		!slices.ContainsFunc(slices.Collect(g.killers(x)), func(c *cut) bool { return v.has(c.at) && c.signer == nil })
+}
+
 // rivalsOf yields the terms that a succession neither follows nor is followed by, unless one follows both.
 func (g *Graph) rivalsOf(r *Record) iter.Seq[*term] {
 	return func(yield func(*term) bool) {
@@ -168,6 +177,11 @@ func (g *Graph) LateSince(from int) (late []RecordID) {
 	consider := func(r *Record) {
 		if len(g.Enders(r)) > 0 {
 			late = append(late, r.id)
+		}
+	}
+	for i := len(g.rosters.records) - 1; i >= 0 && g.rosters.records[i].at >= position(from); i-- {
+		if r := g.rosters.records[i].record; !g.IsVoid(r.id) {
+			consider(r)
 		}
 	}
 	for i := len(g.appointments) - 1; i >= 0 && g.appointments[i].at >= unseen; i-- {

@@ -102,3 +102,22 @@ func TestAHostsRevokeStaysWellFormedAndDoesNothingIfTheCutBeforeItIsVoid(t *test
 	}
 	equal(t, "the grant that has no date", revised.Live(first), true)
 }
+
+func TestAWriterWhomAVoidCutFencedSeemedEntitled(t *testing.T) {
+	c := newCouncil(t)
+	root := c.g.Space().Root()
+	grant := func(c council) RecordID {
+		r, all, err := c.g.GrantCard(dev("olga"), dev("ann").Card(), Terms{Scope: root, Level: Write})
+		c.add(must(all, err)...)
+		return r.ID()
+	}
+	first, other := grant(c), c.fork()
+	other.remove("olga.2", "ann")
+	equal(t, "add", c.g.AddVoid(must(c.g.Exclude(dev("olga.2"), dev("olga.2").Chain()))), nil)
+	second := grant(c)
+	c.merge(other)
+	for id, want := range map[RecordID]bool{first: false, second: true} {
+		equal(t, "Entitled", c.g.Entitled(dev("ann").ID(), root, Write, []RecordID{id}, c.g.Heads()), false)
+		equal(t, "SeemedEntitled", c.g.SeemedEntitled(dev("ann").ID(), root, Write, []RecordID{id}, c.g.Heads()), want)
+	}
+}

@@ -20,6 +20,8 @@ func (r *Record) checkAlone() error {
 		return r.checkTerms()
 	case KindRetire:
 		return r.checkRetire()
+	case KindRoster:
+		return r.checkRoster()
 	default:
 		return nil
 	}

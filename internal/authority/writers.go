@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"iter"
 	"slices"
 
 	"harborline/internal/base/codec"
@@ -64,6 +63,10 @@ type Hosting struct {
 
 // HostingAt returns who hosted the space when a record was made.
 func (g *Graph) HostingAt(id RecordID) (h Hosting) {
+	past, _ := g.viewOf([]RecordID{id})
+	if known := lastOf(g.lineIn(past)); known != nil {
+		return g.hostingSince(known, id)
+	}
 	seen := func(r *Record) bool { return g.Covers([]RecordID{id}, r.id) }
 	var sure []identity.DeviceID
 	for _, e := range g.holderDevices() {
@@ -86,15 +89,15 @@ func (g *Graph) HostingAt(id RecordID) (h Hosting) {
 	return h
 }
 
-// IsHostApartFrom reports whether a device is a host by the records that are neither this one nor built on it.
-func (g *Graph) IsHostApartFrom(device identity.DeviceID, id RecordID) bool {
-	apart := func(at position) bool { return !g.Covers(g.idsAt([]position{at}), id) }
-	ended := func(cuts iter.Seq[*cut]) bool {
-		return slices.ContainsFunc(slices.Collect(cuts), func(c *cut) bool { return apart(c.at) })
+// hostingSince is HostingAt for a record that had seen a roster. The later ones that have not seen the record may have come first.
+func (g *Graph) hostingSince(known *roster, id RecordID) Hosting {
+	h := Hosting{Hosts: slices.Clone(known.Hosts), Changed: known != lastOf(g.rosters.line)}
+	for _, r := range g.rosters.line {
+		if r.Number >= known.Number && slices.ContainsFunc(r.records, func(rr *rosterRecord) bool { return !g.Covers([]RecordID{rr.record.id}, id) }) {
+			h.Hosts = append(h.Hosts, r.Hosts...)
+		}
 	}
-	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
-		return slices.ContainsFunc(e.records, apart) && !ended(e.retires) && slices.ContainsFunc(e.person.grants, func(x *grant) bool {
-			return x.makesHost() && apart(x.at) && !ended(g.killers(x))
-		})
-	})
+	h.Hosts = codec.SortIDs(h.Hosts)
+	h.Unseen = slices.DeleteFunc(slices.Clone(h.Hosts), func(host identity.DeviceID) bool { return slices.Contains(known.Hosts, host) })
+	return h
 }

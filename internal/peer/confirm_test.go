@@ -92,7 +92,7 @@ func TestRemovingTheLastHostWaitsForIt(t *testing.T) {
 	ana.Write("desk:a", "text", client.Replicated)
 	host.Stop()
 	left, err := ana.RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: host.Self.Card, Waiting: briefly})
-	if wantCode(t, err, client.CodeTimeout); len(left) != 0 {
+	if wantCode(t, err, client.CodeTimeout); len(left) != 1 || !left[0].Leaving {
 		t.Fatalf("the hosts are %+v", left)
 	}
 	_, err = ana.RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: host.Self.Card, Waiting: briefly})

@@ -262,9 +262,11 @@ func TestAHostIsNotDismissedWhileMostHostsAreOutOfReach(t *testing.T) {
 		return slices.ContainsFunc(must(ana.Hosts(ctx, "desk"))(t), func(h client.Host) bool { return h.Connected })
 	})
 	req := client.HostRequest{Space: "desk", Host: peers[1].Self.Card}
-	for _, req.Waiting = range []client.Waiting{{NoWait: true}, {Timeout: client.Duration(time.Second)}} {
-		_, err := ana.RemoveHostWith(ctx, req)
-		wantCode(t, err, client.CodeUnavailable)
+	req.Waiting = client.Waiting{Timeout: client.Duration(time.Second)}
+	_, err := ana.RemoveHostWith(ctx, req)
+	wantCode(t, err, client.CodeTimeout)
+	if hosts := must(ana.Hosts(ctx, "desk"))(t); !slices.ContainsFunc(hosts, func(h client.Host) bool { return h.Device == peers[1].Self.Device && h.Leaving }) {
+		t.Errorf("the hosts are %+v", hosts)
 	}
 	peers[2].Start().ReleaseAll()
 	req.Waiting = client.Waiting{Timeout: client.Duration(testnet.Patience)}

@@ -110,7 +110,7 @@ func TestOwnersComeAndGoByTheirOwnMajority(t *testing.T) {
 	if history := must(ben.Log(ctx, testnet.Doc("desk/legal:memo")))(t); len(history) != 3 || history[2].Version != first.Version {
 		t.Errorf("the history is %+v", history)
 	}
-	if answer := must(ben.Can(ctx, ana.Self.Person, client.Read, "desk"))(t); answer.Allowed || answer.Rules != 2 || !strings.Contains(answer.Why, "no longer an owner") {
+	if answer := must(ben.Can(ctx, ana.Self.Person, client.Read, "desk"))(t); answer.Allowed || answer.Rules != 4 || !strings.Contains(answer.Why, "no longer an owner") {
 		t.Errorf("of Ana: %+v", answer)
 	}
 	if erased := must(ben.DeleteScope(ctx, client.DeleteScopeRequest{Scope: "desk/legal", Waiting: patiently}))(t); !erased.Confirmed {

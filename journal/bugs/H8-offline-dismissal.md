@@ -11,7 +11,7 @@ Changing the rule was rejected: appointments that released versions hold dead wo
 
 **Test.** `TestAHostIsNotDismissedWhileMostHostsAreOutOfReach`.
 
-**Cost.** With most hosts out of reach, an owner must wait or use `host abandon`. An appointment that is made between the check and the dismissal's arrival is still ended, as e2e/known/unsent_dismissal_ends_new_hosts.py shows. Nothing is lost by that, and `host auto` names another.
+**Cost.** With most hosts out of reach, an owner must wait or use `host abandon`. An appointment that is made between the check and the dismissal's arrival is still ended. Nothing is lost by that, and `host auto` names another.
 
 Two fixes for that were worked through, and not built.
 
@@ -19,3 +19,7 @@ Two fixes for that were worked through, and not built.
 |---|---|
 | Withdraw the policy, and sign the dismissal only once most hosts have that | It closes the gap. But `--no-wait` would have to wait, and a removal that is cut off between the steps would leave a distrusted host in place |
 | Have the owner's device grant again what its dismissal ended | It would sign, unasked, for a host that the dismissed one helped to choose |
+
+## Closed
+
+A dismissal no longer ends an appointment that a [roster](../rosters.md) has met, and `host remove` no longer refuses. The test is `TestADismissalThatWasNotSentEndsNoHostThatWasChosenMeanwhile`.

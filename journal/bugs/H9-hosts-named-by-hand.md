@@ -68,3 +68,8 @@ Neither is shown to be impossible. Two fixes were worked through, and not built.
 
 - A notice could name the new hosts to removed people. The owner cannot tell who has erased their copy, so everyone who was ever removed would hear of each move. It would also expire with the mailbox.
 - A lineage could carry the dismissals with their votes, so that fewer are needed. In the script no host is left between the dismissals and the appointments, so the owner's signature alone would count. A former host cannot know that the signing device has been retired, and would give up what may be a last copy to a thief's host.
+
+## Rosters
+
+[Rosters](../rosters.md) replaced the votes in a lineage, and all that is said above about crossed dismissals. They close the second open case: the last hosts sign that there are none, and only then does an owner's signature count alone.
+The test is `TestAHostThatWasDownWhileTheSpaceHadNoneHandsOver`, and `playMove` has lost its override.

@@ -1,6 +1,6 @@
 # A retirement from an offline device ends the hosts that it has not heard of
 
-**Found by** a tester (a model), on real processes. It is not fixed. The release has it too.
+**Found by** a tester (a model), on real processes. Releases up to 0.5.0 have it.
 
 **How it showed.** While her desktop was off, an owner replaced a space's named hosts from her laptop, and wrote until that was replicated. She then ran `device retire laptop --keep all` on the desktop before it had a connection.
 Once it was connected the space had no host, and the retirement stayed pending. The replicated writes were set aside, and the desktop gave a draft from before a redaction, marked as out of date.
@@ -20,8 +20,6 @@ Four other fixes were worked through, and not built.
 | Have the desktop grant again the hosts that its retirement ended | It would sign, unasked, for hosts that a thief may have chosen |
 | Let a retirement spare unseen hosts | It changes the access rules or the record's format. Appointments that are dead today would come back to life, and a thief could backdate one |
 
-**What changed.** The command and the app warned only that unseen grants end. They now say that this includes hosts, and to get in sync first.
+**Fix.** A retirement that has not seen an appointment no longer ends it, if a [roster](../rosters.md) had met it. A thief cannot backdate that, since it takes most of the hosts.
 
-**The way out.** `host add` for each ended host, which `status` calls "still needed". The retirement is then confirmed, and the writes are current again with no review.
-
-**Test.** e2e/known/offline_retire_ends_all_hosts.py is expected to fail. It holds with `--control`, which connects first, and with `--mend`, which takes the way out.
+**Test.** `TestARetirementMadeOfflineEndsNoHostAndIsConfirmed` and `TestARetirementEndsNoHostThatTheHostsHadSeated`.

@@ -15,7 +15,7 @@ var kinds = map[authority.Kind]model.Kind{
 	authority.KindGenesis: model.Genesis, authority.KindDevice: model.Device, authority.KindGroup: model.Group,
 	authority.KindGrant: model.Grant, authority.KindRevoke: model.Revoke, authority.KindRemove: model.Remove,
 	authority.KindRetire: model.Retire, authority.KindSetting: model.Setting, authority.KindHorizon: model.Horizon,
-	authority.KindSuccession: model.Succession, authority.KindPolicy: model.Policy,
+	authority.KindSuccession: model.Succession, authority.KindPolicy: model.Policy, authority.KindRoster: model.Roster,
 }
 
 var levels = map[authority.Level]model.Level{
@@ -37,6 +37,9 @@ func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {
 		Keep: plainIDs(r.Keep()), Overrides: plainIDs(r.Overrides()), OverridesPast: r.OverridesPast(), Lease: time.Duration(r.Lease()) * time.Second,
 		Trustees: plainIDs(r.Charter().Trustees.People), Need: r.Charter().Trustees.Need + r.Policy().Hosts, Term: r.Term(), Follows: plainIDs(r.Follows()), Approvers: plainIDs(r.Approvers()),
 		Learner: r.Learner(), Hosts: plainIDs(r.ApprovingHosts()), Replaceable: plainIDs(r.Policy().Replaceable),
+	}
+	if roster := r.Roster(); roster.Number > 0 {
+		m.Term, m.Number, m.After, m.Listed, m.Electors = roster.ID(), roster.Number, roster.Follows, plainIDs(roster.Hosts), plainIDs(r.Electors())
 	}
 	if chain := r.Chain(); !chain.IsZero() {
 		m.Person, m.Chain = chain.Person(), plainIDs(chain.Devices())

@@ -83,6 +83,8 @@ func (f *Founding) Records() ([]*authority.Record, error) {
 	}
 	granted, err := f.graph.SetPolicy(f.owner, policy)
 	f.add(err, granted)
+	roster, err := f.graph.FoundRoster(f.owner)
+	f.add(err, roster)
 	for _, relay := range p.Relays(f.id) {
 		f.grant(f.owner, p.Device(relay).Card(), authority.Terms{Scope: f.scopes[space.Root], Level: authority.Hold, Relay: true})
 	}

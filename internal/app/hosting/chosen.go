@@ -32,7 +32,7 @@ func (s *Service) chosenHosts(space authority.SpaceID) ([]identity.DeviceID, err
 	return catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]identity.DeviceID, error) {
 		switch {
 		case g.Policy().InForce():
-			return slices.DeleteFunc(slices.Clone(g.Hosts()), func(host identity.DeviceID) bool { return !g.Replaceable(host) }), nil
+			return slices.DeleteFunc(g.Appointed(), func(host identity.DeviceID) bool { return !g.Replaceable(host) }), nil
 		case len(said) > 0 || len(epochs) == 0:
 			return nil, nil
 		}
@@ -47,7 +47,7 @@ func foundingHosts(g *authority.Graph, epochs [][]authority.RecordID) []identity
 	for _, heads := range epochs {
 		founded = min(founded, lastPosition(g, heads...))
 	}
-	return slices.DeleteFunc(slices.Clone(g.Hosts()), func(host identity.DeviceID) bool {
+	return slices.DeleteFunc(g.Appointed(), func(host identity.DeviceID) bool {
 		return slices.ContainsFunc(records.HoldGrants(g, []identity.DeviceID{host}), func(grant authority.Grant) bool { return lastPosition(g, grant.ID) > founded })
 	})
 }

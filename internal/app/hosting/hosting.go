@@ -23,10 +23,10 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
-	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
@@ -88,7 +88,7 @@ func (s *Service) IntroduceHosts(ctx context.Context, space authority.SpaceID) {
 		if !g.IsOwner(s.Device.ID()) {
 			return nil, nil
 		}
-		return g.Hosts(), nil
+		return codec.SortIDs(slices.Concat(g.Hosts(), g.Appointed())), nil
 	})
 	if len(hosts) < 2 {
 		return
@@ -105,7 +105,7 @@ func (s *Service) IntroduceHosts(ctx context.Context, space authority.SpaceID) {
 
 // HostRecords returns what makes the peer on a card a host: nothing if it is one.
 func (s *Service) HostRecords(g *authority.Graph, card identity.Card) ([]*authority.Record, error) {
-	if slices.ContainsFunc(card.Live(), func(chain identity.Chain) bool { return g.IsHost(chain.Device()) }) {
+	if slices.ContainsFunc(card.Live(), func(chain identity.Chain) bool { return slices.Contains(g.Appointed(), chain.Device()) }) {
 		return nil, nil
 	}
 	_, records, err := g.GrantCard(s.Device, card, authority.Terms{Scope: g.Space().Root(), Level: authority.Hold})
@@ -121,28 +121,29 @@ func (s *Service) List(space string) ([]schema.Host, error) {
 	return s.describeHosts(id)
 }
 
-// describeHosts lists a space's hosts, and those that some cuts have dismissed.
-func (s *Service) describeHosts(space authority.SpaceID, dismissals ...*authority.Record) ([]schema.Host, error) {
+// describeHosts lists a space's hosts, and those that are to be.
+func (s *Service) describeHosts(space authority.SpaceID) ([]schema.Host, error) {
 	return s.describe(space, func(g *authority.Graph) []identity.DeviceID {
-		return slices.Concat(g.Hosts(), records.HostsCutBy(g, dismissals))
+		return codec.SortIDs(slices.Concat(g.Hosts(), g.Appointed()))
 	})
 }
 
 func (s *Service) describe(space authority.SpaceID, which func(*authority.Graph) []identity.DeviceID) ([]schema.Host, error) {
-	chains, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) (chains []identity.Chain, _ error) {
-		for _, device := range which(g) {
-			chain, _ := g.ChainOf(device)
-			chains = append(chains, chain)
+	var devices []identity.DeviceID
+	hosts := []schema.Host{}
+	err := s.Node.Graph(space, func(g *authority.Graph) {
+		devices = which(g)
+		for _, device := range devices {
+			person, _ := g.PersonOf(device)
+			seated, appointed := slices.Contains(g.Hosts(), device), slices.Contains(g.Appointed(), device)
+			hosts = append(hosts, schema.Host{Person: person.String(), Device: device.String(), Joining: appointed && !seated, Leaving: seated && !appointed})
 		}
-		return chains, nil
 	})
 	status, _ := s.Node.SpaceStatus(space)
-	hosts := make([]schema.Host, len(chains))
-	for i, chain := range chains {
-		hosts[i] = schema.Host{Person: chain.Person().String(), Device: chain.Device().String()}
-		hosts[i].Address, _ = s.Mesh.Address(chain.Device())
+	for i, device := range devices {
+		hosts[i].Address, _ = s.Mesh.Address(device)
 		for _, other := range status.Peers {
-			if other.Device == chain.Device() {
+			if other.Device == device {
 				hosts[i].Connected, hosts[i].LastSync = other.Connected, other.LastSync
 			}
 		}
@@ -160,7 +161,20 @@ func (s *Service) Add(ctx context.Context, req schema.HostRequest) ([]schema.Hos
 	if err != nil {
 		return nil, err
 	}
-	return s.hostsAfter(space, s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) { return s.HostRecords(g, card) }))
+	var added []authority.RecordID
+	err = s.Ledger.ChangeDurably(ctx, space, func(g *authority.Graph) ([]*authority.Record, error) {
+		records, err := s.HostRecords(g, card)
+		for _, r := range records {
+			added = append(added, r.ID())
+		}
+		return records, err
+	})
+	if err == nil {
+		ctx, cancel := s.Life.Bound(ctx, seatWait)
+		defer cancel()
+		_, _ = s.Node.Cuts.AwaitConfirmed(ctx, space, added...) // The list says whether it is still joining.
+	}
+	return s.hostsAfter(space, err)
 }
 
 // hostsAfter returns a space's hosts with the outcome of a change to them, unless that failed.
@@ -194,10 +208,6 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 		return nil, schema.Errorf(schema.CodeConflict, "nothing was changed, because the host is still needed: neither this device nor another host in reach holds all of the space").
 			WithHint("add a host that has room with `harborline host add`, and try again once it has caught up")
 	}
-	if !s.awaitStatus(ctx, space, patience, s.knowsPresentHosts) {
-		return nil, schema.Errorf(schema.CodeUnavailable, "nothing was changed, because this device reaches too few hosts, and the others may have replaced each other meanwhile").
-			WithHint("try again once it is online; if the hosts are gone for good, see `harborline host abandon`")
-	}
 	cuts, err := s.dismiss(space, host)
 	if err == nil {
 		_, err = s.Ledger.ConfirmRecords(ctx, catalog.RootOf(space), req.Waiting, cuts...)
@@ -213,19 +223,6 @@ func (s *Service) Remove(ctx context.Context, req schema.HostRequest) ([]schema.
 			WithHint("it must stay on until `harborline status` no longer says so; check there that the other hosts are up and have room")
 	}
 	return s.hostsAfter(space, err)
-}
-
-// knowsPresentHosts reports whether this device hears from one host of every majority, or the hosts do not change by themselves.
-// A dismissal would end the hosts that the dismissed one had helped to appoint unseen.
-func (s *Service) knowsPresentHosts(status replicate.SpaceStatus) bool {
-	unheard, _ := catalog.InGraph(s.Node, status.Space, func(g *authority.Graph) (bool, error) {
-		away := slices.DeleteFunc(slices.Clone(g.Hosts()), func(host identity.DeviceID) bool {
-			return status.Freshness.State != freshness.FetchingRecords &&
-				slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool { return p.Device == host && p.Connected && !p.Heard.IsZero() })
-		})
-		return g.Policy().InForce() && g.IsOwner(s.Device.ID()) && len(away) >= authority.MinApprovals && 2*len(away) > len(g.Hosts()), nil
-	})
-	return !unheard || s.Node.RecordFreshness(status.Space).State.UpToDate()
 }
 
 // isLastCopy reports whether a host may be the only peer in reach that holds all of a space.
@@ -267,7 +264,7 @@ func (s *Service) Abandon(ctx context.Context, req schema.AbandonRequest) ([]sch
 	if err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(gone, func(h schema.Host) bool { return h.Connected }); i >= 0 {
+	if i := slices.IndexFunc(gone, func(h schema.Host) bool { return h.Connected && !h.Leaving }); i >= 0 { // One that will not leave may be a thief's.
 		return nil, schema.Errorf(schema.CodeConflict, "the host %.12s is not gone: it is connected now", gone[i].Device).
 			WithHint("dismiss it with `harborline host remove`")
 	}
@@ -289,7 +286,7 @@ func (s *Service) Abandon(ctx context.Context, req schema.AbandonRequest) ([]sch
 func (s *Service) resolveHost(space authority.SpaceID, text string) (schema.Host, error) {
 	pending := s.Ledger.PendingIn(space)
 	hosts, err := s.describe(space, func(g *authority.Graph) []identity.DeviceID {
-		return slices.Concat(g.Hosts(), records.HostsCutBy(g, pending), g.Relays())
+		return codec.SortIDs(slices.Concat(g.Hosts(), g.Appointed(), records.HostsCutBy(g, pending), g.Relays()))
 	})
 	if err != nil {
 		return schema.Host{}, err
@@ -359,7 +356,7 @@ func (s *Service) Auto(ctx context.Context, req schema.ScopeRequest) ([]schema.H
 		return nil, err
 	}
 	var present []identity.DeviceID
-	if err := s.Node.Graph(space, func(g *authority.Graph) { present = g.Hosts() }); err != nil {
+	if err := s.Node.Graph(space, func(g *authority.Graph) { present = g.Appointed() }); err != nil {
 		return nil, err
 	}
 	if err := s.place(ctx, space, s.dismissalsSoFar(space), present); err != nil {

@@ -13,3 +13,6 @@ const (
 	handOverWait = 10 * time.Second
 	handOverPoll = 100 * time.Millisecond
 )
+
+// seatWait is how long the adding of a host waits for the others to seat it.
+const seatWait = 5 * time.Second

@@ -74,19 +74,19 @@ func (s *Service) placesHosts(space authority.SpaceID) bool {
 // The records alone show it, so a device that has missed the note does not undo it either.
 func hostsDismissed(g *authority.Graph) bool {
 	cut := lastHostCut(g)
-	return len(g.Hosts()) == 0 && cut != nil && cut.Kind != authority.KindRetire // a retired device's hosts go by no one's choice
+	return len(g.Appointed()) == 0 && cut != nil && cut.Kind != authority.KindRetire // a retired device's hosts go by no one's choice
 }
 
 // leftShort reports whether an owner has dismissed a host with none in its place. Placement never does that either.
 func leftShort(g *authority.Graph) bool {
 	cut := lastHostCut(g)
-	return len(g.Hosts()) < mesh.HostCount(0) && cut != nil && cut.Kind != authority.KindRetire && slices.Contains(g.Owners(), cut.By)
+	return len(g.Appointed()) < mesh.HostCount(0) && cut != nil && cut.Kind != authority.KindRetire && slices.Contains(g.Owners(), cut.By)
 }
 
 // lastHostCut returns the cut that last took a host away, or nil.
 func lastHostCut(g *authority.Graph) (found *authority.Cut) {
 	last := -1
-	for _, grant := range records.HoldGrants(g, g.FormerHosts()) {
+	for _, grant := range records.HoldGrants(g, records.Dismissed(g)) {
 		if cut := grant.EndedBy; cut != nil {
 			if at, _ := g.Position(cut.ID); at > last {
 				last, found = at, cut
@@ -123,7 +123,7 @@ func (s *Service) tend(ctx context.Context, status replicate.SpaceStatus, known 
 		hadPolicy bool
 	)
 	if err := s.Node.Graph(status.Space, func(g *authority.Graph) {
-		hosts, policy, hadPolicy = len(g.Hosts()), g.Policy(), g.Rules() >= authority.RulesWithPolicy
+		hosts, policy, hadPolicy = len(g.Appointed()), g.Policy(), g.HadPolicy()
 	}); err != nil || hadPolicy && !policy.InForce() || hosts > 0 && !status.Freshness.State.UpToDate() {
 		return err
 	}
@@ -149,7 +149,7 @@ func (s *Service) place(ctx context.Context, space authority.SpaceID, known dism
 		hosts, tried []identity.DeviceID
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
-		owners, hosts, tried = g.Owners(), g.Hosts(), slices.Concat(g.Hosts(), g.FormerHosts(), g.FormerRelays())
+		owners, hosts, tried = g.Owners(), g.Appointed(), slices.Concat(g.Hosts(), g.Appointed(), g.FormerHosts(), g.FormerRelays())
 	}); err != nil {
 		return err
 	}

@@ -13,12 +13,12 @@ import (
 
 // PolicyRecords returns what lets all of a space's present hosts replace each other: nothing if it has none, or if they may.
 func (s *Service) PolicyRecords(g *authority.Graph) ([]*authority.Record, error) {
-	return s.policyRecordsFor(g, g.Hosts())
+	return s.policyRecordsFor(g, g.Appointed())
 }
 
 // policyRecordsFor returns what lets a space's hosts replace the chosen ones among them, and no others.
 func (s *Service) policyRecordsFor(g *authority.Graph, chosen []identity.DeviceID) ([]*authority.Record, error) {
-	if len(g.Hosts()) == 0 {
+	if len(g.Appointed()) == 0 {
 		return nil, nil
 	}
 	var replaceable []authority.RecordID
@@ -50,10 +50,10 @@ func (s *Service) farthest(g *authority.Graph) []identity.DeviceID {
 	for _, e := range repair.Ranking(s.Mesh.Directory(), g.Space(), g.Owners(), authority.Policy{}) {
 		ranked = append(ranked, mesh.Seed{Key: e.Key})
 	}
-	among, unwelcome, circle := slices.Clone(g.Hosts()), g.Unwelcome(), s.Circle()
+	among, unwelcome, circle := slices.Clone(g.Appointed()), g.Unwelcome(), s.Circle()
 	inside := func(key identity.DeviceID) bool { return circle[key] == mesh.Insider }
 	for _, seed := range circle.Farthest(ranked) {
-		if len(among) < len(g.Hosts())+sparePeers && !slices.Contains(unwelcome, seed.Key) && (!inside(seed.Key) || slices.ContainsFunc(g.Hosts(), inside)) {
+		if len(among) < len(g.Appointed())+sparePeers && !slices.Contains(unwelcome, seed.Key) && (!inside(seed.Key) || slices.ContainsFunc(g.Appointed(), inside)) {
 			among = append(among, seed.Key)
 		}
 	}
@@ -75,6 +75,6 @@ func (s *Service) withdrawPolicy(g *authority.Graph) ([]*authority.Record, error
 	if err != nil {
 		return nil, err
 	}
-	cuts, err := s.dismissal(g, g.Learners()...)
+	cuts, err := s.dismissal(g, slices.DeleteFunc(g.Learners(), func(id identity.DeviceID) bool { return slices.Contains(g.Appointed(), id) })...)
 	return append(cuts, r), err
 }

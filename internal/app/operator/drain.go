@@ -45,7 +45,7 @@ const (
 	declinedReason = "it counts on this peer as a host, and this peer declines it, as after a restore from a backup that is older than the space: " +
 		"take it back with `harborline drain --cancel` and a policy that admits its owners, and then drain again; or, if most of its hosts are well, ask an owner to run `host remove`"
 	noHeirReason = "this peer was dismissed, and none of the hosts that it knows is in reach to take over its copy: " +
-		"if they have all been replaced, ask an owner to run `harborline host add` for this peer, and then `host remove`"
+		"it is looking for their successors; if the space has no hosts left, ask an owner to add one"
 )
 
 // Set starts or cancels the drain, and says how far it has got.

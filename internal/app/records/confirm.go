@@ -133,8 +133,14 @@ func (l *Ledger) othersHold(in vault.Scope) bool {
 
 // DismissedBy counts the hosts that some held cuts took away.
 func (l *Ledger) DismissedBy(space authority.SpaceID, cuts []*authority.Record) (hosts int) {
-	_ = l.Node.Graph(space, func(g *authority.Graph) { hosts = len(HostsCutBy(g, cuts)) })
+	_ = l.Node.Graph(space, func(g *authority.Graph) { hosts = len(slices.DeleteFunc(HostsCutBy(g, cuts), g.IsHost)) })
 	return hosts
+}
+
+// Dismissed returns the former hosts, and those that are asked to go.
+func Dismissed(g *authority.Graph) []identity.DeviceID {
+	appointed := g.Appointed()
+	return slices.DeleteFunc(slices.Concat(g.FormerHosts(), g.Hosts()), func(host identity.DeviceID) bool { return slices.Contains(appointed, host) })
 }
 
 // HostsCutBy returns the hosts that some held cuts took away.
@@ -142,7 +148,7 @@ func HostsCutBy(g *authority.Graph, cuts []*authority.Record) []identity.DeviceI
 	if len(cuts) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(g.FormerHosts(), func(host identity.DeviceID) bool {
+	return slices.DeleteFunc(Dismissed(g), func(host identity.DeviceID) bool {
 		return len(Enders(cuts, HoldGrants(g, []identity.DeviceID{host}))) == 0
 	})
 }

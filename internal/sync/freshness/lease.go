@@ -52,7 +52,7 @@ func (l *lease) renew(s Situation, witness bool) {
 		}
 	}
 	var voted []identity.DeviceID
-	if witness && s.Voters.Has(s.Self) {
+	if witness && !s.Abstains && s.Voters.Has(s.Self) {
 		voted = append(voted, s.Self)
 	}
 	if l.own = len(voted) > 0 && s.Voters.Majority(voted); l.own {

@@ -37,6 +37,8 @@ func (c *Copy) prove(s Situation) {
 	if !c.Proving() {
 		return
 	}
+	// This host may have given its word in the same election, and forgotten it.
+	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing) })
 	for _, p := range s.Peers {
 		if p.Progress >= Agreed && (p.Role >= Admin || s.Voters.Has(p.ID)) {
 			if pr.heard == nil {
@@ -46,7 +48,7 @@ func (c *Copy) prove(s Situation) {
 		}
 	}
 	switch awaited := c.Awaited(s); {
-	case c.isAfterStart(s, later(shownLease(s), c.lease.began)), c.witnessed(s): // Rules 1 and 2.
+	case c.isAfterStart(s, later(shownLease(s), c.lease.began)), witnessed(s): // Rules 1 and 2.
 		pr.done = true
 	case s.Lease == 0:
 		pr.done = len(without(c.intact(s), []identity.DeviceID{s.Self})) > 0
@@ -59,12 +61,9 @@ func (c *Copy) prove(s Situation) {
 }
 
 // witnessed reports whether half of the hosts are witnesses whose records are here, so that the rest are no majority.
-// If the rest would win a tie, that will do only while a lease lasts, as when a fourth host joins to replace a dead one.
-func (c *Copy) witnessed(s Situation) bool {
-	witnesses := s.those(Peer.testifies)
-	in, size := s.Voters.worstSet(witnesses)
-	tied := s.Voters.Prevails(without(s.Voters.All(), witnesses))
-	return s.Voters.Prevails(witnesses) || 2*in >= size && s.Hosting && !s.alone() && (!tied || c.leaseLasts(s))
+func witnessed(s Situation) bool {
+	in, size := s.Voters.worstSet(s.those(Peer.testifies))
+	return 2*in >= size
 }
 
 func (c *Copy) leaseLasts(s Situation) bool { return s.Now.Before(c.lease.end(shownLease(s))) }

@@ -27,6 +27,8 @@ type Situation struct {
 	Behind bool
 	// NoRoom is set while this peer takes no items. Another that then says Lagging has kept some back.
 	NoRoom bool
+	// Abstains is set on a host that is helping to choose the next hosts, and so counts in no majority.
+	Abstains bool
 	// Others counts the other live devices that hold what is asked about, up to two.
 	Others int
 	// Admins are the live devices of the space's owners and admins. Only a host that is no witness needs them.
@@ -110,9 +112,9 @@ func (s Situation) all(devices []identity.DeviceID, test func(Peer) bool) bool {
 	return len(without(devices, append(s.those(test), s.Self))) == 0
 }
 
-// alone reports whether this peer could confirm a cut with no other host, if need be by first dismissing them.
+// alone reports whether this peer could confirm a cut with no other host.
 func (s Situation) alone() bool {
-	return s.Voters.Has(s.Self) && s.Voters.Prevails([]identity.DeviceID{s.Self})
+	return s.Voters.Has(s.Self) && s.Voters.Majority([]identity.DeviceID{s.Self})
 }
 
 // leased reports whether the space's peers need a lease to serve it.

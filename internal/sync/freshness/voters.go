@@ -8,7 +8,7 @@ import (
 
 // Voters are the hosts among which a majority is counted.
 //
-// A change of hosts is confirmed by a majority of the hosts before it. Until then other
+// They are those of the roster. A change that the hosts before it have not signed is yet to be confirmed. Until then other
 // peers may count with or without it, so a majority has to be one of every set of
 // hosts that they could be using. That keeps any two majorities overlapping.
 type Voters struct {
@@ -70,16 +70,10 @@ func (v Voters) Majority(some []identity.DeviceID) bool {
 }
 
 // Prevails reports whether some devices are a majority, or exactly half with the senior host among them.
-// Any two such sets overlap. That is enough to confirm a change of hosts, so that a second
-// host that never came can be removed, and for a host to know that it has missed no write.
+// Any two such sets overlap. That is enough for a host to know that it has missed no write.
 func (v Voters) Prevails(some []identity.DeviceID) bool {
 	in, size := v.worstSet(some)
 	return v.Majority(some) || 2*in == size && slices.Contains(v.Steady, v.Senior) && slices.Contains(some, v.Senior)
-}
-
-// HingesOn reports whether some voters lack a record, and might prevail if one of its holders forgot it and joined them.
-func (v Voters) HingesOn(holder identity.DeviceID, holders []identity.DeviceID) bool {
-	return v.Has(holder) && len(without(v.All(), holders)) > 0 && !v.Prevails(without(holders, []identity.DeviceID{holder}))
 }
 
 // worstSet sizes the set of hosts in which some devices have the least share, and counts them in it.

@@ -47,24 +47,3 @@ func TestTwoSidesNeverBothPrevail(t *testing.T) {
 		}
 	}
 }
-
-func TestARecordHingesOnAHolderWhoCouldTipTheRest(t *testing.T) {
-	holder, other := hostsIn(0b1)[0], hostsIn(0b10)[0]
-	for name, c := range map[string]struct {
-		voters  freshness.Voters
-		holders int
-		hinges  bool
-	}{
-		"two of three have it":              {freshness.Voters{Steady: hostsIn(0b111)}, 0b011, true},
-		"four of five have it":              {freshness.Voters{Steady: hostsIn(0b11111)}, 0b01111, false},
-		"two of those five may be no hosts": {freshness.Voters{Steady: hostsIn(0b10011), Changing: hostsIn(0b01100)}, 0b01111, true},
-		"all have it":                       {freshness.Voters{Steady: hostsIn(0b1), Changing: hostsIn(0b110)}, 0b111, false},
-		"it would win a tie":                {freshness.Voters{Steady: hostsIn(0b1111), Senior: holder}, 0b0111, true},
-		"it would lose a tie":               {freshness.Voters{Steady: hostsIn(0b1111), Senior: other}, 0b0111, false},
-		"it is no voter":                    {freshness.Voters{Steady: hostsIn(0b1110)}, 0b0011, false},
-	} {
-		if got := c.voters.HingesOn(holder, hostsIn(c.holders)); got != c.hinges {
-			t.Errorf("%s: it hinges: %t", name, got)
-		}
-	}
-}

@@ -91,7 +91,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 // One for the owners goes only to hosts and to those who own the space now.
 // Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
-// that removed it and that cut's past, the hosts' lineage since, and answers to what it hands over or retires.
+// that removed it and that cut's past, the rosters since, and answers to what it hands over or retires.
 // A stranger gets what it would get about a space that does not exist, and
 // public documents by a rule of their own.
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
@@ -120,21 +120,20 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		}
 		return allow(v.mayKnow(to, ids...))
 	case *protocol.Lineage:
-		return allow(v.membership(to) == authority.Former && v.showsOnlyHosts(to, m))
+		return allow(v.membership(to) == authority.Former && v.isRoster(m.Roster))
 	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dated:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
 	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Forward:
 		return allow(v.Graph != nil && v.Graph.IsRelay(to) && v.leased())
-	case *protocol.Motion, *protocol.Approval:
+	case *protocol.Motion, *protocol.Approval, *protocol.Election:
 		return allow(IsHost(v.Graph, to))
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))
 	case *protocol.Checked: // Even of a record that the receiver has named, it says that the space has it now.
 		return allow(v.known(to) && v.mayHearOf(to, m.Kept) && v.mayHearOf(to, m.Confirmed) &&
-			(len(m.Unheard) == 0 || v.membership(to) == authority.Member) &&
-			!slices.ContainsFunc(m.Overrides, func(o protocol.Override) bool { return !v.mayKnow(to, o.Record) }))
+			(len(m.Unheard) == 0 || v.membership(to) == authority.Member))
 	case *protocol.Voids: // A former member that has a void record and cannot learn so may never hand over.
 		return allow(v.known(to) && !slices.ContainsFunc(m.IDs, func(id authority.RecordID) bool { return !v.Graph.IsVoid(id) }))
 	case *protocol.WantVotes: // A former host still has its own.
@@ -295,17 +294,8 @@ func (v View) shelf(to identity.DeviceID, s protocol.Set) Verdict {
 	return v.Content(to, s.Scope)
 }
 
-// showsOnlyHosts reports whether a lineage has nothing but an appointment, votes that attest it, and votes on what the receiver may know.
-func (v View) showsOnlyHosts(to identity.DeviceID, m *protocol.Lineage) bool {
-	var shown authority.Appointment
-	for _, raw := range m.List {
-		id, err := authority.IDOf(raw)
-		if err != nil || !v.Graph.InLineage(id, len(m.Votes) > 0) {
-			return false
-		}
-		shown = append(shown, v.Graph.Record(id))
-	}
-	return !slices.ContainsFunc(m.Votes, func(vote *votes.Vote) bool {
-		return !v.mayKnow(to, slices.Concat(vote.Withheld, vote.Void)...) || !vote.Attests(shown) && !v.mayKnow(to, vote.Heads...)
-	})
+// isRoster reports whether some bytes are a roster that the sender holds.
+func (v View) isRoster(raw []byte) bool {
+	id, err := authority.IDOf(raw)
+	return err == nil && v.Graph.Has(id) && v.Graph.Record(id).Kind() == authority.KindRoster
 }

@@ -221,8 +221,8 @@ func TestCutOvertakesAWriteAfterTheGraphWasReplaced(t *testing.T) {
 
 func TestALineageCarriesNoOtherRecord(t *testing.T) {
 	s := newStory(t)
-	s.expect(&protocol.Lineage{}, s.former)
+	s.expect(&protocol.Lineage{})
 	for i := range s.g.Len() {
-		s.expect(&protocol.Lineage{List: [][]byte{s.g.At(i).Bytes()}})
+		s.expect(&protocol.Lineage{Roster: s.g.At(i).Bytes()})
 	}
 }

@@ -41,7 +41,7 @@ func TestACheckNamesOnlyRecordsThatTheReceiverMayKnow(t *testing.T) {
 		s.expect(m, s.host, s.reporter, s.colleague, s.former)
 	}
 	for _, m := range []protocol.Message{&protocol.Check{Cuts: latest}, &protocol.Check{Changes: latest},
-		&protocol.Checked{Kept: latest}, &protocol.Checked{Confirmed: latest}, &protocol.Checked{Overrides: []protocol.Override{{Record: latest[0]}}}} {
+		&protocol.Checked{Kept: latest}, &protocol.Checked{Confirmed: latest}} {
 		s.expect(m, s.host, s.reporter, s.colleague)
 	}
 }

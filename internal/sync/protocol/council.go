@@ -1,6 +1,6 @@
 package protocol
 
-import "harborline/internal/sync/votes"
+import "harborline/internal/sync/election"
 
 // Motion asks a fellow host to approve a change of hosts. Raw is an authority.Motion.
 type Motion struct{ Raw []byte }
@@ -14,16 +14,14 @@ func (*Approval) tag() tag { return tagApproval }
 func (m *Motion) encode(b []byte) ([]byte, [][]byte)   { return b, [][]byte{m.Raw} }
 func (m *Approval) encode(b []byte) ([]byte, [][]byte) { return append(b, m.Signature[:]...), nil }
 
-// Lineage shows a former member how the sender came to be a host.
-type Lineage struct {
-	// List is the next authority.Appointment, or is empty.
-	List [][]byte
-	// Votes attest it. With no appointment, they are on records that the receiver may know. As decoded, none is verified.
-	Votes []*votes.Vote
-}
+// Election is a step by which the hosts agree on their next roster.
+type Election struct{ election.Message }
 
-func (*Lineage) tag() tag { return tagLineage }
+// Lineage shows a former member the next of the rosters that made the sender a host.
+type Lineage struct{ Roster []byte }
 
-func (m *Lineage) encode(b []byte) ([]byte, [][]byte) {
-	return (&RawRecords{List: m.List}).encode(appendVotes(b, m.Votes))
-}
+func (*Election) tag() tag { return tagElection }
+func (*Lineage) tag() tag  { return tagLineage }
+
+func (m *Election) encode(b []byte) ([]byte, [][]byte) { return m.AppendTo(b), nil }
+func (m *Lineage) encode(b []byte) ([]byte, [][]byte)  { return b, [][]byte{m.Roster} }

@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
+	"harborline/internal/sync/election"
 	"harborline/internal/sync/item"
 )
 
@@ -119,7 +120,9 @@ func (d *decoder) message(t tag) Message {
 	case tagVoids:
 		return &Voids{IDs: d.recordIDs(MaxRecords)}
 	case tagLineage:
-		return &Lineage{Votes: d.voteList(), List: d.records().List}
+		return &Lineage{Roster: d.Rest()}
+	case tagElection:
+		return &Election{election.ReadMessage(&d.Reader)}
 	case tagMotion:
 		return &Motion{Raw: d.Rest()}
 	case tagApproval:

@@ -61,6 +61,7 @@ const (
 	tagMotion
 	tagApproval
 	tagLineage
+	tagElection
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -61,32 +61,9 @@ type Check struct {
 type Checked struct {
 	// Kept are durable on the sender, and Confirmed on a majority of the hosts.
 	Kept, Confirmed []authority.RecordID
-	// Overrides stand in for the majority of some of those that are Confirmed.
-	Overrides []Override
 	// Unheard are some of the devices that may go on serving those whom the receiver's own cuts removed,
 	// since they are not known to have heard that the space has hosts, or of its shorter lease.
 	Unheard []identity.DeviceID
-}
-
-// Override is the signature of a change of hosts by an owner's recovery key.
-type Override struct {
-	Record    authority.RecordID
-	Owner     identity.PersonID
-	Signature [64]byte
-}
-
-const overrideSize = 32 + 32 + 64
-
-// AppendTo encodes the override.
-func (o Override) AppendTo(b []byte) []byte {
-	return append(flat.AppendKey(flat.AppendKey(b, o.Record), o.Owner), o.Signature[:]...)
-}
-
-// ReadOverride decodes one.
-func ReadOverride(r *flat.Reader) Override {
-	o := Override{Record: r.Key(), Owner: r.Key()}
-	copy(o.Signature[:], r.Take(len(o.Signature)))
-	return o
 }
 
 // Dismiss says that an admin has declined some void records.
@@ -116,19 +93,11 @@ func (m *Check) encode(b []byte) ([]byte, [][]byte) {
 }
 
 func (m *Checked) encode(b []byte) ([]byte, [][]byte) {
-	b = binary.BigEndian.AppendUint16(flat.AppendKeys(flat.AppendKeys(b, m.Kept), m.Confirmed), uint16(len(m.Overrides)))
-	for _, o := range m.Overrides {
-		b = o.AppendTo(b)
-	}
-	return flat.AppendKeys(b, m.Unheard), nil
+	return flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, m.Kept), m.Confirmed), m.Unheard), nil
 }
 
 func (d *decoder) checked() *Checked {
 	m := &Checked{Kept: d.recordIDs(2 * MaxRecords), Confirmed: d.recordIDs(2 * MaxRecords)}
-	for range d.Count(overrideSize) {
-		m.Overrides = append(m.Overrides, ReadOverride(&d.Reader))
-	}
-	d.limit("overrides", len(m.Overrides), MaxRecords)
 	m.Unheard = flat.Keys[identity.DeviceID](&d.Reader)
 	d.limit("devices", len(m.Unheard), MaxUnheard)
 	return m

@@ -18,7 +18,7 @@ func TestTheMessagesOfALeaseSurviveTheWire(t *testing.T) {
 		1: {&protocol.Check{Cuts: a, Changes: b}, &protocol.Voids{IDs: b}, &protocol.Dismiss{IDs: a},
 			&protocol.WantVotes{After: []votes.Mark{{Voter: [32]byte{6}, Serial: 7}}}, &protocol.Checked{Unheard: []identity.DeviceID{{8}}},
 			&protocol.Votes{Answer: true, List: []*votes.Vote{{Serial: 7, At: time.Unix(9, 0), Heads: a, Void: b}}},
-			&protocol.Checked{Kept: a, Confirmed: b, Overrides: []protocol.Override{{Record: b[0], Owner: [32]byte{4}, Signature: [64]byte{5}}}}},
+			&protocol.Checked{Kept: a, Confirmed: b}},
 	} {
 		for _, m := range messages {
 			if _, got, err := protocol.Decode(encode(number, m)); err != nil || !reflect.DeepEqual(got, m) {

@@ -74,6 +74,8 @@ const (
 	RecordsLate
 	// Lapsed means that it has had a long lease, which by its own clock has run out.
 	Lapsed
+	// Choosing means that it is a host that has given its word in an election, and lacks the result.
+	Choosing
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

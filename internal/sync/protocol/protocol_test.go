@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/election"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -36,7 +37,8 @@ func samples(tb testing.TB) []protocol.Message {
 		&protocol.Blob{Request: 11, Item: it, Data: []byte("blob")}, &protocol.Absent{Request: 11},
 		&protocol.ReadPublic{Request: 14, Resource: item.ResourceID{15}, Have: item.ID{16}, Content: true, Offset: 17},
 		&protocol.RawPublic{Request: 14, Proof: []byte("proof"), Blobs: [][]byte{{18}, {19, 20}}},
-		&protocol.Lineage{List: [][]byte{{21}, {22}}},
+		&protocol.Lineage{Roster: []byte{21}},
+		&protocol.Election{Message: election.Message{Step: election.Promise, After: [32]byte{22}, Round: 5, SignedIn: 4, Proven: true, Hosts: []identity.DeviceID{{23}}, Signature: [64]byte{24}}},
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/base/flat"
+	"harborline/internal/sync/election"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
@@ -45,6 +46,7 @@ type channel struct {
 	admission admission
 	records   recordFlow
 	lineage   lineage
+	election  []election.Message
 	checks    checks
 	votes     voteFlow
 	lease     channelLease
@@ -263,6 +265,9 @@ func (c *channel) standing() protocol.Standing {
 	st := c.space.standing.withBlobs(c.space.standing.claims(c.host && !c.space.pending.doubts(c.link.peer)))
 	if !c.host && c.space.fresh.Refuses(c.theirs) {
 		st &^= protocol.Ready
+	}
+	if c.space.elections.choosing() {
+		st |= protocol.Choosing
 	}
 	if c.space.overloaded && !c.host || c.space.swamp.on && c.opener {
 		st |= protocol.Overloaded

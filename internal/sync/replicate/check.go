@@ -7,7 +7,6 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
-	"harborline/internal/sync/votes"
 )
 
 // checks is one channel's part in confirming records. A Check and its answers are
@@ -98,9 +97,8 @@ func (cs *checks) putChecked() {
 		}
 	}
 	cs.theirs = slices.DeleteFunc(cs.theirs, finished)
-	if m.Overrides = s.pending.overridesOf(m.Confirmed); len(m.Kept)+len(m.Confirmed) > 0 {
+	if len(m.Kept)+len(m.Confirmed) > 0 {
 		m.Unheard = cs.unheard(slices.Concat(m.Kept, m.Confirmed))
-		cs.channel.votes.correct(m.Kept)
 		cs.channel.put(m)
 	}
 }
@@ -134,7 +132,7 @@ func (cs *checks) onCheck(m *protocol.Check) {
 			continue
 		}
 		k := check{id: id}
-		switch p, followed := s.pending.find(id), i >= len(m.Cuts) && (s.wasFollowed(id) || cs.waitsForAsker(id)); {
+		switch p, followed := s.pending.find(id), i >= len(m.Cuts) && s.wasFollowed(id); {
 		case p != nil && (!p.relayed || !followed): // One that is only asked about again for a device may need the vote of a host that waits for this answer.
 		case followed: // Every peer follows every such change until it is confirmed.
 			k.confirmed = !slices.ContainsFunc(s.pending.list, func(p *pending) bool {
@@ -154,20 +152,6 @@ func (cs *checks) onCheck(m *protocol.Check) {
 		c.send(controlLane, &protocol.Voids{IDs: batch})
 	}
 	c.wake()
-}
-
-// waitsForAsker reports whether a second dismissal of a host waits here for the vote of the other end, a leaving host that may get its vote
-// only once that dismissal is confirmed. The hosts that have confirmed a later change have the dismissal too, so that need not wait.
-func (cs *checks) waitsForAsker(id authority.RecordID) bool {
-	c := cs.channel
-	s := c.space
-	p := s.pending.find(id)
-	if p == nil || !p.relayed || c.membership != authority.Former || c.theirs&protocol.Witness != 0 || !s.pending.concerns(c.link.peer) {
-		return false
-	}
-	return slices.ContainsFunc(s.voting.past.terms, func(t votes.Term) bool {
-		return s.pending.find(t.EndedBy) == nil && s.graph.Covers([]authority.RecordID{t.EndedBy}, id)
-	})
 }
 
 func (cs *checks) onChecked(m *protocol.Checked) {
@@ -191,21 +175,15 @@ func (cs *checks) onChecked(m *protocol.Checked) {
 			s.pending.confirm(p)
 		}
 	}
-	for _, o := range m.Overrides {
-		s.pending.takeOverride(o)
-	}
 	s.pending.countVotes()
 }
 
 // believed reports whether the other end's word that a record is confirmed will do. A host that was appointed
 // unseen may be a stolen device's, so the signed votes of the hosts before it must say the same.
-// A former member gets no votes, and goes by the approvals in the records if only the hosts have changed the hosts.
 func (cs *checks) believed(p *pending) bool {
 	c := cs.channel
 	s := c.space
 	owner := s.graph.IsOwner(c.link.peer)
-	byOwner := func(p *pending) bool { return !p.trusted && !p.change.IsZero() && !s.graph.Record(p.id).ByHosts() }
-	approved := c.host && s.membership == authority.Former && !slices.ContainsFunc(s.pending.list, byOwner)
-	return (c.knownHost() || approved) && c.link.well() || owner && s.pending.cameWithFirstCopy(p) ||
+	return c.knownHost() && c.link.well() || owner && s.pending.cameWithFirstCopy(p) ||
 		(c.host || owner) && s.voting.prove(p.id, s.pending.votersOn(p))
 }

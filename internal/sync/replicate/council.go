@@ -64,7 +64,9 @@ func (n *Node) Councils(wanted func(authority.SpaceID) bool) (all []Council) {
 			continue
 		}
 		for _, id := range slices.Concat(g.Hosts(), g.Learners()) {
-			c.Seats = append(c.Seats, Seat{id, !g.IsHost(id), g.Replaceable(id), s.standingOf(id)})
+			if g.IsHost(id) || g.Replaceable(id) || !slices.Contains(g.Appointed(), id) { // One that an owner named, and that never comes, holds no repair up.
+				c.Seats = append(c.Seats, Seat{id, !g.IsHost(id), g.Replaceable(id), s.standingOf(id)})
+			}
 		}
 		all = append(all, c)
 	}
@@ -73,7 +75,8 @@ func (n *Node) Councils(wanted func(authority.SpaceID) bool) (all []Council) {
 
 func (cl *council) settled() bool {
 	s := cl.space
-	return s.host && s.fresh.Witness() && s.fresh.Serves(s.n.now) && !s.fresh.Released() && !s.fresh.Paused() && len(s.pending.voters().Changing) == 0
+	return s.host && s.fresh.Witness() && s.fresh.Serves(s.n.now) && !s.fresh.Released() && !s.fresh.Paused() && len(s.pending.voters().Changing) == 0 &&
+		!s.elections.choosing() && (!s.elections.asked || slices.Equal(s.elections.wanted(), s.graph.Roster().Hosts))
 }
 
 // backing reports whether this host may give its word for a motion, and if so holds it to that for a while.
@@ -180,26 +183,6 @@ func (s *space) filledLearner() bool {
 // fullButReady reports whether the other end is a host that takes nothing more, and serves what it has.
 func (c *channel) fullButReady() bool {
 	return c.host && c.theirs&unwilling == protocol.NoRoom && c.theirs&protocol.Ready != 0
-}
-
-// crossedAppointment returns the change that a new record would have made, if it appoints a host and a pending dismissal of
-// an approver has ended it. Other peers may have had it first, and be counting that host, so the dismissal removes that one too.
-func (s *space) crossedAppointment(r *authority.Record) (change freshness.Change) {
-	if !r.ByHosts() || r.Kind() != authority.KindGrant || r.Learner() || r.Relay() {
-		return change
-	}
-	grant, _ := s.graph.Describe(r.ID())
-	if grant.EndedBy == nil {
-		return change
-	}
-	if p := s.pending.find(grant.EndedBy.ID); p != nil && len(p.change.Removed) > 0 {
-		for _, chain := range s.graph.Devices(r.Person()) {
-			if id := chain.Device(); !s.graph.IsHost(id) && !slices.Contains(p.change.Removed, id) {
-				change.Added, p.change.Removed = append(change.Added, id), append(p.change.Removed, id)
-			}
-		}
-	}
-	return change
 }
 
 // wasFollowed reports whether this node kept a record pending, if it changed the hosts or the lease for another peer.

@@ -8,7 +8,6 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/protocol"
 )
 
 // Cuts follows the records that take access away: it waits for the hosts to confirm them, and takes an admin's review of late ones.
@@ -59,8 +58,8 @@ func (n *Node) ownedWith(id authority.SpaceID, key *identity.Recovery) (*space, 
 	return s, err
 }
 
-// Override is an owner saying so, after removing those hosts. The others then count a majority
-// without them. It takes the recovery key, or a stolen laptop could end the lease with it.
+// Override is an owner saying so, after removing those hosts. It signs a roster of those
+// that are left. It takes the recovery key, or a stolen laptop could end the lease with it.
 func (cs *Cuts) Override(id authority.SpaceID, key *identity.Recovery) error {
 	n := cs.node
 	n.lock()
@@ -69,18 +68,14 @@ func (cs *Cuts) Override(id authority.SpaceID, key *identity.Recovery) error {
 	if err != nil {
 		return err
 	}
-	for _, t := range s.voting.past.terms { // Also those that are confirmed here: a dismissed host may have no way to their votes.
-		if change := t.EndedBy; len(s.pending.overridesOf([]authority.RecordID{change})) == 0 {
-			o := protocol.Override{Record: change, Owner: key.Person(), Signature: key.Sign(overrideDomain, change[:])}
-			if _, err := n.disk.append(o.AppendTo(meta(tagOverride, id, 0))); err != nil {
-				return err
-			}
-			s.pending.overrides = append(s.pending.overrides, o)
-		}
+	roster, err := s.graph.RecoverRoster(key)
+	if err == nil {
+		err = s.apply([]*authority.Record{roster}, nil)
 	}
-	n.disk.wantSync()
-	s.pending.trust()
-	return nil
+	if err == nil {
+		s.pending.trust()
+	}
+	return err
 }
 
 // AwaitConfirmed waits until records that this node added are confirmed. It stops

@@ -133,7 +133,7 @@ func (s *space) storeRecord(r *authority.Record) store.Ref {
 	}
 	if len(d.unwritten) == 0 {
 		if ref, err := n.disk.append(meta(tag, s.id, 0), r.Bytes()); err == nil {
-			if r.IsCut() {
+			if r.IsCut() || r.Kind() == authority.KindRoster {
 				// Where there are hosts, a device serves only on their word, whatever it has forgotten.
 				d.lastCut, d.unanchored = ref, d.unanchored || s.host || s.pending.voters().Len() == 0
 				n.disk.wantSync()
@@ -227,6 +227,7 @@ func (n *Node) Commit() {
 	for _, s := range checking {
 		s.voting.cast()
 		s.pending.countVotes()
+		s.elections.afterSync()
 		for _, c := range s.channels {
 			if len(c.checks.theirs) > 0 {
 				c.wake()

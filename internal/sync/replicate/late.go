@@ -69,6 +69,8 @@ func (lr *lateRecords) statusOf(r *authority.Record, from *channel) recordStatus
 		return inForce
 	case lr.void[r.ID()], from != nil && from.votes.calledVoid(r.ID()):
 		return madeVoid
+	case !s.n.opening && (from != nil || r.Signer() != s.n.self) && lr.usurps(r):
+		return madeVoid
 	case s.n.opening || len(s.graph.Enders(r)) == 0:
 		return inForce
 	case lr.verdict(r) == votes.Void:
@@ -79,6 +81,20 @@ func (lr *lateRecords) statusOf(r *authority.Record, from *channel) recordStatus
 		return keptOut
 	}
 	return voteWithheld
+}
+
+// usurps reports whether a roster is a rival to one that came first, or is a first one that the hosts of the time did not sign.
+// Former hosts, or a thief, can sign one at any time. Should this node have it the wrong way round, the present hosts' votes show that.
+func (lr *lateRecords) usurps(r *authority.Record) bool {
+	s := lr.space
+	signedBy := func(hosts []identity.DeviceID) bool { return freshness.Voters{Steady: hosts}.Majority(r.Electors()) }
+	first := r.Warrant() == authority.Elected && r.Roster().Number == 1 && s.graph.Roster().Number == 0
+	return len(s.graph.RosterRivals(r)) > 0 || s.graph.Displaces(r) || first && !signedBy(s.graph.Hosts()) && !signedBy(s.voting.confirmedHosts())
+}
+
+// unsettled reports whether a request for other hosts is late, and has yet to be upheld or reviewed.
+func (lr *lateRecords) unsettled(id authority.RecordID) bool {
+	return lr.bars(id) || slices.ContainsFunc(lr.holds, func(r *authority.Record) bool { return r.ID() == id })
 }
 
 func (lr *lateRecords) verdict(r *authority.Record) votes.Verdict {

@@ -41,7 +41,7 @@ const (
 	tagTrustedRecord
 	// tagNewcomers is passed over.
 	tagNewcomers
-	// tagOverride has an owner's word that a change of hosts needs no majority.
+	// tagOverride is passed over.
 	tagOverride
 	// tagBareItem is a tagItem whose body is the item alone. tagBlobs has its ID, and its blobs as the body.
 	tagBareItem
@@ -71,7 +71,7 @@ const (
 	tagDatedReceipt
 	// tagUnchecked has the groups of hosts none of which has answered.
 	tagUnchecked
-	// tagDoubted has the IDs of records that were stored as trusted, and are not.
+	// tagDoubted has the IDs of records that were stored as trusted, and are not. It is only read.
 	tagDoubted
 	// tagAlleged has the end date that has come by another member's clock alone, or zero.
 	tagAlleged
@@ -93,6 +93,8 @@ const (
 	tagVanished
 	// tagCutCame has a cut, and its cutArrival.
 	tagCutCame
+	// tagElection has this host's latest election.Pledge.
+	tagElection
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

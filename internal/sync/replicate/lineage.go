@@ -6,13 +6,12 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
-	"harborline/internal/sync/votes"
 )
 
-// lineage lets a former member hand over to a host that was appointed after its removal. That host shows
-// the appointments that led to its own, and then counts as a host for as long as the channel lasts.
+// lineage lets a former member hand over to a host that was chosen after its removal. That host shows
+// the rosters since then, and counts as a host for as long as the channel lasts.
 type lineage struct {
-	// shownFor is the removal from which the other end has been shown this host's.
+	// shownFor is the removal from which the other end has been shown them.
 	shownFor []authority.RecordID
 	// theirs follows what the other end shows.
 	theirs authority.Successors
@@ -25,94 +24,30 @@ func (c *channel) showLineage() {
 		return
 	}
 	c.lineage.shownFor = removal
-	known := func(ids []authority.RecordID) bool {
-		return !slices.ContainsFunc(ids, func(id authority.RecordID) bool { return !s.graph.Covers(removal, id) })
-	}
-	latest := func(test func(*votes.Vote) bool) []*votes.Vote {
-		return c.hostsVotes(func(v *votes.Vote) bool { return test(v) && known(v.Withheld) && known(v.Void) })
-	}
-	attesting := func(a authority.Appointment) []*votes.Vote {
-		if a[0].ByHosts() {
-			return nil
-		}
-		return latest(func(v *votes.Vote) bool { return v.Attests(a) })
-	}
-	if len(s.graph.FormerHosts()) > 0 { // It may have appointments whose voters it can no longer ask.
-		c.put(&protocol.Lineage{Votes: latest(func(v *votes.Vote) bool { return known(v.Heads) })})
-	}
-	for _, a := range s.graph.Lineage(removal, s.n.self, func(a authority.Appointment) bool { return len(attesting(a)) > 0 }) {
-		m := &protocol.Lineage{Votes: attesting(a)}
-		for _, r := range a[:min(len(a), recordsPerFrame)] {
-			m.List = append(m.List, r.Bytes())
-		}
-		c.put(m)
+	for _, r := range s.graph.RostersSince(removal) {
+		c.put(&protocol.Lineage{Roster: r.Bytes()})
 	}
 }
 
-// hostsVotes returns the latest vote that passes a test of each present or former host, but for the other end.
-func (c *channel) hostsVotes(test func(*votes.Vote) bool) (list []*votes.Vote) {
-	vo := &c.space.voting
-	for _, voter := range vo.book.Voters() {
-		if voter == c.link.peer || !vo.decides(voter) || len(list) == protocol.MaxVotes {
-			continue
-		}
-		for _, v := range slices.Backward(vo.book.After(votes.Mark{Voter: voter})) {
-			if test(v) {
-				list = append(list, v)
-				break
-			}
-		}
-	}
-	return list
-}
-
-// heedsLineage reports whether this node is out, and its records have hosts that can be trusted to appoint others.
-// One that an owner's device appointed unseen may be a thief's.
+// heedsLineage reports whether this node is out and knows who the hosts were then, on a channel that has been let in.
 func (c *channel) heedsLineage() bool {
 	s := c.space
-	return c.isOut() && !slices.ContainsFunc(s.pending.list, func(p *pending) bool {
-		return !p.trusted && len(p.change.Added) > 0 && !s.graph.Record(p.id).ByHosts()
-	})
+	return s != nil && s.membership == authority.Former && !c.admission.strange() && !s.pending.doubtsHosts()
 }
 
+// prepareLineage verifies a roster outside the lock.
 func (l *Link) prepareLineage(number protocol.Channel, m *protocol.Lineage) (func() error, error) {
 	var wanted bool
-	var space authority.SpaceID
-	if err := l.finish(l.on(number, func(c *channel) error { wanted, space = c.isOut(), c.spaceID; return nil })); err != nil || !wanted {
+	if err := l.finish(l.on(number, func(c *channel) error { wanted = c.heedsLineage() && !c.host; return nil })); err != nil || !wanted {
 		return nil, err
 	}
-	if slices.ContainsFunc(m.Votes, func(v *votes.Vote) bool { return !v.Verify(space) }) {
-		return nil, errForgedVote
-	}
-	records, err := parseRecords(m.List)
-	return l.on(number, func(c *channel) error { c.onLineage(records, m.Votes); return nil }), err
+	r, err := authority.Parse(m.Roster)
+	return l.on(number, func(c *channel) error { c.onLineage(r); return nil }), err
 }
 
-// isOut reports whether this node is a former member, on a channel that has been let in.
-func (c *channel) isOut() bool {
-	return c.space != nil && c.space.membership == authority.Former && !c.admission.strange()
-}
-
-func (c *channel) onLineage(a authority.Appointment, verified []*votes.Vote) {
+func (c *channel) onLineage(r *authority.Record) {
 	s := c.space
-	if !c.isOut() {
-		return
-	}
-	var attesters []identity.DeviceID
-	var legible []*votes.Vote
-	for _, v := range verified {
-		if v.Attests(a) {
-			attesters = append(attesters, v.Voter)
-		}
-		if len(s.absent(slices.Clone(v.Heads))) == 0 && s.voting.decides(v.Voter) {
-			legible = append(legible, v)
-		}
-	}
-	if s.voting.take(legible); !c.heedsLineage() || c.host {
-		return
-	}
-	c.lineage.theirs.Follow(s.graph, a, attesters)
-	if !c.withSuccessor() {
+	if c.lineage.theirs.Follow(s.graph, r); !c.withSuccessor() {
 		return
 	}
 	c.reassess()

@@ -6,9 +6,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
-	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
-	"harborline/internal/sync/votes"
 )
 
 // pendingRecords are the records that this node is waiting to see confirmed: durable on a
@@ -19,8 +17,7 @@ type pendingRecords struct {
 	list  []*pending
 	retry backoff
 	// lastOwn is the latest record of this device's to have been confirmed, for a caller that asks a moment late.
-	lastOwn   *pending
-	overrides []protocol.Override
+	lastOwn *pending
 	// unmarked are confirmed records that the store still has as pending.
 	unmarked []authority.RecordID
 	// lastRecord is the space's latest record in the store.
@@ -31,7 +28,8 @@ type pendingRecords struct {
 
 type pending struct {
 	id authority.RecordID
-	// change is zero unless the record changed the hosts.
+	// change is zero unless the record changed the hosts. A roster that the hosts before it signed is confirmed at once.
+	// Any other change is from before the first roster, or puts one first roster in the place of another.
 	change freshness.Change
 	// leaseBefore is set if the record is a setting. A longer lease counts only once it is confirmed.
 	leaseBefore authority.LeaseSeconds
@@ -111,11 +109,12 @@ func (ps *pendingRecords) answerable() []*pending {
 	})
 }
 
-// awaitsOthersCut reports whether someone else's cut is pending.
+// awaitsOthersCut reports whether someone else's cut is pending, or in a space with hosts this device's own.
+// Until they have answered, those who have taken its work may all be a thief's.
 func (ps *pendingRecords) awaitsOthersCut() bool {
 	return slices.ContainsFunc(ps.answerable(), func(p *pending) bool {
 		r := ps.space.graph.Record(p.id)
-		return r.IsCut() && r.Signer() != ps.space.n.self
+		return r.IsCut() && (r.Signer() != ps.space.n.self || len(ps.space.graph.Hosts()) > 0)
 	})
 }
 
@@ -157,7 +156,8 @@ func makerOf(g *authority.Graph, r *authority.Record) identity.DeviceID {
 
 // heldUp reports whether a record must stay pending, whoever has it.
 func (ps *pendingRecords) heldUp(p *pending) bool {
-	return len(p.unheard) > 0 || !p.trusted && slices.ContainsFunc(p.change.Added, ps.space.late.doubtsHost)
+	return len(p.unheard) > 0 || ps.space.elections.asked && ps.space.membership == authority.Member && ps.space.graph.AwaitsRoster(p.id) ||
+		!p.trusted && slices.ContainsFunc(p.change.Added, ps.space.late.doubtsHost)
 }
 
 // isOwnCut reports whether this device made a record, and it changes neither the hosts nor the lease.
@@ -206,25 +206,18 @@ func (ps *pendingRecords) own() (records []*authority.Record) {
 func (ps *pendingRecords) voters() freshness.Voters { return ps.votersOn(nil) }
 
 // votersOn returns those among which a record needs one. They are the hosts as they were
-// before it, since whoever has a later change of hosts has the record too. But a record that has
-// not seen it may make the same change, and others may count by that one, so such a host is changing.
+// before it, since whoever has a later change of hosts has the record too.
 func (ps *pendingRecords) votersOn(subject *pending) freshness.Voters {
 	s := ps.space
 	hosts := s.graph.Hosts()
 	var unconfirmed []freshness.Change
-	var undone []identity.DeviceID
 	for _, p := range slices.Backward(ps.list) {
 		switch {
 		case p.change.IsZero():
 		case subject != nil && s.graph.Covers([]authority.RecordID{p.id}, subject.id):
-			hosts, undone = p.change.Undo(hosts), slices.Concat(undone, p.change.Added, p.change.Removed)
+			hosts = p.change.Undo(hosts)
 		default:
 			unconfirmed = append(unconfirmed, p.change)
-		}
-	}
-	for _, host := range undone {
-		if slices.Contains(hosts, host) != s.graph.IsHostApartFrom(host, subject.id) {
-			unconfirmed = append(unconfirmed, freshness.Change{Removed: []identity.DeviceID{host}})
 		}
 	}
 	voters := freshness.VotersOf(hosts, unconfirmed)
@@ -275,6 +268,7 @@ func (ps *pendingRecords) recordsDurable() bool {
 
 // countVotes confirms the records that enough hosts have, earliest first.
 func (ps *pendingRecords) countVotes() {
+	ps.takeRosters()
 	for i := 0; i < len(ps.list); i++ {
 		if p := ps.list[i]; ps.hasVotes(p) && !ps.heldUp(p) && !ps.space.late.bars(p.id) {
 			ps.confirm(p)
@@ -283,10 +277,49 @@ func (ps *pendingRecords) countVotes() {
 	}
 }
 
+// takeRosters confirms every change of hosts, with nobody's word, if the rosters' signatures lead
+// to the present hosts from those that this node knew, or from those that whoever let it in knew.
+func (ps *pendingRecords) takeRosters() {
+	s := ps.space
+	if slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.change.IsZero() }) &&
+		(s.graph.SignedOverBy(s.voting.confirmedHosts()) || s.graph.AdmittedUnderRosters(s.n.cfg.Device.Person())) {
+		ps.confirmChanges()
+	}
+	for _, p := range slices.Clone(ps.list) {
+		if !p.followedByAll() && ps.metByRoster(p.id) && len(ps.voters().Changing) == 0 {
+			ps.confirm(p)
+		}
+	}
+}
+
+// metByRoster reports whether a record asked for a change of hosts that a roster has made. A former
+// host will hear no more of any other record either, and the hosts that follow it have all that it had.
+func (ps *pendingRecords) metByRoster(id authority.RecordID) bool {
+	g := ps.space.graph
+	unseated := slices.DeleteFunc(g.Removal(ps.space.n.self), func(id authority.RecordID) bool { return !g.RosterInForce(id) })
+	return g.Covers(unseated, id) || g.MetByRoster(id)
+}
+
+func (ps *pendingRecords) confirmChanges() {
+	for _, p := range slices.Clone(ps.list) {
+		if !p.change.IsZero() {
+			ps.confirm(p)
+		}
+	}
+}
+
+// trust takes the records that are here to be all that were ever confirmed, and their hosts to be the voters.
+func (ps *pendingRecords) trust() {
+	s := ps.space
+	s.fresh.Trust(s.n.now)
+	ps.confirmChanges()
+	s.standing.step()
+}
+
 // mayVote reports whether this node's word that it has a record counts. That of a host that has yet
-// to prove itself does not, even on its own dismissal: it may have forgotten a cut that it helped to confirm.
+// to prove itself does not: it may have forgotten a cut. Nor does that of one that may have signed its successors in.
 func (ps *pendingRecords) mayVote() bool {
-	return ps.space.fresh.Witness() || ps.voters().Len() == 0
+	return ps.space.fresh.Witness() && !ps.space.elections.choosing() || ps.voters().Len() == 0
 }
 
 func (ps *pendingRecords) hasVotes(p *pending) bool {
@@ -300,55 +333,10 @@ func (ps *pendingRecords) hasVotes(p *pending) bool {
 	if ps.space.membership == authority.Former && slices.Contains(p.change.Removed, ps.space.n.self) { // Its vote is needed until those who stay have counted it.
 		return false
 	}
-	if ps.space.membership == authority.Former && len(p.change.Added) > 0 && ps.space.voting.prove(p.id, voters) { // The voters may all have gone.
-		return true
-	}
 	if voters.Has(ps.space.n.self) && ps.mayVote() && ps.recordsDurable() {
 		kept = append(slices.Clip(kept), ps.space.n.self)
 	}
-	if !p.change.IsZero() {
-		return voters.Prevails(slices.Concat(kept, ps.signedFor(p, voters, kept)))
-	}
 	return voters.Majority(kept)
-}
-
-// signedFor returns the former hosts whose signed votes for a change of hosts stand in for their answers. Such a vote outlives its host's
-// disk. So where changes have crossed, it does not count if that host could forget this one, and go on with those not known to have it.
-// Those may not have heard of the other changes either, so the hosts of this one's own time are counted too.
-func (ps *pendingRecords) signedFor(p *pending, voters freshness.Voters, kept []identity.DeviceID) []identity.DeviceID {
-	g, vo := ps.space.graph, &ps.space.voting
-	left := ps.leftOnTheirWord(p)
-	signers := slices.Concat(vo.pastAsking(p.id), vo.knownToBeOut(p), left)
-	if len(left) == 0 {
-		return signers
-	}
-	holders := slices.Concat(kept, signers, vo.book.Supporters(g, p.id))
-	then := freshness.Voters{Steady: p.change.Undo(g.HostingAt(p.id).Hosts)}
-	then.Senior = g.Senior(then.Steady)
-	return slices.DeleteFunc(signers, func(host identity.DeviceID) bool {
-		return ps.mayHaveStayed(host) && (voters.HingesOn(host, holders) || then.HingesOn(host, holders))
-	})
-}
-
-// mayHaveStayed reports whether a former host may take itself for a host: its dismissal is pending, and it is not in reach to say that it is out.
-func (ps *pendingRecords) mayHaveStayed(host identity.DeviceID) bool {
-	saysItIsOut := func(c *channel) bool { return c.link.peer == host && c.link.well() && c.theirs&protocol.Removed != 0 }
-	return slices.ContainsFunc(ps.list, func(p *pending) bool { return slices.Contains(p.change.Removed, host) }) &&
-		!slices.ContainsFunc(ps.space.channels, saysItIsOut)
-}
-
-// leftOnTheirWord returns the former hosts that have signed a vote for a change of hosts which another has crossed.
-// They may have seen it confirmed by hosts that the other has dismissed, and have switched off, so that nobody is left to ask.
-func (ps *pendingRecords) leftOnTheirWord(p *pending) []identity.DeviceID {
-	s := ps.space
-	g := s.graph
-	crosses := func(t votes.Term) bool {
-		return !g.Covers([]authority.RecordID{t.EndedBy}, p.id) && !g.Covers([]authority.RecordID{p.id}, t.EndedBy)
-	}
-	if !slices.ContainsFunc(s.voting.past.terms, crosses) {
-		return nil
-	}
-	return slices.DeleteFunc(s.voting.book.Supporters(g, p.id), func(voter identity.DeviceID) bool { return g.Membership(voter) != authority.Former })
 }
 
 // reachedDevices reports, for a space without hosts, whether every other member in reach has a record, and one does at least.
@@ -390,19 +378,6 @@ func (ps *pendingRecords) confirm(p *pending) {
 		s.wakeChannels()
 	}
 	s.wakeIn(0) // A lost scope may be waiting to be erased.
-	if removal := s.graph.Removal(s.n.self); slices.Equal(removal, []authority.RecordID{p.id}) {
-		ps.confirmCrossed(removal)
-	}
-}
-
-// confirmCrossed follows the confirmation of this host's dismissal. It will hear no more of another that crossed it, which changes nothing further.
-func (ps *pendingRecords) confirmCrossed(removal []authority.RecordID) {
-	s := ps.space
-	for _, p := range slices.Clone(ps.list) {
-		if len(p.change.Added) == 0 && slices.Equal(p.change.Removed, []identity.DeviceID{s.n.self}) && !s.graph.Covers(removal, p.id) {
-			ps.confirm(p)
-		}
-	}
 }
 
 // markConfirmed stores that a record is confirmed. For a new host that waits until this one has caught up:

@@ -127,6 +127,7 @@ func (c *channel) collectUrgent() {
 	c.showLineage()
 	c.votes.collect()
 	c.checks.collect()
+	c.sendElection()
 	c.receipts.sendDated()
 	c.queue.advance()
 }

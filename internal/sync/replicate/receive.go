@@ -299,6 +299,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.receipts.onReceipt(m)
 	case *protocol.Motion:
 		return c.space.council.onMotion(c, m)
+	case *protocol.Election:
+		return c.space.elections.onMessage(c, m.Message)
 	case *protocol.Approval:
 		c.space.council.onApproval(c, m)
 	case *protocol.Check:

@@ -89,6 +89,7 @@ func (n *Node) addLocal(id authority.SpaceID, records []*authority.Record, justM
 	err := s.applyExcept(records, nil, implied)
 	s.late.void = nil
 	if s.graph != nil && (created || hostless && len(s.graph.Hosts()) > 0) {
+		s.elections.found()
 		s.pending.trust() // With no host before these, no cut can have been confirmed.
 	}
 	// A grant's keys go to the primary alone and bring no receipt, so only a test shows that they are stuck there.
@@ -184,9 +185,6 @@ func (s *space) extend(records []*authority.Record, from *channel, track func(*a
 		}
 		added = append(added, r)
 		change := s.voting.note(r)
-		if change.IsZero() && how != trackNever {
-			change = s.crossedAppointment(r)
-		}
 		s.tightenings.note(s.graph, r)
 		if status != inForce {
 			s.late.added(r.ID(), status)
@@ -234,16 +232,16 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 		if r.IsCut() && !implied[r.ID()] && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
 		}
+		if from == nil && implied == nil && r.Appoints() && !r.ByHosts() && len(s.graph.Roster().Hosts) > 0 { // It is pending until a roster meets it.
+			return trackAlways
+		}
 		return trackHostChanges
 	})
 	if len(added) == 0 {
 		return err
 	}
 	for _, p := range s.pending.list[tracked:] {
-		p.trusted = from == nil || !s.witnessed && !s.pending.knewHosts
-	}
-	if from != nil && !s.witnessed && !slices.ContainsFunc(from.records.missing, func(id authority.RecordID) bool { return !s.graph.Has(id) }) {
-		s.pending.doubtUnnamedHosts()
+		p.trusted = from == nil || !s.witnessed && !s.pending.knewHosts && s.graph.Record(p.id).Kind() != authority.KindRoster
 	}
 	if from != nil && len(s.pending.list) > tracked {
 		s.pending.keepLatestOwn(added)
@@ -285,6 +283,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	} else {
 		s.reassess(fromUser)
 	}
+	s.pending.takeRosters()
 	if s.lastCut != lastCut {
 		s.afterCut(revoker)
 	}
@@ -334,6 +333,7 @@ func (s *space) reassess(origin origin) {
 		s.relay.resign()
 	}
 	s.membership, s.host, s.relaying = g.Membership(self), gate.IsHost(g, self), g.IsRelay(self)
+	s.elections.reassess()
 	s.cardChecked = s.cardChecked && s.membership == authority.Member
 	if s.membership == authority.Former && was == authority.Member {
 		s.routes.lingerUntil = s.n.now.Add(lingerAfterRemoval)

@@ -134,7 +134,7 @@ func (cl *channelLease) answer() protocol.Renewal {
 	s := c.space
 	// A host that is on its way out still has a vote, and gets no lease from a device's answer.
 	leaving := c.membership == authority.Former && !s.n.cfg.Community && s.pending.concerns(c.link.peer)
-	if c.membership != authority.Member && !leaving || c.greeting || !s.fresh.Witness() || !c.view().Agreed {
+	if c.membership != authority.Member && !leaving || c.greeting || !s.fresh.Witness() || s.elections.choosing() || !c.view().Agreed {
 		return protocol.NotRenewed
 	}
 	if age, held := s.fresh.Lends(s.n.now, leaving || c.host && (!s.n.cfg.Community || c.theirs&protocol.Witness == 0)); held {

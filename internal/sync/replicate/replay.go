@@ -9,8 +9,8 @@ import (
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
+	"harborline/internal/sync/election"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/votes"
 )
@@ -108,14 +108,14 @@ func (n *Node) replay() error {
 			s.arrivals.restoreCut(&r)
 		case tagDatedReceipt:
 			s.evidence.restore(&r, ref)
-		case tagNewcomers:
+		case tagNewcomers, tagOverride:
 			r.Rest()
 		case tagUnshared:
 			s.standing.unshared = r.Bool()
 		case tagKeptLease:
 			s.fresh.Found(readKeptLease(&r))
-		case tagOverride:
-			s.pending.overrides = append(s.pending.overrides, protocol.ReadOverride(&r))
+		case tagElection:
+			s.elections.stored = election.ReadPledge(&r)
 		case tagReleased:
 			if s.fresh.EndRelease(); r.Bool() {
 				s.fresh.Release(n.now)

@@ -74,7 +74,9 @@ func (rt *routes) choose() {
 			rt.join(host, protocol.Full, hostBackoff)
 		}
 		for _, learner := range s.graph.Learners() { // It fetches as a device does, once it has been told of the space.
-			rt.join(learner, protocol.Quiet, hostBackoff)
+			if s.elections.greets(learner) {
+				rt.join(learner, protocol.Quiet, hostBackoff)
+			}
 		}
 		for _, host := range s.pending.voters().Changing { // One that is leaving still has a vote on that.
 			if !s.graph.IsHost(host) {
@@ -87,6 +89,12 @@ func (rt *routes) choose() {
 			}
 		}
 		rt.toRelays()
+	case s.elections.awaitsSeat():
+		if !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && !c.opener }) { // They call it once they have heard.
+			for _, host := range s.graph.Hosts() {
+				rt.join(host, protocol.Quiet, hostBackoff)
+			}
+		}
 	case s.membership != authority.Former || handingOver || len(s.pending.answerable()) > 0 || s.n.now.Before(rt.lingerUntil):
 		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
 			rt.chooseAt(rt.lingerUntil)
@@ -130,7 +138,7 @@ func (rt *routes) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time
 		case c.link.peer != peer:
 		case c.opener:
 			ours = c
-		case c.mode == mode && mode == protocol.Full && c.link.well():
+		case mode == protocol.Full && c.link.well() && (c.mode == mode || s.host && c.host): // A host raises its mode once it has the roster.
 			theirs = c
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func (sg *standing) situation(sc *scope) freshness.Situation {
 	s := sg.space
 	n := s.n
-	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, NoRoom: s.room.short(), Behind: s.parked.overdue, Seeking: s.routes.hopeful, Others: 2,
+	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), NoRoom: s.room.short(), Behind: s.parked.overdue, Seeking: s.routes.hopeful, Others: 2,
 		Lease: time.Duration(authority.DefaultLease) * time.Second}
 	for _, c := range s.channels {
 		if c.matters() {
@@ -34,6 +34,9 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 		if s.host && !s.fresh.Proven() {
 			st.Admins = s.graph.Admins()
 		}
+	}
+	if !s.witnessed && !s.host && s.elections.awaitsSeat() { // It starts as a host, and is filled like one.
+		st.Peers = nil
 	}
 	for _, id := range called {
 		if sg.calling(id) {
@@ -172,12 +175,12 @@ func (sg *standing) calling(peer identity.DeviceID) bool {
 	return r != nil && r.failures == 0 && slices.Contains(r.waiting, s)
 }
 
-// awaitsItems reports whether this node has heard of an item of the scope that has not come.
+// awaitsItems reports whether this node has heard of an item of the scope that has not come, in a preview either.
 // A document whose missing piece has been waited for in vain is reported as incomplete instead.
 func (sg *standing) awaitsItems(sc *scope) bool {
 	s := sg.space
 	return s.asking.table.Hinted() ||
 		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
-			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource)
+			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource) && s.previews.item(pi.message.Item.ID) == nil
 		})
 }

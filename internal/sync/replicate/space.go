@@ -55,6 +55,7 @@ type space struct {
 	// Authority and freshness.
 	standing    standing
 	council     council
+	elections   elections
 	unchecked   unchecked
 	pending     pendingRecords
 	voting      voting
@@ -94,7 +95,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.standing.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s
 	s.unchecked.space = s
-	s.council.space = s
+	s.council.space, s.elections.space = s, s
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
@@ -239,6 +240,7 @@ func (s *space) tick() {
 	s.voting.cast()
 	s.review.tick()
 	s.pending.tick()
+	s.elections.tick()
 	s.inquiries.tick()
 	s.recounts.tick()
 	for _, sc := range s.scopes {

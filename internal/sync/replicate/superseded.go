@@ -17,7 +17,7 @@ type latestMarks struct {
 func subjectSize(tag metaTag) int {
 	const ofSpace, key = 1 + 32, 32
 	switch tag {
-	case tagJoin, tagWitness, tagLeased, tagNewcomers, tagReleased, tagAlleged, tagOwnMilestone, tagTheirMilestone, tagUnshared, tagKeptLease:
+	case tagJoin, tagWitness, tagLeased, tagNewcomers, tagReleased, tagAlleged, tagOwnMilestone, tagTheirMilestone, tagUnshared, tagKeptLease, tagElection:
 		return ofSpace
 	case tagPinned, tagPledged:
 		return ofSpace + key

@@ -30,7 +30,7 @@ type tightening struct {
 
 // note follows the addition of a record to a graph.
 func (ts *tightenings) note(g *authority.Graph, r *authority.Record) {
-	if ts.hosted && !r.NeedsConfirming() {
+	if ts.hosted && !r.NeedsConfirming() && r.Kind() != authority.KindRoster {
 		return
 	}
 	before := ts.lease

@@ -69,7 +69,7 @@ func (f *voteFlow) collect() {
 	if c.membership != authority.Member || !c.records.allSent() {
 		return
 	}
-	if !s.host && (c.host || len(s.graph.Hosts()) == 0 && s.graph.IsOwner(c.link.peer)) {
+	if !s.host && c.host {
 		f.bring()
 	}
 	if f.wanted {
@@ -77,39 +77,19 @@ func (f *voteFlow) collect() {
 	}
 }
 
-// bring gives a host, unasked, this device's own vote and those that it carries. While there is no host,
-// the former hosts' go to the owners' devices, one of which will appoint the next.
+// bring gives a host, unasked, this device's own vote and those that it carries.
 func (f *voteFlow) bring() {
-	s, toHost := f.channel.space, f.channel.host
+	s := f.channel.space
 	var list []*votes.Vote
 	for _, voter := range s.voting.book.Voters() {
 		v := s.voting.book.Latest(voter)
-		if v.Serial <= f.has[voter] {
-			continue
-		}
-		former := (s.voting.carriesFormer || s.voting.wasLeftWithoutHosts()) && slices.Contains(s.graph.FormerHosts(), voter)
-		if former || toHost && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
+		if v.Serial > f.has[voter] && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
 			put(&f.has, voter, v.Serial)
 			put(&f.brought, voter, true)
 			list = append(list, v)
 		}
 	}
 	f.put(list, false)
-}
-
-// correct goes before this node's word that it has some records. The other end may add to that word the signed vote of a host
-// which has gone, and must first hear if that host has since lost its disk and voted without them.
-func (f *voteFlow) correct(kept []authority.RecordID) {
-	c := f.channel
-	g, book := c.space.graph, &c.space.voting.book
-	if c.membership != authority.Member {
-		return
-	}
-	f.put(slices.DeleteFunc(f.latest(f.has), func(v *votes.Vote) bool {
-		return g.IsHost(v.Voter) || !slices.ContainsFunc(kept, func(id authority.RecordID) bool {
-			return book.Forgot(v.Voter, g, id) && slices.Contains(g.HostingAt(id).Hosts, v.Voter)
-		})
-	}), false)
 }
 
 func (f *voteFlow) worthAsking() bool {
@@ -120,7 +100,7 @@ func (f *voteFlow) worthAsking() bool {
 		return false
 	case s.host:
 		return c.host || s.pending.concerns(c.link.peer)
-	case c.host && s.voting.awaitsVoteOf(c.link.peer), s.voting.awaitsLastVoteOf(c), f.disputes():
+	case c.host && s.voting.awaitsVoteOf(c.link.peer), f.disputes():
 		return true
 	}
 	// Once on every channel for a void record too, in case the hosts have since upheld it.

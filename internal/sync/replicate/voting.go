@@ -23,9 +23,6 @@ type voting struct {
 	// carried is the latest cut by which this device ended someone's right to cut. It takes the hosts' votes on that
 	// from each to the others, since it may be all that joins them, and they need the votes to find that person's later cuts void.
 	carried authority.RecordID
-	// carriesFormer is set on an owner's device that has seen a person dismiss a host. It takes former hosts' votes to the
-	// present ones, which may never meet them, so that a peer that was away can still be shown how the hosts changed.
-	carriesFormer bool
 }
 
 // hostHistory has the sets of hosts that a graph has had, in the order of its records.
@@ -36,7 +33,7 @@ type hostHistory struct {
 
 // note follows the addition of a record to a graph, and returns what it did to the hosts.
 func (h *hostHistory) note(g *authority.Graph, r *authority.Record) (change freshness.Change) {
-	if !r.IsCut() && r.Level() != authority.Hold && (r.Kind() != authority.KindDevice || !g.IsHost(r.Chain().Device())) {
+	if !r.IsCut() && r.Kind() != authority.KindRoster && r.Level() != authority.Hold && (r.Kind() != authority.KindDevice || !g.IsHost(r.Chain().Device())) {
 		return change
 	}
 	if change = freshness.Changed(h.hosts, g.Hosts()); !change.IsZero() {
@@ -72,14 +69,13 @@ func (h *hostHistory) dismissedBy(g *authority.Graph, ids []authority.RecordID) 
 // note follows the addition of a record, and returns what it did to the hosts.
 func (vo *voting) note(r *authority.Record) freshness.Change {
 	change := vo.past.note(vo.space.graph, r)
-	if r.NeedsConfirming() || r.Kind() == authority.KindPolicy || !change.IsZero() {
+	if r.NeedsConfirming() || r.Kind() == authority.KindPolicy || r.Kind() == authority.KindRoster || !change.IsZero() {
 		vo.subject = r.ID()
 		n, g := vo.space.n, vo.space.graph
 		own := r.Signer() == n.self || r.Signer() == (identity.DeviceID{}) && g.IsOwner(n.self) // Nobody signs a relayed retire.
 		if !n.opening && own && endsRightToCut(g, r) {
 			vo.carried = r.ID()
 		}
-		vo.carriesFormer = vo.carriesFormer || !n.opening && len(change.Removed) > 0 && !r.ByHosts() && g.IsOwner(n.self)
 		vo.recheck()
 	}
 	return change
@@ -100,19 +96,6 @@ func endsRightToCut(g *authority.Graph, r *authority.Record) bool {
 func (vo *voting) awaitsVoteOf(host identity.DeviceID) bool {
 	v := vo.book.Latest(host)
 	return vo.carried != (authority.RecordID{}) && (v == nil || !v.Covers(vo.space.graph, vo.carried))
-}
-
-// awaitsLastVoteOf reports whether this device has yet to get a former host's vote on its own dismissal.
-func (vo *voting) awaitsLastVoteOf(c *channel) bool {
-	v := vo.book.Latest(c.link.peer)
-	return vo.carriesFormer && c.membership == authority.Former && vo.decides(c.link.peer) &&
-		slices.ContainsFunc(c.records.removal, func(id authority.RecordID) bool { return v == nil || !v.Covers(vo.space.graph, id) })
-}
-
-// wasLeftWithoutHosts reports whether the space has ever lost all its hosts, so that only devices could pass their votes on.
-func (vo *voting) wasLeftWithoutHosts() bool {
-	terms := vo.past.terms
-	return len(terms) > 0 && (len(vo.past.hosts) == 0 || slices.ContainsFunc(terms[1:], func(t votes.Term) bool { return len(t.Hosts) == 0 }))
 }
 
 // recheck follows a change that may call for a new vote.
@@ -249,30 +232,7 @@ func (vo *voting) take(list []*votes.Vote) {
 
 // prove reports whether the votes of the hosts before a record show that they confirmed it.
 func (vo *voting) prove(id authority.RecordID, voters freshness.Voters) bool {
-	return voters.Prevails(vo.book.Supporters(vo.space.graph, id))
-}
-
-// pastAsking returns the former hosts that have voted for a record, and that may no longer be asked about it.
-func (vo *voting) pastAsking(id authority.RecordID) []identity.DeviceID {
-	g := vo.space.graph
-	return slices.DeleteFunc(vo.book.Supporters(g, id), func(voter identity.DeviceID) bool {
-		return g.Membership(voter) != authority.Former || g.Covers(g.Removal(voter), id)
-	})
-}
-
-// knownToBeOut returns the host that a record dismisses, if it has voted for another dismissal which crossed that one.
-// It is told of no second, and what it has voted for is the same change.
-func (vo *voting) knownToBeOut(p *pending) []identity.DeviceID {
-	g, change := vo.space.graph, p.change
-	if len(change.Added) > 0 || len(change.Removed) != 1 {
-		return nil
-	}
-	host := change.Removed[0]
-	removal := g.Removal(host)
-	if len(removal) == 0 || g.Covers(removal, p.id) || slices.ContainsFunc(removal, func(id authority.RecordID) bool { return !slices.Contains(vo.book.Supporters(g, id), host) }) {
-		return nil
-	}
-	return change.Removed
+	return voters.Majority(vo.book.Supporters(vo.space.graph, id))
 }
 
 // lacksVotes reports whether this node waits for something that only votes can settle.

@@ -102,12 +102,6 @@ func (b *Book) Supporters(g *authority.Graph, id authority.RecordID) []identity.
 	return slices.DeleteFunc(slices.Clone(b.voters), func(voter identity.DeviceID) bool { return !b.Latest(voter).supports(g, id) })
 }
 
-// Forgot reports whether a voter has lost a store, and its latest vote is not for a record. A vote for that which it cast before no longer holds.
-func (b *Book) Forgot(voter identity.DeviceID, g *authority.Graph, id authority.RecordID) bool {
-	latest := b.Latest(voter)
-	return slices.ContainsFunc(b.byVoter[voter], func(v *Vote) bool { return v.Disk != latest.Disk }) && !latest.supports(g, id)
-}
-
 // since returns a voter's votes from the first that may cover a record.
 func (b *Book) since(voter identity.DeviceID, g *authority.Graph, id authority.RecordID) []*Vote {
 	list := b.byVoter[voter]

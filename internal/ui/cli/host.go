@@ -117,7 +117,8 @@ func (a hostAbandonCmd) Run(ctx context.Context, e *env, c *client.Client) error
 
 func listHosts(e *env, hosts []client.Host) error {
 	return list(e, hosts, "The space has no hosts: it lives on its members' devices.", func(h client.Host) []string {
-		return []string{h.Device, h.Address, marks(when(h.Connected, "connected"), when(!h.LastSync.IsZero(), "in sync "+ago(h.LastSync)))}
+		return []string{h.Device, h.Address, marks(when(h.Joining, "not yet a host"), when(h.Leaving, "removal pending"), when(h.Connected, "connected"),
+			when(!h.LastSync.IsZero(), "in sync "+ago(h.LastSync)))}
 	})
 }
 

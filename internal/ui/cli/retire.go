@@ -117,7 +117,7 @@ func describeReview(line func(string, ...any), review client.Retirement) {
 		}
 		if space.Stale {
 			line("%s is not in sync. Any grant of that device that has not arrived here will end.", name)
-			line("So will any host that it added since, which can stop the space from syncing. If you can, get in sync first.")
+			line("A host that it added since may stay, so check `harborline host list` once you are in sync.")
 		}
 	}
 }

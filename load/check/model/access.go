@@ -9,7 +9,7 @@ import (
 func (v *View) Level(person, scope ID) Level {
 	levels, ok := v.access[person]
 	if !ok {
-		levels = v.levels(person, v.Live, v.Owner(person))
+		levels = v.levels(person, func(g *Node) bool { return v.Live(g) || v.seats(g) }, v.Owner(person))
 		v.access[person] = levels
 	}
 	if scope != v.space.public {
@@ -94,8 +94,11 @@ func (v *View) Admitted(device ID) bool {
 	})
 }
 
-// Host reports whether a device has a live hold grant that is not a relay's or a learner's.
+// Host reports whether the roster names a device, or without one whether it has a live hold grant that is not a relay's or a learner's.
 func (v *View) Host(device ID) bool {
+	if r := v.roster(); r != nil {
+		return slices.Contains(r.Listed, device) && slices.ContainsFunc(v.space.devices[device], v.Live)
+	}
 	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
 		return v.Live(d) && slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return g.makesHost() && v.Live(g) })
 	})

@@ -22,6 +22,8 @@ func (s *Space) flaw(n *Node) string {
 		return unless(len(n.Chain) > 0 && (n.Target == ID{} && s.byOwner(n, n.Person) || isGrantTo(g, n.Person)), "its person is no owner and has no grant")
 	case Succession:
 		return unless(s.approved(n), "too few of those who decide have approved it")
+	case Roster:
+		return s.rosterFlaw(n)
 	case Retire:
 		// Who may retire a key is a matter of signatures alone.
 		return unless(len(n.Chain) > 0, "it names no device")

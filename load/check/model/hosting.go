@@ -11,12 +11,10 @@ func isHold(n *Node) bool { return n != nil && n.Kind == Grant && n.Level == Hol
 
 func (n *Node) makesHost() bool { return n.Level == Hold && !n.Relay && !n.Learner }
 
-// Successor reports whether a former member may hand over to a device: the hosts made it a host, by a grant that the view lacks.
+// Successor reports whether a former member may hand over to a device: a roster that the view lacks names it, and is in force by all the records.
 func (v *View) Successor(former, device ID) bool {
-	s := v.space
-	return !v.Member(former) && v.Admitted(former) && !v.Host(device) && slices.ContainsFunc(s.devices[device], func(d *Node) bool {
-		return slices.ContainsFunc(s.toPerson[d.Person], func(g *Node) bool { return g.makesHost() && g.byHosts() && !v.Has(g) && s.founded(g) })
-	})
+	names := func(r *Node) bool { return !v.Has(r) && slices.Contains(r.Listed, device) }
+	return !v.Member(former) && v.Admitted(former) && !v.Host(device) && slices.ContainsFunc(v.space.line(func(*Node) bool { return true }), names)
 }
 
 // motionFlaw says why a record by the hosts is not well formed (rule 15).
@@ -65,11 +63,16 @@ func (s *Space) backersOf(n *Node) []*Node {
 	}
 	// Not View.Live, which also weighs cuts that come after n.
 	live := slices.DeleteFunc(slices.Clone(s.holds), func(g *Node) bool {
-		return !g.makesHost() || !past.Has(g) || !s.founded(g) || slices.ContainsFunc(s.cuts, func(cut *Node) bool { return past.Has(cut) && s.kills(cut, g) })
+		return !g.makesHost() || !past.Has(g) || !s.founded(g) || slices.ContainsFunc(s.cuts, func(cut *Node) bool { return past.Has(cut) && s.kills(cut, g) && !past.shelters(g, cut) })
 	})
 	var backers []*Node
 	hosting, approving := map[ID]bool{}, map[ID]bool{}
 	for device, records := range s.devices {
+		if r := past.roster(); r != nil && slices.Contains(r.Listed, device) {
+			hosting[records[0].Person] = true
+		} else if r != nil {
+			continue
+		}
 		own := slices.DeleteFunc(slices.Clone(live), func(g *Node) bool {
 			return !slices.ContainsFunc(records, func(d *Node) bool { return d.Person == g.Person && past.Live(d) })
 		})
@@ -96,7 +99,7 @@ func (s *Space) undermines(cut, grant *Node) bool {
 	if !known {
 		hit = slices.ContainsFunc(s.backersOf(grant), func(backer *Node) bool {
 			resigns := (cut.Kind == Revoke || cut.Kind == Remove) && !cut.byHosts() && cut.signer.Person == backer.Person
-			return !resigns && s.kills(cut, backer)
+			return !resigns && s.kills(cut, backer) && !s.Past(grant.Past).shelters(backer, cut)
 		}) && !s.Past(cut.Past).Has(grant)
 		s.undermined[pair] = hit
 	}

@@ -44,6 +44,7 @@ const (
 	Horizon
 	Succession
 	Policy
+	Roster
 )
 
 // Record is what a record says. Signatures are the caller's business.
@@ -78,6 +79,10 @@ type Record struct {
 	Relay, Learner bool
 	// Hosts are the devices that approve a grant or a revoke by the hosts.
 	Hosts []ID
+	// Listed are the hosts of a roster, and Electors the hosts that signed it. It is the roster Term, has a Number, and comes After another.
+	Listed, Electors []ID
+	Number           uint64
+	After            ID
 	// Replaceable are the grants that a policy lists. Its number of hosts is in Need.
 	Replaceable []ID
 	// Via is the signer's own grant, or zero.

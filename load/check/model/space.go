@@ -30,6 +30,7 @@ type Space struct {
 	groups      []*Node
 	settings    []*Node
 	policies    []*Node
+	rosters     []*Node
 	holds       []*Node        // hold grants
 	toPerson    map[ID][]*Node // grants by audience
 	toScopes    []*Node
@@ -104,6 +105,8 @@ func (s *Space) file(n *Node) {
 		s.groups = append(s.groups, n)
 	case Setting:
 		s.settings = append(s.settings, n)
+	case Roster:
+		s.rosters = append(s.rosters, n)
 	case Policy:
 		s.policies = append(s.policies, n)
 	case Grant:

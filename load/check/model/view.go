@@ -134,7 +134,7 @@ func (v *View) Heads() []ID {
 // Live reports whether the view holds a grant or a device record, and nothing
 // that kills it.
 func (v *View) Live(n *Node) bool {
-	return v.Has(n) && v.space.founded(n) && !slices.ContainsFunc(v.space.killersOf(n), v.Has)
+	return v.Has(n) && v.space.founded(n) && !slices.ContainsFunc(v.space.killersOf(n), func(cut *Node) bool { return v.Has(cut) && !v.shelters(n, cut) })
 }
 
 // Scopes lists the root, the public scope and the groups in the view.

@@ -8,7 +8,7 @@ import { button, checkbox, field, pasteBox, select } from './ui.js';
 import { count } from './words.js';
 
 /**
- * @typedef {{device: string, address?: string, connected: boolean}} Host
+ * @typedef {{device: string, address?: string, connected: boolean, joining?: boolean, leaving?: boolean}} Host
  * @typedef {{hosts: Host[], lease: {seconds: number}, abandon_cost: string}} Hosting
  */
 
@@ -39,7 +39,8 @@ export function hostsView(el, signal, space, isOwner) {
   /** @param {Hosting} hosting */
   function draw(hosting) {
     const { hosts } = hosting;
-    const row = (/** @type {Host} */ host) => h('li.row', h('span.what', h('strong', nameOf(host)), h('small', `Key ${host.device.slice(0, 12)}`)),
+    const row = (/** @type {Host} */ host) => h('li.row', h('span.what', h('strong', nameOf(host)), h('small', `Key ${host.device.slice(0, 12)}`),
+      host.joining && h('small', 'Not yet a host'), host.leaving && h('small', 'Removal pending')),
       h('span.end', isOwner() && button('Remove', () => removeHost(space, host, hosts.length === 1), { 'aria-label': `Remove the host ${nameOf(host)}` })));
     fill(el,
       h('.toolbar',

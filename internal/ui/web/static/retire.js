@@ -72,6 +72,6 @@ function spaceReview({ name = 'a space', grants, names, stale }) {
   };
   return [
     grants.length > 0 && [h('h3', 'It let these into ', named(name)), grants.map(choice)],
-    stale && banner('warn', [named(name), ' is not up to date here. Anyone whom it let in since then loses access. So does any host that it added, which can stop the space from syncing. If you can, get up to date first.']),
+    stale && banner('warn', [named(name), ' is not up to date here. Anyone whom it let in since then loses access. A host that it added may stay, so check the hosts once you are up to date.']),
   ];
 }
