@@ -1,6 +1,6 @@
 # A host whose snapshot was rolled back served a removed person
 
-**Found by** the project's journal. It is fixed wherever another host can know of the rollback, and no fix is possible elsewhere.
+**Found by** the project's journal. It is fixed by [a proof at every start](../proof.md), which is the second option in the table below. The milestones that this page describes were the first attempt, and are gone.
 
 **How it showed.** Of hosts A, B and C, C is down while A and B confirm a removal. A is put back to a snapshot, B goes down and C returns. A and C were a majority, and served the removed reader.
 
@@ -18,9 +18,9 @@ Otherwise the clock can only cause a needless catch-up there, or miss a rollback
 
 **Cost.** A new message, and two new kinds of entry in the store. A host keeps about 150 bytes for every ten minutes in which it has a fellow host, and each of those rewrites one such entry as often.
 
-## What stays open, and why
+## What milestones left open
 
-The rollback goes unnoticed if no host in reach has had a milestone since the snapshot. A lone host is the plain case, and e2e/known/rolled_back_host.py shows it.
+The rollback goes unnoticed if no host in reach has had a milestone since the snapshot. A lone host is the plain case.
 
 Take a second history, in which A is simply switched off at the snapshot, C is down by then, and nobody is removed. When A and C start, their disks and all that they can hear are the same in both.
 In the second they must serve, since two of three hosts are up.
@@ -32,4 +32,4 @@ In the second they must serve, since two of three hosts are up.
 | A counter of starts | A host that is rolled back and started twice has caught up with it. It also misses a snapshot of a running host |
 | A vote in each space at each start | It costs a signature and an entry for each space, and protects only the spaces of the host that tells |
 
-The operator can tell what the program cannot, so the manual still has them delete `store/log/control`.
+The operator can tell what the program cannot, so the manual had them delete `store/log/control`.

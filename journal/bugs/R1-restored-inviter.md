@@ -10,4 +10,9 @@
 
 **Test.** `TestARestoredInviterAdmitsNobodyAgain`.
 
-**Cost.** A grant may have a field that the last release refuses. An invitation admits nobody while its device cannot reach most of the hosts. A withdrawal that was made offline, on a device that was then restored before it went online, is lost.
+**Cost.** A grant may have a field that the last release refuses. An invitation admits nobody while its device cannot reach most of the hosts.
+
+**What that missed.** A withdrawal that was made offline was lost if the device was restored before it went online. No copy of it is left, so only the person can say.
+An invitation now names the store's incarnation, and is paused under any other until the person keeps it (`TestAnInvitationThatWasWithdrawnOfflineAdmitsNobodyAfterARestore`).
+Ending such invitations would have been simpler, but a source who has a dead link has nobody to ask. An acceptance waits instead.
+A snapshot of the whole disk leaves no trace, so an offline withdrawal exits 3 and says that.

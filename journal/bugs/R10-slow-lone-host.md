@@ -12,7 +12,11 @@ Whatever is written after the date comes from a device that says so first.
 **Test.** `TestALoneHostWithASlowClockHeedsAWriterWhoSaysThatTheDateHasCome` and `TestOneFastClockHoldsAGuestUpOnlyUntilAColleagueDeniesIt`.
 
 **Cost.** With one host or none, one fast clock holds up a guest until another colleague is online. The guest's `status` says only that too few hosts are in reach.
-A host that has met no right clock since the date cannot know, and still sends what was written before it.
 
 **What the fix missed.** A model found this in the simulation. A colleague who dropped off just before the date still seemed to deny it, and the host did not look again when it gave that connection up. It went on serving the guest.
-It now looks again (`TestADenialOfADateEndsWithItsConnection`). The stale denial still holds until then, for up to 45 s.
+It now looks again (`TestADenialOfADateEndsWithItsConnection`).
+
+**Two more leaks.** The stale denial still held for up to 45 s. A denial now counts only if its peer has answered since the date was raised (`TestAColleagueWhoLeftJustBeforeADateDoesNotDenyIt`).
+And a host that had met no right clock since the date sent what was written before it. A device now tells the time to a host that is behind, and the host counts on from that (`TestALoneHostWithASlowClockKeepsADateThatComesWhileNobodyIsOnline`).
+That need not be stored, since a lone host hears from every admin's device after each start. An alias never tells the time, so the error of its clock links it to nobody.
+A host that its operator released, or whose clock was set back after the last member left, still has no right clock to go by.

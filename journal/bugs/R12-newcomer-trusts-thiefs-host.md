@@ -14,3 +14,6 @@ Its own grant would not do as the starting point: a new device of an old member 
 **Test.** `TestANewcomerDoubtsAHostThatItsLinkDidNotName`.
 
 **Cost.** A newcomer whose link is older than all the present hosts needs their predecessors' votes, or a new link. A link that the thief made still leads to her host.
+
+**What that missed.** An honest colleague who was cut off with the thief made links that named her host too. The simulation had hidden that, by keeping newcomers away from the thief's peers. Without that excuse, seed 130 of the first 1,500 showed it.
+While a peer doubts a change of hosts, its links now name those from before it (`TestAColleagueWhoIsCutOffWithAThiefLeadsNoNewcomerToTheThiefsHost`).

@@ -10,3 +10,5 @@
 
 **Why it is open.** The host hears the same when its own clock is slow and the guest lies about the date, and serving the guest then is a leak. In both histories the host's clock and the guest say that the date has not come, and the owner's device says that it has. So no rule within the space serves the guest in one and not in the other.
 It takes another clock, such as that of a community peer outside the space, and a stranger would then have a say in when access ends. That was not built.
+
+The host could also disbelieve a device whose clock has jumped since its last visit. But a device that was slow together with the host, and has been set right, makes the same jump. So the refusal stays, as the safe one of the two errors.

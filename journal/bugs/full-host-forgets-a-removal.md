@@ -16,3 +16,5 @@ A start that finds the bit treats the space as it does one with damaged records.
 **Limits.** The bit is written after the failed commit, so a crash in that moment forgets the cut, as one before any fsync does. A file system that needs room to overwrite a block may refuse the bit. In both cases the removal is still shown as pending.
 
 **Tests.** `TestALoneHostServesNoRemovedPersonAfterARestart` and `TestFlagsAreKeptOnAFullDiskAndThroughACrash`. On real processes, with a limit on the size of the host's files, 0.4.0 sent the document and this version did not.
+
+**Since then.** The bits are gone, and their limits with them: a lone host [waits for the admins after every start](../proof.md). The two cases "killed at once" of the first test failed before that.

@@ -14,5 +14,5 @@ It then waits like any restored host. The owner's device says what it said befor
 
 **Cost.** A host that is added again, or a new one that restarts before it has caught up, waits for a peer with a lease, or for the other hosts and perhaps the admins' devices.
 
-**Still open.** A home that is put back from a backup older than its appointment knows none of this, if it meets the owner's device before a host that has its vote. `e2e/known/restored_host_taken_for_newcomer.py` shows it.
-Having the owner's device drop its word at a restart was not tried: a space that was made offline needs it to start with one host down, and a laptop that sleeps does not restart.
+**What that missed.** A home that was put back from a backup older than its appointment knew none of this, if it met the owner's device before a host that had its vote.
+Now [nobody's word makes a host new](../proof.md#a-new-host). The second test has that case, and failed on it before.

@@ -79,7 +79,7 @@ func (a *Waiter) AwaitRecords(in vault.Scope, asked time.Time) (schema.Freshness
 		return schema.Freshness{}, a.ErrBehind(in.Space, report.State)
 	}
 	if hosted, _ := catalog.InGraph(a.Node, in.Space, func(g *authority.Graph) (bool, error) { return len(g.Hosts()) > 0, nil }); hosted && report.Unproven && report.State != freshness.Offline {
-		return schema.Freshness{}, schema.Errorf(schema.CodeUnavailable, "this peer's copy of %s is new, or was put back from a backup, and may lack a revocation",
+		return schema.Freshness{}, schema.Errorf(schema.CodeUnavailable, "this peer's copy of %s is new, was put back from a backup or is a restarted host's, and may lack a revocation",
 			a.Catalog.ScopePath(catalog.RootOf(in.Space))).WithHint("it answers once it has reached the space's hosts; `harborline status` shows how far it is")
 	}
 	return a.DescribeFreshness(in.Space, report), nil

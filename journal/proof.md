@@ -1,0 +1,63 @@
+# A host proves itself at every start
+
+## The problem
+
+A host that has forgotten a cut can make a majority with one that missed it. Four leaks had that cause, each with a script or a test: a rolled-back snapshot, a backup older than the host's appointment,
+and a lone host that was killed before it had stored a cut, or the flag that stood in for it. Each earlier fix had added a way to notice one kind of forgetting: milestones, flags, and conditions on an owner's word "newcomer".
+None can be complete, since [a rollback can look exactly like a restart](bugs/H13-rolled-back-host.md). So every start now counts as one, and those three mechanisms are gone. [The rule](../docs/reference/lease.md#a-host-proves-itself-at-every-start) is in `freshness/proof.go`.
+
+## What it costs
+
+The share of the time in which no host delivers, in 30 simulated days of the real node. Each host is up 97% of the time, by itself, and the only admin is online 8 hours a day. Nobody releases or replaces a host.
+Both versions meet the same outages. It is one seed: `go test ./sim -run XXX -bench Availability -benchtime 30x`.
+
+| Hosts | Outages of 1 minute, before | After | Of 10 minutes, before | After |
+|---|---|---|---|---|
+| 1 | 2.9% | 65% | 2.8% | 48% |
+| 3 | 0.038% | 0.37% | 0.13% | 0.61% |
+| 5 | none seen | 0.048% | 0.012% | 0.040% |
+
+These hosts restart 43 and 4 times a day, far more than real ones. By arithmetic, one restart of a lone host costs that admin's space 5.3 hours on average, which is 0.7% at one restart a month.
+Writes are saved throughout.
+
+The model lacks the worst case. If one of three hosts is dead and another restarts before the repair, or one of five is dead and two others restart together, the space waits until a person releases a host. Repair waits too, since it needs witnesses.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who can prove a host, short of all the others | Witnesses | Any host with an intact store. Four of five would then get over a power cut, but two that were rolled back together would prove each other |
+| A lone host | Every admin's device, not necessarily at one time | Any owner who still holds a lease, as before. She can have missed another admin's cut: `TestARolledBackOnlyHostWaitsForEveryAdmin` |
+| Who may release from afar | An owner with the recovery code | Any admin. The forgotten cut can be that admin's removal, or that laptop's retirement |
+| An unproven host with an intact store | Compares content with the others, and serves under a lease that others gave it | Treating it as wiped. It would believe records as it does a first copy, and gain no safety |
+| A clean stop | Counts as a crash | A farewell to a fellow host, which vouches for it at the next start. That fellow cannot know that no other run came between, unless it has lent no lease since. It would help one planned restart with a host down |
+
+A lone host can still lose a cut that no admin's device has, such as a writer's removal of her own invitee. Waiting for every member would close that, and would seldom end.
+
+## A new host
+
+A new host cannot tell itself from a restored one, and an owner's word that it is new can be stale. What is never stale is the age of a lease: "I have every cut that was confirmed by then".
+A process that started before then remembers the rest. So a lease is shown to an unproven host even when it has ended.
+The device that made a space has such a lease until it first meets another peer, and stores that fact. So a space that was made offline still starts with one host down.
+
+## What failed
+
+- The first version asked for a majority of witnesses. A fourth host that had been set up after one of three died could then never be proven, and its appointment stopped a space that had been working. Half of the hosts are enough, since the rest are no majority.
+- With half, a wiped host could vote on its own dismissal, because half of the hosts and the senior one confirm a change. So a host that is leaving still needs more.
+- A new lone host was proven by the owner's records a round trip before her lease came, and then waited 3 s to gather content that it never had.
+- About 25 tests restarted a host away from those who could prove it, and expected it to count. They now release it, or start the others.
+
+## A long lease
+
+A lease lived only in memory, so a restart or a laptop's sleep ended 72 hours of it. One of over a minute is now stored with the wall clock's reading, each thirtieth of its length and every 10 minutes at least. A restart loses that much at most.
+
+| Danger | Answer |
+|---|---|
+| The clock is set back to before the last reading | The lease ends, and that is stored, so it stays ended when the clock has caught up |
+| It is set back by less than the time that the peer was off | Nothing here shows that. So a resumed lease is not passed on, and serves nobody who says that their own long lease has run out. It takes two wrong clocks, or a wrong one and a liar |
+| The peer saw a cut and had no room for it | The stored lease is erased, which a full disk allows |
+| A lone host resumes its own lease | It stores none, since that would be to trust its disk again |
+
+The price of the second is that a colleague whose lease began much earlier is cut off when theirs ends. A short lease is not stored: it would cost a write for each space every two seconds.
