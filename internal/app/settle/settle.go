@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -245,8 +246,25 @@ func (s Settler) Clashes(ctx context.Context, current vault.Entry) (n int) {
 			n++
 		}
 	}
-	if len(current.Heads) > 0 && current.Action == document.Conflicted {
-		n += len(s.Copies(ctx, current))
+	if len(current.Heads) > 0 && (current.Action == document.Conflicted || current.Action == document.Joined) {
+		n += s.joiner(ctx, current.Scope, current.Resource).copiesSinceLastEdit(current.Version)
 	}
 	return n + max(0, len(current.Heads)-MaxHeads)
+}
+
+// copiesSinceLastEdit counts the conflict copies of the joins that lead to a version. Several devices may have joined the same heads.
+func (j *joiner) copiesSinceLastEdit(version item.ID) int {
+	copies := map[item.ResourceID]bool{}
+	j.history.Walk([]item.ID{version}, nil, func(r replicate.Revision) ancestry.Next {
+		d, err := j.load(r.ID)
+		if err != nil || d.Action != document.Conflicted && d.Action != document.Joined {
+			return ancestry.Prune
+		} else if d.Action == document.Conflicted {
+			for _, made := range j.Copies(j.ctx, d.Entry) {
+				copies[made.Document.Resource] = true
+			}
+		}
+		return ancestry.Follow
+	})
+	return len(copies)
 }
