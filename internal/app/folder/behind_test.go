@@ -38,7 +38,7 @@ func TestAFileDoesNotGoBackWhileARestoredStoreCatchesUp(t *testing.T) {
 	})
 	bob.Start()
 	<-listing
-	n.host.Start()
+	n.host.Start().ReleaseAll()
 	bob.AwaitText("news:a", "the second")
 	goOn()
 	ann.Start()
