@@ -269,16 +269,10 @@ func (c *channel) standing() protocol.Standing {
 	if c.space.elections.choosing() {
 		st |= protocol.Choosing
 	}
-	if c.space.overloaded && !c.host || c.space.swamp.on && c.opener {
-		st |= protocol.Overloaded
-	}
-	if c.lag.reasons != 0 && c.mode == protocol.Full && (st&protocol.Current != 0 || c.space.host == c.host) {
-		st |= protocol.Lagging
-	}
-	if c.lag.reasons&lagRecords != 0 || c.membership == authority.Former { // It may know of a later grant, and take its removal for all there is.
+	if c.membership == authority.Former { // It may know of a later grant, and take its removal for all there is.
 		st |= protocol.RecordsLate
 	}
-	return st
+	return st | c.progress().claims(st&protocol.Current != 0)
 }
 
 func (c *channel) onStanding(st protocol.Standing) {

@@ -171,7 +171,7 @@ func (rs *receipts) onConfirm(m *protocol.Confirm) {
 			rs.owe(e, 0, waitFor(m.Unhurried))
 		} else if e != nil && e.scope == sc && e.bare() && e.doc.blobs.shunned {
 			e.doc.use() // It is fetched only if there is room for the whole document.
-		} else if s.parked.byID[id] == nil && s.promiser(id) == nil {
+		} else if !s.progress().expects(id) {
 			lacking = append(lacking, id)
 		}
 	}

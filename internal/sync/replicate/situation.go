@@ -16,7 +16,7 @@ import (
 func (sg *standing) situation(sc *scope) freshness.Situation {
 	s := sg.space
 	n := s.n
-	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), NoRoom: s.room.short(), Behind: s.parked.overdue, Seeking: s.routes.hopeful, Others: 2,
+	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), NoRoom: s.room.short(), Behind: s.progress().overdue(), Seeking: s.routes.hopeful, Others: 2,
 		Lease: time.Duration(authority.DefaultLease) * time.Second}
 	for _, c := range s.channels {
 		if c.matters() {
@@ -108,7 +108,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	if s.membership == authority.Former { // It is owed no records beyond its removal.
 		p.Says &^= protocol.RecordsLate
 	}
-	if c.compare.awaitsBulk() || s.asking.overdueFrom(c) || s.swamp.on {
+	if c.progress().late() {
 		p.Says |= protocol.Lagging
 	}
 	if c.link.liveness.delayed {
@@ -145,24 +145,7 @@ func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 	case len(c.records.missing) > 0 || c.theirs == 0 || s.membership == authority.Stranger:
 		return freshness.Calling
 	}
-	progress, previewed := freshness.Agreed, false
-	for _, set := range s.sets[:len(c.compare.sets)] {
-		switch v := &c.compare.sets[set.slot]; {
-		case !v.shared || c.mode != protocol.Full || sc != nil && set.scope != sc:
-		case v.agreement == announced:
-			progress = freshness.Matched
-		case v.agreement == listed && s.previews.sentBy(c, set.scope) != nil && s.previews.of(set.scope).showsAll():
-			previewed = true
-		case !c.view().Summarises(c.link.peer):
-			return freshness.Agreed
-		default:
-			return freshness.Comparing
-		}
-	}
-	if previewed {
-		return freshness.Previewed
-	}
-	return progress
+	return c.progress().agreement(sc)
 }
 
 // calling reports whether a first attempt to reach a peer is under way.
@@ -173,14 +156,4 @@ func (sg *standing) calling(peer identity.DeviceID) bool {
 	}
 	r := s.n.dialer.remotes[peer]
 	return r != nil && r.failures == 0 && slices.Contains(r.waiting, s)
-}
-
-// awaitsItems reports whether this node has heard of an item of the scope that has not come, in a preview either.
-// A document whose missing piece has been waited for in vain is reported as incomplete instead.
-func (sg *standing) awaitsItems(sc *scope) bool {
-	s := sg.space
-	return s.asking.table.Hinted() ||
-		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
-			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource) && s.previews.item(pi.message.Item.ID) == nil
-		})
 }

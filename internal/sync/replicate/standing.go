@@ -223,7 +223,7 @@ func (sg *standing) claims(toHost bool) protocol.Standing {
 	st := sg.told.toDevices
 	if toHost {
 		st = sg.told.toHosts
-	} else if s.host && s.steering.width.Narrow() && st&protocol.Ready != 0 {
+	} else if s.host && s.progress().narrow() && st&protocol.Ready != 0 {
 		st |= protocol.Narrow
 	}
 	if s.host && !toHost {
@@ -275,7 +275,7 @@ func (n *Node) freshness(space authority.SpaceID, scope authority.ScopeID) fresh
 	}
 	s.standing.stepIfDue()
 	if sc := s.byScope[scope]; sc != nil && sc.held {
-		return s.fresh.Report(s.standing.situation(sc), sc.fresh, s.standing.awaitsItems(sc))
+		return s.fresh.Report(s.standing.situation(sc), sc.fresh, s.progress().awaits(sc))
 	}
 	return s.fresh.RecordReport(s.standing.situation(nil))
 }

@@ -259,7 +259,7 @@ func (rp *reporter) peers() []PeerStatus {
 				InSync: c.inSync(), Declined: c.theirs&protocol.Declined != 0, NoRoom: c.theirs&protocol.NoRoom != 0,
 				Whole:      c.host && c.theirs&unwilling == 0 && c.theirs&(protocol.Current|protocol.Lagging) != 0,
 				Unproven:   c.host && c.theirs&(protocol.Witness|protocol.CatchingUp|protocol.Saving) == protocol.Saving,
-				Overloaded: c.pushBack.asked() && c.mode == protocol.Full,
+				Overloaded: c.progress().heldBack() && c.mode == protocol.Full,
 				Standby:    c.mode != protocol.Full, LastSync: c.compare.lastSync, Heard: c.link.liveness.heardAt})
 		}
 	}
@@ -314,7 +314,7 @@ func (rp *reporter) trouble() error {
 		return fmt.Errorf("%w on a host", ErrNoRoom)
 	case says(protocol.Declined):
 		return errDeclined
-	case s.routes.primary != nil && s.routes.primary.pushBack.asked():
+	case s.routes.primary != nil && s.routes.primary.progress().heldBack():
 		return errOverloaded
 	}
 	return nil

@@ -1,0 +1,90 @@
+package replicate
+
+import (
+	"slices"
+
+	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
+
+// This file is delivery's report of how far it has got. Freshness, receipts and status read it, and not the parts behind it.
+// An answer that is too hopeful makes a peer say that it is in sync when it is not.
+
+// spaceProgress is how delivery stands in a space.
+type spaceProgress struct{ s *space }
+
+func (s *space) progress() spaceProgress { return spaceProgress{s} }
+
+// overdue reports whether an item has waited too long for one that it needs.
+func (p spaceProgress) overdue() bool { return p.s.parked.overdue }
+
+// awaits reports whether this node has heard of an item of the scope that has not come, in a preview either.
+// A document whose missing piece has been waited for in vain is reported as incomplete instead.
+func (p spaceProgress) awaits(sc *scope) bool {
+	s := p.s
+	return s.asking.table.Hinted() ||
+		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
+			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource) && s.previews.item(pi.message.Item.ID) == nil
+		})
+}
+
+// expects reports whether an item will be stored without being asked for.
+func (p spaceProgress) expects(id item.ID) bool {
+	return p.s.parked.byID[id] != nil || p.s.promiser(id) != nil
+}
+
+// narrow reports whether this host's uplink is too slow for it to be anyone's first choice.
+func (p spaceProgress) narrow() bool { return p.s.steering.width.Narrow() }
+
+// channelProgress is how delivery stands with the other end of a channel.
+type channelProgress struct{ c *channel }
+
+func (c *channel) progress() channelProgress { return channelProgress{c} }
+
+// late reports whether the other end may have had items for a while that have not come.
+func (p channelProgress) late() bool {
+	c := p.c
+	return c.compare.awaitsBulk() || c.space.asking.overdueFrom(c) || c.space.swamp.on
+}
+
+// heldBack reports whether the other end has asked this device to hold its writes.
+func (p channelProgress) heldBack() bool { return p.c.pushBack.asked() }
+
+// agreement returns how far two ends that have exchanged their records have got with one scope's items, or with nil all that they share.
+func (p channelProgress) agreement(sc *scope) freshness.Progress {
+	c, s := p.c, p.c.space
+	progress, previewed := freshness.Agreed, false
+	for _, set := range s.sets[:len(c.compare.sets)] {
+		switch v := &c.compare.sets[set.slot]; {
+		case !v.shared || c.mode != protocol.Full || sc != nil && set.scope != sc:
+		case v.agreement == announced:
+			progress = freshness.Matched
+		case v.agreement == listed && s.previews.sentBy(c, set.scope) != nil && s.previews.of(set.scope).showsAll():
+			previewed = true
+		case !c.view().Summarises(c.link.peer):
+			return freshness.Agreed
+		default:
+			return freshness.Comparing
+		}
+	}
+	if previewed {
+		return freshness.Previewed
+	}
+	return progress
+}
+
+// claims returns what delivery adds to the standing that the other end is told.
+func (p channelProgress) claims(current bool) (st protocol.Standing) {
+	c, s := p.c, p.c.space
+	if s.overloaded && !c.host || s.swamp.on && c.opener {
+		st |= protocol.Overloaded
+	}
+	if c.lag.reasons != 0 && c.mode == protocol.Full && (current || s.host == c.host) {
+		st |= protocol.Lagging
+	}
+	if c.lag.reasons&lagRecords != 0 {
+		st |= protocol.RecordsLate
+	}
+	return st
+}
