@@ -263,7 +263,7 @@ func (e *entry) dropBlobs() {
 	e.hold(bare, 0)
 	for _, c := range s.channels {
 		c.receipts.withdraw(e.doc)
-		c.queue.dropPieces(e.id)
+		c.delivery().withdrawBlobs(e)
 	}
 	s.n.audit(Audit{Kind: AuditEvicted, Space: s.id, Scope: e.scope.id, ID: e.id})
 }

@@ -539,9 +539,7 @@ func (sc *scope) release(as AuditKind, doomed func(*entry) bool) (job removal) {
 		s.n.audit(Audit{Kind: as, Space: s.id, Scope: sc.id, ID: e.id})
 		return true
 	})
-	for _, c := range s.channels {
-		c.queue.drop(func(o *outgoing) bool { return o.remnant && o.gone() })
-	}
+	s.delivery().withdrawDestroyed()
 	return job
 }
 

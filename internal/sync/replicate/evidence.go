@@ -270,7 +270,7 @@ func (ev *evidence) show() {
 		for _, r := range ev.list {
 			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && len(ev.undecided(r)) == 0 {
 				continue
-			} else if len(c.queue.lanes[storedLane]) >= maxQueuedLive {
+			} else if c.progress().crowded() {
 				ev.askedAt = s.wakeIn(retryEvery)
 				break
 			}

@@ -327,15 +327,7 @@ func (sc *scope) removeIf(docs []*document, unwanted func(*entry) bool) {
 		sc.erasures.limbo = append(sc.erasures.limbo, e)
 		return true
 	})
-	for _, c := range s.channels {
-		c.queue.drop(func(o *outgoing) bool {
-			if o.unfinished() { // Only the last piece has the entry, and a host passes the others on before it has one.
-				return o.item().Scope == sc.id && sc.condemns(o.item()) ||
-					slices.ContainsFunc(sc.erasures.limbo, func(e *entry) bool { return e.id == o.id() })
-			}
-			return o.entry != nil && o.entry.erased && !o.remnant
-		})
-	}
+	s.delivery().withdrawCondemned(sc)
 	for _, d := range docs {
 		d.versions, d.blobs.parts = slices.DeleteFunc(d.versions, isErased), slices.DeleteFunc(d.blobs.parts, isErased)
 		for _, e := range d.versions {
@@ -401,9 +393,7 @@ func (sc *scope) bringBack() {
 		d.relink()
 	}
 	sc.recountSome(docs)
-	for _, c := range s.channels { // It is not current until it has what it turned away meanwhile.
-		c.compare.setAside(sc.main)
-	}
+	s.delivery().doubt(sc) // It is not current until it has what it turned away meanwhile.
 	s.blobs.replan()
 }
 

@@ -295,9 +295,7 @@ func (sc *scope) erase() {
 		}
 		return true
 	})
-	for _, c := range s.channels { // What waits in a queue would be sent after a new grant.
-		c.queue.drop(func(o *outgoing) bool { it := o.item(); return it != nil && it.Scope == sc.id })
-	}
+	s.delivery().withdrawScope(sc) // It would be sent after a new grant.
 	slices.Sort(refs)
 	sc.contents, sc.handOver = contents{}, nil
 	sc.main.digest, sc.sealed.digest = digest.Set{}, digest.Set{}

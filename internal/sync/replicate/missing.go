@@ -64,7 +64,7 @@ func (m *orphans) lackedBy(c *channel, e *entry) {
 		put(&m.since, e, first)
 	}
 	if wait := missingAfter - s.n.now.Sub(first); wait > 0 {
-		c.compare.book(e.set(), wait)
+		c.delivery().fetchAgain(e.set(), wait)
 	} else {
 		m.due = append(m.due, e)
 		s.wakeIn(0)

@@ -166,7 +166,7 @@ func (o *outbox) askForReceipts(c *channel) {
 	for _, urgent := range []bool{true, false} {
 		for _, e := range o.list {
 			useful := c.host || (!e.saved() && e.kind != item.Envelope)
-			useful = useful && (e.saved() || e.size <= uplink.SmallWrite || c.compare.settled()) // A comparison sends it, behind its parts.
+			useful = useful && (e.saved() || e.size <= uplink.SmallWrite || c.progress().settled()) // A comparison sends it, behind its parts.
 			if room > 0 && useful && c.shares(e.scope.main) && urgent == (!e.saved() || s.n.Writes.awaited[e] != nil) {
 				asks.add(e.scope, e.id)
 				room--

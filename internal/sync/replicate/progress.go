@@ -48,6 +48,12 @@ func (p channelProgress) late() bool {
 	return c.compare.awaitsBulk() || c.space.asking.overdueFrom(c) || c.space.swamp.on
 }
 
+// settled reports whether the two ends have found out what each lacks.
+func (p channelProgress) settled() bool { return p.c.compare.settled() }
+
+// crowded reports whether so many questions and answers wait to be sent that no more should be added.
+func (p channelProgress) crowded() bool { return p.c.queue.length(storedLane) >= maxQueuedLive }
+
 // heldBack reports whether the other end has asked this device to hold its writes.
 func (p channelProgress) heldBack() bool { return p.c.pushBack.asked() }
 

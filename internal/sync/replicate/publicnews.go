@@ -52,7 +52,7 @@ func (p *publicNews) tick() {
 	if !warn && len(p.unnamed) == 0 {
 		return
 	}
-	if c.view().Content(c.link.peer, sc.id) != gate.Send || len(c.queue.lanes[storedLane]) >= maxQueuedLive {
+	if c.view().Content(c.link.peer, sc.id) != gate.Send || c.progress().crowded() {
 		s.wakeIn(retryEvery)
 		return
 	}

@@ -164,7 +164,7 @@ func (rs *remnants) salvage(m *protocol.Item) error {
 	c := rs.channel
 	s := c.space
 	d := s.documents[m.Item.Resource]
-	if !c.shares(d.scope.main) && !c.feed.fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
+	if !c.shares(d.scope.main) && !c.delivery().fromCarrier() && !slices.Contains(s.graph.FormerHosts(), c.link.peer) && !c.space.rations.mayHandOver(c, sizeOf(m)) {
 		return errOverBudget
 	}
 	if d.copyBlind(m.Item, m.Payload) != nil {
@@ -240,7 +240,7 @@ func (rs *remnants) refusesErased(m *protocol.Item) bool {
 		return false
 	}
 	if m.Item.Kind == item.Erased { // It may have come before an order that it names.
-		c.compare.book(sc.main, retryEvery)
+		c.delivery().fetchAgain(sc.main, retryEvery)
 	}
 	g := c.space.graph
 	d := cmp.Or(c.space.documents[m.Item.Resource], &document{scope: sc})

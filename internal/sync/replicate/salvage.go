@@ -47,7 +47,7 @@ func (in *intake) askForCopies(m *protocol.Item) error {
 	}
 	c.want([]item.ID{m.Item.ID})
 	if m.Flags&protocol.Repair != 0 { // The end of the comparison will not prove that it has come.
-		c.compare.setAside(c.space.byScope[m.Item.Scope].main)
+		c.delivery().doubt(c.space.byScope[m.Item.Scope])
 	}
 	return nil
 }

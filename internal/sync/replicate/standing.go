@@ -112,9 +112,7 @@ func (sg *standing) step() {
 	}
 	if s.host && was.state == freshness.Trailing && sg.told.state == freshness.Current {
 		sg.caughtUpAt = n.now
-		for _, c := range s.channels {
-			c.lag.inspect()
-		}
+		s.delivery().caughtUp()
 	}
 	if was.state != sg.told.state {
 		sg.announceFreshness(whole)

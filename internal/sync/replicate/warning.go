@@ -51,7 +51,7 @@ func (o *outbox) warned() {
 	for _, c := range o.space.channels {
 		if c.keys.notesSent {
 			for _, e := range c.keys.unsavedNotes() {
-				c.queue.resend(e)
+				c.delivery().resend(e)
 			}
 			c.wake()
 		}

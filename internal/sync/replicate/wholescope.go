@@ -48,9 +48,7 @@ func (sc *scope) destroyRest() (refs []store.Ref) {
 		refs = append(refs, sc.destroyArchived()...)
 	}
 	refs = append(refs, sc.destroyThinnings()...)
-	for _, c := range s.channels {
-		c.queue.drop(func(o *outgoing) bool { return o.entry != nil && o.entry.erased && !o.remnant })
-	}
+	s.delivery().withdrawErased()
 	s.n.Budget.grew()
 	return refs
 }

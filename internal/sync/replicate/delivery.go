@@ -1,0 +1,80 @@
+package replicate
+
+import (
+	"slices"
+	"time"
+)
+
+// This file has what judging, saving and keys ask of delivery. They say what has happened or what they need,
+// and know nothing of queues, carriers or comparisons. progress.go has what delivery reports back.
+
+// spaceDelivery is delivery on all of a space's channels.
+type spaceDelivery struct{ s *space }
+
+func (s *space) delivery() spaceDelivery { return spaceDelivery{s} }
+
+func (d spaceDelivery) withdraw(unwanted func(*outgoing) bool) {
+	for _, c := range d.s.channels {
+		c.queue.drop(unwanted)
+	}
+}
+
+func (o *outgoing) erased() bool { return o.entry != nil && o.entry.erased && !o.remnant }
+
+// withdrawErased stops the sending of stored items that have been erased, other than as remnants.
+func (d spaceDelivery) withdrawErased() { d.withdraw((*outgoing).erased) }
+
+// withdrawCondemned is withdrawErased, and also stops the versions that a scope's orders condemn while they are passing through.
+func (d spaceDelivery) withdrawCondemned(sc *scope) {
+	d.withdraw(func(o *outgoing) bool {
+		if o.unfinished() { // Only the last piece has the entry, and a host passes the others on before it has one.
+			return o.item().Scope == sc.id && sc.condemns(o.item()) ||
+				slices.ContainsFunc(sc.erasures.limbo, func(e *entry) bool { return e.id == o.id() })
+		}
+		return o.erased()
+	})
+}
+
+// withdrawDestroyed stops the sending of remnants that are no longer in the store.
+func (d spaceDelivery) withdrawDestroyed() {
+	d.withdraw(func(o *outgoing) bool { return o.remnant && o.gone() })
+}
+
+// withdrawScope forgets what is in memory to be sent of a scope.
+func (d spaceDelivery) withdrawScope(sc *scope) {
+	d.withdraw(func(o *outgoing) bool { it := o.item(); return it != nil && it.Scope == sc.id })
+}
+
+// doubt is channelDelivery.doubt for every channel.
+func (d spaceDelivery) doubt(sc *scope) {
+	for _, c := range d.s.channels {
+		c.delivery().doubt(sc)
+	}
+}
+
+// caughtUp follows this host's becoming current again. What it has yet to pass on may be of any age.
+func (d spaceDelivery) caughtUp() {
+	for _, c := range d.s.channels {
+		c.lag.inspect()
+	}
+}
+
+// channelDelivery is delivery to and from the other end of a channel.
+type channelDelivery struct{ c *channel }
+
+func (c *channel) delivery() channelDelivery { return channelDelivery{c} }
+
+// fetchAgain sees to it that, after a while, this node is offered what it lacks of a set.
+func (d channelDelivery) fetchAgain(set *itemSet, in time.Duration) { d.c.compare.book(set, in) }
+
+// doubt says that items of a scope were turned away. The two ends are not in step until those have been offered again.
+func (d channelDelivery) doubt(sc *scope) { d.c.compare.setAside(sc.main) }
+
+// resend pushes a recent write of this node's, and asks for a receipt.
+func (d channelDelivery) resend(e *entry) { d.c.queue.resend(e) }
+
+// withdrawBlobs stops the sending of a version whose blobs have been dropped.
+func (d channelDelivery) withdrawBlobs(e *entry) { d.c.queue.dropPieces(e.id) }
+
+// fromCarrier reports whether the other end only passes on what a host has stored.
+func (d channelDelivery) fromCarrier() bool { return d.c.feed.fromCarrier() }
