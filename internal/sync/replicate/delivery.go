@@ -3,6 +3,8 @@ package replicate
 import (
 	"slices"
 	"time"
+
+	"harborline/internal/sync/protocol"
 )
 
 // This file has what judging, saving and keys ask of delivery. They say what has happened or what they need,
@@ -72,6 +74,24 @@ func (d channelDelivery) doubt(sc *scope) { d.c.compare.setAside(sc.main) }
 
 // resend pushes a recent write of this node's, and asks for a receipt.
 func (d channelDelivery) resend(e *entry) { d.c.queue.resend(e) }
+
+// sendStored sends items from the store, ahead of any backlog.
+func (d channelDelivery) sendStored(list []*entry) { d.c.queue.addStored(storedLane, list, 0) }
+
+// lastUnsent returns the message at the end of a lane, which may still be added to, or nil.
+func (d channelDelivery) lastUnsent(lane laneID) protocol.Message {
+	if queue := d.c.queue.lanes[lane]; len(queue) > 0 {
+		return queue[len(queue)-1].message
+	}
+	return nil
+}
+
+// withdrawReceipts drops some of the receipts that have yet to leave.
+func (d channelDelivery) withdrawReceipts(unwanted func(*protocol.Receipt) bool) {
+	if d.c.queue.length(controlLane) > 0 {
+		d.c.queue.drop(func(o *outgoing) bool { m, ok := o.message.(*protocol.Receipt); return ok && unwanted(m) })
+	}
+}
 
 // withdrawBlobs stops the sending of a version whose blobs have been dropped.
 func (d channelDelivery) withdrawBlobs(e *entry) { d.c.queue.dropPieces(e.id) }

@@ -46,7 +46,7 @@ func (sc *scope) tickKeys() {
 	m := &protocol.WantKeys{Scope: sc.id, Device: s.n.self, Again: k.retry.wait > 0, Epochs: k.epochs}
 	// An envelope that is only late must not be made again: in a crowd, that would make all of them later.
 	m.Useless = k.retry.wait == maxRetry || m.Again && slices.ContainsFunc(s.entries(k.epochs), func(e *entry) bool { return len(s.envelopes[address{e, s.n.self}]) > 0 })
-	m.Useless = m.Useless && !s.swamp.on
+	m.Useless = m.Useless && !s.progress().swamped()
 	k.retry.again(s)
 	for _, c := range s.channels {
 		// A standby has other readers connected, so it is asked if the first try failed.
@@ -82,8 +82,8 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 			unanswered = append(unanswered, epoch.id)
 		}
 	}
-	if len(c.queue.lanes[storedLane]) < maxQueuedLive {
-		c.queue.addStored(storedLane, stored, 0)
+	if !c.progress().crowded() {
+		c.delivery().sendStored(stored)
 	}
 	if len(unanswered) == 0 {
 		return
@@ -104,7 +104,7 @@ func (k *keyRequests) askReaders(sc *scope, m *protocol.WantKeys) {
 	readers, start := 0, s.n.jitter.IntN(len(s.channels))
 	for i := range s.channels {
 		o := s.channels[(start+i)%len(s.channels)]
-		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || len(o.queue.lanes[storedLane]) >= maxQueuedLive {
+		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || o.progress().crowded() {
 			continue
 		}
 		if o.host && !c.host && m.Again {
@@ -129,7 +129,7 @@ func (k *keyRequests) offerOwnEnvelopes(sc *scope) {
 func (k *keyRequests) sendUnsavedNotes() {
 	if !k.notesSent {
 		k.notesSent = true
-		k.channel.queue.addStored(storedLane, k.unsavedNotes(), 0)
+		k.channel.delivery().sendStored(k.unsavedNotes())
 	}
 }
 

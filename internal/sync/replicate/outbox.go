@@ -95,9 +95,9 @@ func (o *outbox) tick() {
 	}
 	o.retry.again(s)
 	for _, c := range s.channels {
-		if c.mode == protocol.Full && c.usable() && len(c.queue.lanes[bulkLane]) == 0 {
+		if c.mode == protocol.Full && c.usable() && !c.progress().sendingBulk() {
 			o.askForReceipts(c)
-		} else if len(c.queue.lanes[bulkLane]) > 0 {
+		} else if c.progress().sendingBulk() {
 			o.retry.start(s, retryEvery)
 		}
 	}
@@ -134,7 +134,7 @@ func (o *outbox) tickHedges() {
 // movingUntil returns how long a write counts as only slow. A second copy would share the same uplink.
 func (o *outbox) movingUntil(h hedge) time.Time {
 	c := o.space.routes.primary
-	if c == nil || !c.link.well() || !c.queue.carries(h.entry) {
+	if c == nil || !c.link.well() || !c.progress().carries(h.entry) {
 		return h.at
 	}
 	l := c.link
@@ -153,7 +153,7 @@ func (o *outbox) hedge(e *entry) {
 			c.link.liveness.suspect()
 		case spare && c.opener && c.usable():
 			spare = false
-			c.queue.resend(e)
+			c.delivery().resend(e)
 		}
 	}
 }

@@ -34,6 +34,9 @@ func (p spaceProgress) expects(id item.ID) bool {
 	return p.s.parked.byID[id] != nil || p.s.promiser(id) != nil
 }
 
+// swamped reports whether so much is late that the absence of an item says nothing.
+func (p spaceProgress) swamped() bool { return p.s.swamp.on }
+
 // narrow reports whether this host's uplink is too slow for it to be anyone's first choice.
 func (p spaceProgress) narrow() bool { return p.s.steering.width.Narrow() }
 
@@ -53,6 +56,12 @@ func (p channelProgress) settled() bool { return p.c.compare.settled() }
 
 // crowded reports whether so many questions and answers wait to be sent that no more should be added.
 func (p channelProgress) crowded() bool { return p.c.queue.length(storedLane) >= maxQueuedLive }
+
+// sendingBulk reports whether an import or a backlog waits to be sent.
+func (p channelProgress) sendingBulk() bool { return p.c.queue.length(bulkLane) > 0 }
+
+// carries reports whether a live write is on its way to the other end, or only waits for its turn.
+func (p channelProgress) carries(e *entry) bool { return p.c.queue.carries(e) }
 
 // heldBack reports whether the other end has asked this device to hold its writes.
 func (p channelProgress) heldBack() bool { return p.c.pushBack.asked() }

@@ -85,25 +85,18 @@ func (o owedReceipt) pay() {
 	if e := o.entry; o.copies == 0 && e.kind == item.Version && e.signer.device == c.link.peer && e.signer.live {
 		c.receipts.undated = append(c.receipts.undated, e.id)
 	}
-	if queue := c.queue.lanes[controlLane]; len(queue) > 0 {
-		last, ok := queue[len(queue)-1].message.(*protocol.Receipt)
-		if ok && last.Copies == o.copies && len(last.IDs) < protocol.MaxIDs {
-			last.IDs = append(last.IDs, o.entry.id)
-			c.wakeWithin(o.wait)
-			return
-		}
+	if last, ok := c.delivery().lastUnsent(controlLane).(*protocol.Receipt); ok && last.Copies == o.copies && len(last.IDs) < protocol.MaxIDs {
+		last.IDs = append(last.IDs, o.entry.id)
+		c.wakeWithin(o.wait)
+		return
 	}
 	c.sendWithin(o.wait, controlLane, &protocol.Receipt{Copies: o.copies, IDs: []item.ID{o.entry.id}})
 }
 
 // withdraw takes back the receipts for a document that have yet to leave, since it is no longer whole here.
 func (rs *receipts) withdraw(d *document) {
-	if rs.channel.queue.length(controlLane) == 0 {
-		return
-	}
-	rs.channel.queue.drop(func(o *outgoing) bool {
-		m, ok := o.message.(*protocol.Receipt)
-		if !ok || m.Copies&(protocol.Gone|protocol.Short) != 0 {
+	rs.channel.delivery().withdrawReceipts(func(m *protocol.Receipt) bool {
+		if m.Copies&(protocol.Gone|protocol.Short) != 0 {
 			return false
 		}
 		m.IDs = slices.DeleteFunc(m.IDs, func(id item.ID) bool { return d.find(id) != nil })
@@ -124,12 +117,11 @@ func (rs *receipts) sendDated() {
 
 // ask asks for receipts, in the last message queued if that is of the same sort.
 func (rs *receipts) ask(m protocol.Confirm) {
-	queue := rs.channel.queue.lanes[storedLane]
-	if len(queue) >= maxQueuedLive {
+	if rs.channel.progress().crowded() {
 		return
 	}
-	if len(queue) > 0 && m.Unhurried {
-		last, ok := queue[len(queue)-1].message.(*protocol.Confirm)
+	if m.Unhurried {
+		last, ok := rs.channel.delivery().lastUnsent(storedLane).(*protocol.Confirm)
 		if ok && last.Unhurried && last.Scope == m.Scope && last.Relay == m.Relay && len(last.IDs)+len(m.IDs) <= protocol.MaxIDs {
 			last.IDs = append(last.IDs, m.IDs...)
 			return
