@@ -99,6 +99,26 @@ func TestAHostThatWasDownWhileTheSpaceHadNoneHandsOver(t *testing.T) {
 	}
 }
 
+func TestAHostJudgesWhatItTookBeforeItWasSeated(t *testing.T) {
+	w, n := newBureau(t, 1)
+	joiner := n.spare[0]
+	joiner.crash()
+	w.must(n.grant(n.owner, joiner, n.root, authority.Hold))
+	w.run(time.Second)
+	w.net.split(joiner, n.ada)
+	joiner.start()
+	w.run(10 * time.Second)
+	draft := n.write(n.ada, n.root, "draft")
+	w.within(pastLease, "the appointee has the draft", func() bool { return joiner.has(n.id, draft.entry.Version) })
+	w.run(time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.run(time.Second)
+	n.ada.crash()
+	w.net.heal()
+	n.awaitHosts(n.hosts[0], joiner)
+	n.converge(time.Minute)
+}
+
 func TestAHostThatNeverAnswersIsNotSeated(t *testing.T) {
 	w, n := newBureau(t, 1)
 	for _, p := range n.spare {

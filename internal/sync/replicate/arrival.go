@@ -160,15 +160,13 @@ func (as *arrivals) passOnCutOff() {
 	}
 }
 
-// dateBack follows a comparison of clocks. A device dates what came while it had compared its own with no host's.
+// dateBack dates what came while a device had compared its clock with no host's. It follows a comparison, or the device's becoming a host.
 func (as *arrivals) dateBack() {
 	s, some := as.space, false
-	if s.host {
-		return
-	}
 	for i, a := range as.recent {
 		if a.id != (item.ID{}) && a.date.IsZero() && !a.restored {
 			as.recent[i].date, some = s.date(a.clock), true
+			as.recent[i].date.Witness = false // It was no host then.
 		}
 	}
 	if some {

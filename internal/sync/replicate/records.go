@@ -363,6 +363,9 @@ func (s *space) reassess(origin origin) {
 	s.standing.updatePause()
 	if origin != fromDisk {
 		s.standing.step()
+		if s.host && !hosted {
+			s.arrivals.dateBack()
+		}
 	}
 }
 

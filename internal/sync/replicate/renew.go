@@ -189,7 +189,9 @@ func (cl *channelLease) take(answer protocol.Renewal, askedAt time.Time) {
 		}
 	}
 	c.space.standing.step()
-	c.space.arrivals.dateBack()
+	if !c.space.host {
+		c.space.arrivals.dateBack()
+	}
 	c.space.arrivals.settle()
 	c.space.evidence.afterRenewal()
 }

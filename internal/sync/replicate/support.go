@@ -174,6 +174,7 @@ func (sc *scope) recount() [][]*entry {
 // which items were in time, it first vouches for what those supported and nothing else does.
 func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 	sc.endKeptView()
+	overdue := sc.staleSupport // On a host, that is so if the cut came before its seat.
 	former := sc.recount()
 	if inTime != nil {
 		sc.owesVouches = false
@@ -191,7 +192,7 @@ func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 			d.announceChange()
 		}
 	}
-	if !sc.s.host {
+	if !sc.s.host || overdue {
 		sc.s.evidence.reconsider()
 	}
 }
