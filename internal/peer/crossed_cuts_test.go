@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/content/vault"
@@ -278,4 +279,60 @@ func TestARestoreThatCrossesAnErasureDoesNotUndoIt(t *testing.T) {
 		must(n.ben.Restore(ctx, testnet.Doc("news:story.md"), named, local))(t)
 	})
 	n.awaitTexts(n.cat, cutStory, "copy: "+namedStory)
+}
+
+func TestAnEditThatCrossesAnErasureIsNotMadeCurrentByItsMove(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.withDesk()
+	named := n.begin(namedStory)
+	n.apart(func() {
+		n.ana.Write("news:story.md", cutStory, client.Saved)
+		must(n.ana.Erase(ctx, eraseOf("news:story.md", named)))(t)
+	}, func() {
+		n.ben.Write("news:story.md", namedStory+lastWords, client.Local)
+		must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+	})
+	n.awaitPaths(n.ben, "news/desk", "plan.md")
+	n.awaitTexts(n.cat, cutStory, "copy: "+namedStory+lastWords)
+}
+
+func TestACutWhoseBaseWasErasedFollowsAMoveThatHasEnded(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.withDesk()
+	named := n.begin(namedStory)
+	n.ana.Stop()
+	must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedAndSaved))(t)
+	others := []*testnet.Peer{n.host, n.ben, n.cat}
+	for _, p := range others {
+		p.Stop()
+	}
+	n.ana.Start()
+	n.ana.Write("news:story.md", cutStory, client.Local)
+	erasure := eraseOf("news:story.md", named)
+	erasure.Timeout = client.Duration(time.Millisecond)
+	_, err := n.ana.Erase(ctx, erasure)
+	wantCode(t, err, client.CodeTimeout)
+	for _, p := range others {
+		p.Start()
+	}
+	n.ben.AwaitText("news/desk:story.md", cutStory)
+}
+
+func TestTwoMovesOfOneDocumentBothGetTheCutBeforeEither(t *testing.T) {
+	for name, texts := range map[string][2]string{"the first has it": {cutStory, namedStory + lastWords}, "the second has it": {namedStory + lastWords, cutStory}} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newColleagues(t), t.Context()
+			n.withDesk()
+			n.begin(namedStory)
+			n.apart(func() {
+				n.ana.Write("news:story.md", texts[0], client.Saved)
+				must(n.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:hers.md"), confirmedAndSaved))(t)
+			}, func() {
+				n.ben.Write("news:story.md", texts[1], client.Local)
+				must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:his.md"), local))(t)
+			})
+			n.ana.AwaitText("news/desk:hers.md", cutStory+lastWords)
+			n.ana.AwaitText("news/desk:his.md", cutStory+lastWords)
+		})
+	}
 }

@@ -16,8 +16,8 @@ import (
 // or the loss of this device would leave it listed nowhere. So the file's record becomes a leaving one, which
 // ties no name to the document. Once the other folders have looked:
 //
-//  1. If one with fewer readers has just made a document of the file, the two are an open move, as after `mv`.
-//     Unlike a deletion, that is final: no edit made meanwhile brings the story back.
+//  1. If one with the same or fewer readers has just made a document of the file, the two are an open move, as after `mv`.
+//     A cut, a deletion or an erasure that was made meanwhile then reaches the copy.
 //  2. While one may be about to send the file, holds it, cannot read it, or has it in a document that is not saved, nothing happens.
 //  3. Otherwise the document is deleted. If rule 1 applies soon after, that becomes a move too.
 
@@ -115,7 +115,8 @@ func (f *folder) moveOf(resource item.ResourceID, seen item.ID, others []*folder
 		}
 		history := other.node().Reader.History(other.scope.Space, a.Resource)
 		now, err := other.vault().Stat(other.scope, a.Resource, item.ID{})
-		if err == nil && !now.Deleted && len(history) > 0 && !f.moves().IsLeaving(resource) && f.CheckNew(f.scope) == nil && f.Guard.Gain(other.scope, f.scope).Any() {
+		if err == nil && !now.Deleted && len(history) > 0 && !f.moves().IsLeaving(resource) && f.CheckNew(f.scope) == nil &&
+			(f.Guard.Gain(other.scope, f.scope).Any() || !f.Guard.Gain(f.scope, other.scope).Any()) {
 			return moves.Move{
 				From: vault.Doc{Scope: f.scope, Resource: resource}, Seen: []item.ID{seen},
 				To: vault.Doc{Scope: other.scope, Resource: a.Resource}, Copy: history[0].ID,

@@ -63,7 +63,7 @@ func TestADraggedFileKeepsItsDocumentUntilItIsSavedInTheOtherFolder(t *testing.T
 	}{
 		"renamed":      {rename, false, client.MovedAway},
 		"copied":       {func(from, to *desk) { to.save(files{"story.md": storyText}); from.remove("story.md") }, false, client.MovedAway},
-		"same readers": {rename, true, ""},
+		"same readers": {rename, true, client.MovedAway},
 	} {
 		t.Run(how, func(t *testing.T) {
 			n, ann, bob, second := withSecond(t, files{"story.md": storyText, "deleted": "1"}, c.shared)
@@ -198,4 +198,22 @@ func TestADraggedFileThatIsHeldKeepsItsDocument(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADragToTheSameReadersUndoesNoCutAndNoDeletion(t *testing.T) {
+	const named, cut = "We were told by Robin Example.\n", "We were told.\n"
+	n, ann, bob, second := withSecond(t, files{"cut.md": named, "deleted.md": storyText}, true)
+	n.apart(map[*desk]func(*desk){bob: func(d *desk) {
+		d.save(files{"cut.md": cut})
+		d.remove("deleted.md")
+	}, ann: func(d *desk) {
+		d.drag("cut.md", second)
+		d.drag("deleted.md", second)
+		d.Start()
+		second.awaitUnsaved(2)
+		d.awaitLeaving("cut.md", "deleted.md")
+		d.Stop()
+	}})
+	settle(files{}, ann, bob)
+	settle(files{"cut.md": cut}, second)
 }

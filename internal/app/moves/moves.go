@@ -225,10 +225,13 @@ func (s Service) advance(ctx context.Context, original item.ResourceID, now bool
 // end can be repeated after a crash.
 func (s Service) end(ctx context.Context, m Move) error {
 	v, from := s.Settler.Vault, m.From
-	if s.crossedErasure(m) {
+	if crossed, err := v.AllCrossed(from, m.Seen); crossed || s.crossedErasure(m) {
 		return s.dropCopies(ctx, m)
+	} else if err != nil {
+		return err
 	}
-	if now, err := v.Stat(from.Scope, from.Resource, item.ID{}); err != nil {
+	now, err := v.Stat(from.Scope, from.Resource, item.ID{})
+	if err != nil {
 		return err
 	} else if now.Action == document.MovedAway && now.Successor == m.To.Resource {
 		return nil
@@ -238,8 +241,11 @@ func (s Service) end(ctx context.Context, m Move) error {
 			return err
 		}
 	}
-	if _, err := v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
+	ended, err := v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource)
+	if err != nil {
 		return err
+	} else if now.Action == document.MovedAway {
+		s.Life.LogFailure("joining two moves", errors.Join(s.Settler.FollowRival(ctx, ended, now), s.Settler.FollowRival(ctx, now, ended)))
 	}
 	if s.Settler.Node.Eraser.WasErased(m.To.Scope.Space, m.To.Scope.ID, m.To.Resource) {
 		s.Life.LogFailure("noting an erased document's history", leftovers.Note(v, from, leftovers.History))

@@ -40,6 +40,25 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	return nil
 }
 
+// FollowRival is for two moves of one document, given by their ends. It carries the changes that only the rival took along
+// to the other's copy, on the terms of [Settler.Follow].
+func (s Settler) FollowRival(ctx context.Context, moved, rival vault.Entry) (err error) {
+	j, text := s.joiner(ctx, moved.Scope, moved.Resource), &draft{Entry: rival}
+	for text.Action == document.MovedAway && len(text.Parents) > 0 {
+		if text, err = j.load(text.Parents[0]); err != nil {
+			return err
+		}
+	}
+	there, found := s.Vault.Successor(moved)
+	if !found || text.Deleted || j.history.Includes([]item.ID{moved.Version}, []item.ID{text.Version}) ||
+		s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) {
+		return nil
+	} else if _, err := j.carry(moved, text, false); !errors.Is(err, ErrOutOfReach) {
+		return err
+	}
+	return nil
+}
+
 // Widens reports whether someone may read to who may not read from. In doubt someone may.
 func (s Settler) Widens(from, to vault.Scope) bool {
 	wider := true

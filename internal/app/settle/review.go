@@ -120,7 +120,10 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 		return out, err
 	}
 	loser := edit
-	if !kept {
+	if !kept && !there.Deleted && j.overrules([]item.ID{edit.Version}, []item.ID{moved.Version}) { // What was moved has been erased.
+		joined.adopt(edit)
+		loser = &draft{Entry: there}
+	} else if !kept {
 		if loser, err = j.keepCuts(joined, &draft{Entry: there}, base, edit); err != nil {
 			return out, err
 		}

@@ -237,6 +237,20 @@ func (v *Vault) LeftBehind(in Scope, resource item.ResourceID) []item.ID {
 	return v.glance(in, resource).leftBehind
 }
 
+// AllCrossed reports whether each of some versions has crossed an erasure, even if it is a head no more.
+func (v *Vault) AllCrossed(of Doc, versions []item.ID) (bool, error) {
+	doc, _ := v.node.Latest.Document(of.Scope.Space, of.Resource) // An unknown one has no unseen version.
+	if doc.Heads = versions; len(doc.Unseen) == 0 {
+		return false, nil
+	}
+	s, err := v.scope(of.Scope)
+	if err != nil {
+		return false, err
+	}
+	crossed, _, err := s.crossings(doc, nil)
+	return len(crossed) > 0 && len(crossed) == len(versions), err
+}
+
 // glance returns as much of a document's view as can be read.
 func (v *Vault) glance(in Scope, resource item.ResourceID) (shown view) {
 	if s, err := v.scope(in); err == nil {
