@@ -29,8 +29,8 @@ A store's position still says what a lease covered. The position at which a cut 
 
 ## Results
 
-In 120 seeds, 1,680 schedules, 9,812 writes were saved before their authors' removal. None gave way to an older text, and 24 were disputed.
-Of 297 that were signed after a confirmed removal, none counted, and 12 were disputed where "late" would have been true.
+In 140 seeds, 2,100 schedules, 13,077 writes were saved before their authors' removal. None gave way to an older text, and 82 were disputed.
+Of 380 that were signed after a confirmed removal, none counted, and 32 were disputed where "late" would have been true. That run found seed 6017, below.
 
 A write with no removal costs nothing more.
 
@@ -39,6 +39,7 @@ A write with no removal costs nothing more.
 - A saver that is removed first never hears that the author was cut too, so it had no reason to speak. A peer that loses a scope now names what it held there.
 - At first an author disputed her own saved versions until a verdict came. A restart changed which of them looked saved, and no verdict ever came for those. She now leaves that to her receipts.
 - One reading of a voter's clock, if it was later by more than drift explains, at first made a write late. Seed 6042 had one that was 20 s ahead. "Late" now always takes two measures.
+- A reader or a learner has no date for what it showed, so no verdict might ever come, and it alone called the version disputed (seeds 6017, 6117 and 6128). After 20 s it now signs the dispute.
 - A stored preview leaves out a disputed document's heads. A first version took them out of the preview in memory too, which seed 5095 showed.
 
 ## Two seeds of 0.5.0

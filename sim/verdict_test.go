@@ -177,3 +177,19 @@ func TestADeviceThatShowedAVersionGivesNoOlderTextBeforeItsVerdict(t *testing.T)
 	}
 	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.ben) })
 }
+
+func TestADisputeThatOnlyAReaderKnowsOfReachesEveryone(t *testing.T) {
+	w, n := newBureau(t, 3)
+	reader := w.person("reader")
+	w.must(n.grant(n.owner, reader, n.root, authority.Read))
+	n.converge(20 * time.Second)
+	w.net.split(n.hosts[0], n.ada, reader)
+	work := n.edit()
+	w.within(20*time.Second, "the reader has it", work.reaches(reader))
+	n.hosts[0].crash()
+	n.ada.crash()
+	n.cut(n.ada)
+	w.net.heal()
+	w.run(time.Minute)
+	work.mustBeDisputed(n.owner, reader)
+}

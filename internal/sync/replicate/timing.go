@@ -106,6 +106,8 @@ const (
 	parkFor = 10 * time.Second
 	// keyPatience is how long an envelope may trail its epoch.
 	keyPatience = 100 * time.Millisecond
+	// verdictWithin is how long a peer that showed a version waits for the hosts to rule on it.
+	verdictWithin = 20 * time.Second
 	// recountAfter lets the vouches that go with a cut arrive before a device acts on it.
 	recountAfter = time.Second
 	// lazySync is how long what nobody waits for may stay unsynced.

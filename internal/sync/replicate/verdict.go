@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
@@ -15,6 +16,7 @@ import (
 //  3. Late otherwise. It is set aside, and the document goes on without it.
 //
 // A peer that has shown a version takes it for disputed until the first verdict on it comes, and so never goes back to an older text by itself.
+// If none comes, it signs the dispute.
 // A dispute makes nothing current. So any member's counts, also once that member has gone.
 
 // verdict is what a Verdict item says of a version.
@@ -29,6 +31,8 @@ type verdicts struct {
 	on map[item.ID][]verdict
 	// shown has the versions that were part of their documents here, and have no support now.
 	shown map[item.ID]bool
+	// dueBy is when the hosts will have ruled on those, if they are going to.
+	dueBy time.Time
 }
 
 // noteVerdict takes in a new Verdict item, which may come ahead of its versions.
@@ -85,17 +89,28 @@ func (sc *scope) noteShown() {
 }
 
 // disputeUndated follows the vouching after a recount. It disputes what no host will be shown a date for: the versions that this node
-// showed where there were no hosts or in spite of the cut, and those that have only the vouch of someone who has gone.
+// showed and that the hosts, if any, have not ruled on in good time, and those that have only the vouch of someone who has gone.
 func (sc *scope) disputeUndated() bool {
 	s, deadlinesOf := sc.s, deadlines()
 	var versions []*entry
+	overdue, waits := s.n.reached(sc.verdicts.dueBy), false
 	for _, e := range sc.entries {
 		switch {
 		case e.signer.live || len(e.unsupported()) == 0:
 		case e.kind == item.Vouch && s.judges() && len(deadlinesOf(e)) > 0,
-			e.awaitsVerdict() && (s.hostless() || !cameBefore(e, deadlinesOf(e)) || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
+			e.awaitsVerdict() && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
 			versions = append(versions, e.unsupported()...)
+		case e.awaitsVerdict():
+			waits = true
 		}
+	}
+	if !waits {
+		sc.verdicts.dueBy = time.Time{}
+	} else if sc.verdicts.dueBy.IsZero() {
+		sc.verdicts.dueBy = s.n.now.Add(verdictWithin)
+	}
+	if sc.owesVouches = waits; waits && s.recounts.at.IsZero() {
+		s.recounts.at = s.wakeIn(sc.verdicts.dueBy.Sub(s.n.now))
 	}
 	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, (*entry).ruledDisputed))
 }
