@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"bytes"
 	"io"
 	"log"
 	"mime"
@@ -10,9 +11,11 @@ import (
 	"net/http"
 	"net/netip"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/net/netutil"
@@ -106,7 +109,10 @@ func (g *gateway) visitor(remote string) *visitor {
 }
 
 func serve(w http.ResponseWriter, r *http.Request, doc *file) {
-	start, err := io.ReadAll(io.LimitReader(doc, 512))
+	start, err := io.ReadAll(io.LimitReader(doc, sniffBytes))
+	if err == nil && isText(start) {
+		start, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(start), doc), encodingBytes))
+	}
 	if err != nil {
 		http.Error(w, "The document cannot be read just now. Try again.", http.StatusServiceUnavailable)
 		return
@@ -123,13 +129,32 @@ func serve(w http.ResponseWriter, r *http.Request, doc *file) {
 
 // presentation shows raster images as images and any text, HTML and SVG included, as plain text. The rest is a download.
 func presentation(start []byte) (contentType, disposition string) {
-	switch found := http.DetectContentType(start); {
-	case found == "image/png", found == "image/jpeg", found == "image/gif", found == "image/webp", strings.HasPrefix(found, "text/plain"):
+	if isText(start) {
+		return "text/plain; charset=" + encodingOf(start), "inline"
+	}
+	switch found := http.DetectContentType(start); found {
+	case "image/png", "image/jpeg", "image/gif", "image/webp", "text/plain; charset=utf-8", "text/plain; charset=utf-16le", "text/plain; charset=utf-16be":
 		return found, "inline"
-	case strings.HasPrefix(found, "text/"):
-		return "text/plain; charset=utf-8", "inline"
 	}
 	return "application/octet-stream", "attachment"
+}
+
+// isText goes by the absence of control bytes, since many formats' signatures are also how a story can begin.
+// A PDF can lack them too, and so can UTF-16, which is left to its byte order mark.
+func isText(start []byte) bool {
+	begins := func(mark string) bool { return bytes.HasPrefix(start, []byte(mark)) }
+	isControl := func(b byte) bool { return b < ' ' && strings.IndexByte("\t\n\v\f\r\x1b", b) < 0 }
+	return !begins("%PDF-") && !begins("\xff\xfe") && !begins("\xfe\xff") && !slices.ContainsFunc(start[:min(len(start), sniffBytes)], isControl)
+}
+
+func encodingOf(start []byte) string {
+	if len(start) == encodingBytes { // The last character may be cut.
+		start = bytes.TrimRight(start, string(utf8.RuneError))
+	}
+	if utf8.Valid(start) {
+		return "utf-8"
+	}
+	return "windows-1252"
 }
 
 // patient lets a long download go on for as long as it moves.

@@ -46,6 +46,28 @@ func TestContentNeverRunsAsScript(t *testing.T) {
 	}
 }
 
+func TestAStoryIsShownAsTextHoweverItBegins(t *testing.T) {
+	const unicode, western = "text/plain; charset=utf-8", "text/plain; charset=windows-1252"
+	for _, c := range []struct{ content, want string }{
+		{"BMW recalls its vans.\n", unicode},
+		{"OTTO LIND has quit.\n", unicode},
+		{"ID3 sales fell.\n", unicode},
+		{"GIF89a turns forty.\n", unicode},
+		{"Pier\vclosed.\n", unicode},
+		{"a" + strings.Repeat("é", 1<<20), unicode},
+		{"The caf\xe9", western},
+		{strings.Repeat("The port paid. ", 1000) + "Jos\xe9 did not.", western},
+		{"\xff\xfeH\x00i\x00", "text/plain; charset=utf-16le"},
+		{"GIF89a\x01\x00\x01\x00", "image/gif"},
+		{"BM\x3a\x00\x00\x00", "application/octet-stream"},
+	} {
+		w := serving("story.txt", c.content)(http.MethodGet, local)
+		if got := w.Header().Get("Content-Type"); got != c.want || w.Body.String() != c.content {
+			t.Errorf("%.20q is sent as %s, in %d bytes", c.content, got, w.Body.Len())
+		}
+	}
+}
+
 func TestRequests(t *testing.T) {
 	ask := serving("story.md", "0123456789")
 	for _, c := range []struct {

@@ -18,3 +18,9 @@ const (
 	// maxVisitors bounds the addresses that are remembered.
 	maxVisitors = 8192
 )
+
+// How much of a document decides how it is shown.
+const (
+	sniffBytes    = 512       // whether it is text
+	encodingBytes = 256 << 10 // whether that text is UTF-8
+)
