@@ -36,3 +36,10 @@ const (
 	defaultMaxConns            = 16384
 	defaultHandshakesPerSecond = 1500
 )
+
+// Dialling a host by its name.
+const (
+	maxNames     = 4096                   // whose last answers are kept
+	promptLookUp = 250 * time.Millisecond // after this, a dial uses the last answer
+	headStart    = 250 * time.Millisecond // of each of a name's addresses on the next
+)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
 	"strings"
 	"syscall"
@@ -65,6 +66,18 @@ func (l tcpListener) Close() error {
 
 // Dial connects to a host:port.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	host, port, _ := net.SplitHostPort(addr) // the dialer says what is wrong with it
+	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+		return dialIP(ctx, addr)
+	}
+	ips, err := systemNames.resolve(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	return dialAny(ctx, ips, func(ctx context.Context, ip string) (net.Conn, error) { return dialIP(ctx, net.JoinHostPort(ip, port)) })
+}
+
+func dialIP(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: keepAlive, Control: func(network, addr string, socket syscall.RawConn) error {
 		return errors.Join(tuneSocket(network, addr, socket), socket.Control(avoidBlackHole))
 	}}
