@@ -93,7 +93,7 @@ func Identify(dir string) (schema.Identity, error) {
 		return schema.Identity{}, err
 	}
 	settings := h.Settings.Get()
-	return self.Describe(device, self.OwnCard(device, stored, settings, reachableAt(settings)), settings), nil
+	return self.Describe(device, self.OwnCard(device, stored, settings, reachableAt(settings, interfaceIPs())), settings), nil
 }
 
 // StoreDir returns the directory of a home's store.

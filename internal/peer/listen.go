@@ -14,6 +14,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
@@ -161,8 +162,10 @@ func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 	}
 	address := cmp.Or(s.Listen, ":0")
 	listener, err := p.endpoint.Listen(address)
-	// Nobody depends on a device's old port, so a device moves rather than fail to start.
-	if chosen := p.config.Listen == address; err != nil && !s.Community && !chosen {
+	// A device takes another port for this run, rather than fail to start.
+	moves := err != nil && !s.Community && p.config.Listen != address
+	if moves {
+		p.log.Warn("cannot listen on the usual port; the next start will try it again")
 		if listener, err = p.endpoint.Listen(net.JoinHostPort(hostOf(address), "0")); err != nil {
 			p.log.Warn("cannot listen; this device will only dial out")
 			return nil, nil
@@ -173,7 +176,9 @@ func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 			WithHint("stop whatever uses that address, or pass another with --listen HOST:PORT")
 	}
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	s.Listen = net.JoinHostPort(hostOf(address), port)
+	if p.listening = net.JoinHostPort(hostOf(address), port); !moves {
+		s.Listen = p.listening
+	}
 	p.findAddresses(*s)
 	if s.Community {
 		return listener, nil
@@ -183,9 +188,11 @@ func (p *Peer) listen(s *home.Settings) (net.Listener, error) {
 
 // findAddresses works out where the peer can be reached now, and has a roaming device listen there.
 func (p *Peer) findAddresses(s home.Settings) {
-	addresses := reachableAt(s)
+	s.Listen = p.listening
+	ips := p.config.interfaceIPs()
+	addresses := reachableAt(s, ips)
 	if p.roaming != nil {
-		for _, at := range p.roaming.Move(p.config.interfaceIPs()) {
+		for _, at := range p.roaming.Move(ips) {
 			knock := p.roaming.Knock(at)
 			addresses = append(addresses, hex.EncodeToString(knock[:])+"@"+at.String())
 		}
@@ -194,7 +201,7 @@ func (p *Peer) findAddresses(s home.Settings) {
 }
 
 // reachableAt returns the addresses at which a peer with these settings can be dialled, the best first.
-func reachableAt(s home.Settings) []string {
+func reachableAt(s home.Settings, ips []netip.Addr) []string {
 	if s.Advertise != "" {
 		return []string{s.Advertise}
 	}
@@ -206,16 +213,28 @@ func reachableAt(s home.Settings) []string {
 		return []string{s.Listen}
 	}
 	var addresses []string
-	for _, ip := range interfaceIPs() {
+	for _, ip := range ips {
 		addresses = append(addresses, net.JoinHostPort(ip.String(), port))
 	}
 	return addresses
 }
 
-// interfaceIPs returns this machine's addresses, IPv4 first; or loopback if it has no other.
+// interfaceIPs returns this machine's addresses.
 func interfaceIPs() []netip.Addr {
-	var ips []netip.Addr
-	all, _ := net.InterfaceAddrs() // on failure, loopback is all that is known
+	interfaces, _ := net.Interfaces() // on failure, loopback is all that is known
+	return usableIPs(interfaces, (*net.Interface).Addrs)
+}
+
+// usableIPs returns the addresses of the interfaces that are connected, IPv4 first; or loopback if there is no other.
+func usableIPs(interfaces []net.Interface, addressesOf func(*net.Interface) ([]net.Addr, error)) (ips []netip.Addr) {
+	const connected = net.FlagUp | net.FlagRunning
+	var all []net.Addr
+	for _, each := range interfaces {
+		if each.Flags&connected == connected {
+			addresses, _ := addressesOf(&each) // it may just have gone
+			all = append(all, addresses...)
+		}
+	}
 	for _, address := range all {
 		if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
 			ips = append(ips, prefix.Addr())
@@ -228,7 +247,7 @@ func interfaceIPs() []netip.Addr {
 	return ips[:min(len(ips), links.MaxAddresses)]
 }
 
-// hasMoved looks the device's addresses up again, since laptops change networks, and reports whether they differ.
+// hasMoved looks the peer's addresses up again, since machines change networks, and reports whether they differ.
 func (p *Peer) hasMoved() bool {
 	old := p.Self.Addresses.Load()
 	if old == nil {
@@ -236,6 +255,16 @@ func (p *Peer) hasMoved() bool {
 	}
 	p.findAddresses(p.home.Settings.Get())
 	return !slices.Equal(*old, p.Self.OwnAddresses())
+}
+
+// announceMoves keeps a community peer listed at the address that it has.
+func (p *Peer) announceMoves(ctx context.Context) {
+	for await.Sleep(ctx, p.config.ReviewEvery/6) == nil {
+		if old := p.Self.Address(); p.hasMoved() && p.Self.Address() != old {
+			p.log.Info("this peer has a new address", "address", p.Self.Address())
+			p.mesh.MoveTo(p.Self.Address())
+		}
+	}
 }
 
 // MetricsAddress returns the TCP address for metrics and health, or "" if there is none.

@@ -1,8 +1,11 @@
 package peer
 
 import (
+	"net"
 	"net/netip"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/identity"
 	"harborline/internal/net/wire"
+	"harborline/internal/ui/cluster"
 )
 
 // startRoaming starts a device with default settings, on a machine that has only loopback.
@@ -91,5 +95,73 @@ func TestThePortIsTheAdvertisedOneUnlessTheUserChoseAnother(t *testing.T) {
 				t.Errorf("%s, community %v: it listens on %q", name, community, s.Listen)
 			}
 		}
+	}
+}
+
+func TestACommunityPeerAnnouncesItsNewAddress(t *testing.T) {
+	t.Parallel()
+	check := mustDo(t)
+	var last atomic.Uint32
+	last.Store(1)
+	start := func(config Config) *Peer {
+		config.Home, config.ReviewEvery = t.TempDir(), 60*time.Millisecond
+		check(Init(config.Home, InitOptions{Community: true, NoSync: true}))
+		p, err := Start(t.Context(), config)
+		check(nil, err)
+		t.Cleanup(func() { _ = p.Close() })
+		return p
+	}
+	first := start(Config{Listen: "127.0.0.1:0"})
+	moved := start(Config{Peers: []string{first.Self.Card().String()}, interfaceIPs: func() []netip.Addr {
+		return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, byte(last.Load())})}
+	}})
+	for _, want := range []string{"127.0.0.1", "127.0.0.2"} {
+		listed := func() bool {
+			address, _ := first.mesh.Address(moved.device.ID())
+			return hostOf(address) == want && moved.Self.Card().Address == address
+		}
+		if first.life.Poll(t.Context(), 30*time.Second, listed); !listed() {
+			t.Fatalf("it is not listed at %s, and its card has %s", want, moved.Self.Card().Address)
+		}
+		last.Add(1)
+	}
+}
+
+func TestAChosenPortThatWasBusyOnceIsTakenAgain(t *testing.T) {
+	t.Parallel()
+	check, dir := mustDo(t), t.TempDir()
+	check(Init(dir, InitOptions{Name: "ana", NoSync: true}))
+	addressAfter := func(config Config) string {
+		config.Home = dir
+		p, err := Start(t.Context(), config)
+		check(nil, err)
+		defer p.Close()
+		p.hasMoved()
+		return p.Self.Address()
+	}
+	chosen, err := cluster.FreeAddress()
+	check(nil, err)
+	addressAfter(Config{Listen: chosen})
+	other, err := net.Listen("tcp", chosen)
+	check(nil, err)
+	if got := addressAfter(Config{}); got == chosen || got == "" {
+		t.Errorf("while its port is busy, it gives out %q", got)
+	}
+	check(nil, other.Close())
+	if got := addressAfter(Config{}); got != chosen {
+		t.Errorf("it is at %s, not %s", got, chosen)
+	}
+}
+
+func TestInterfacesThatAreDownDoNotCrowdOutTheRealAddress(t *testing.T) {
+	var interfaces []net.Interface
+	for i, flags := range []net.Flags{0, 0, net.FlagUp, net.FlagUp, net.FlagUp | net.FlagRunning} {
+		interfaces = append(interfaces, net.Interface{Index: i + 1, Flags: flags})
+	}
+	got := usableIPs(interfaces, func(i *net.Interface) ([]net.Addr, error) {
+		return []net.Addr{&net.IPNet{IP: net.IPv4(192, 0, 2, byte(i.Index)), Mask: net.CIDRMask(24, 32)}}, nil
+	})
+	if !slices.Equal(got, []netip.Addr{netip.MustParseAddr("192.0.2.5")}) {
+		t.Error("the addresses are", got)
 	}
 }

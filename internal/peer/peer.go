@@ -94,6 +94,8 @@ type Peer struct {
 	home   *home.Home
 	device *identity.Device
 	role   mesh.Role
+	// listening is the address of the peer's listener, unless it roams or has none.
+	listening string
 	// roaming is the listener of a device that was given no address.
 	roaming *wire.Roaming
 

@@ -79,6 +79,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 				p.noteHosted()
 			}
 		})
+		p.life.Go(p.announceMoves)
 		p.life.Go(p.Monitor.Run)
 		p.life.Go(p.keeper.Run)
 	}

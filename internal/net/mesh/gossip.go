@@ -41,7 +41,16 @@ func newGossiper(m *Mesh, address string) *gossiper {
 	return g
 }
 
-// advertise signs a new advert if the policy has changed, or if this run has signed none.
+// MoveTo lists a community peer at a new address.
+func (m *Mesh) MoveTo(address string) {
+	m.gossiper.mu.Lock()
+	m.gossiper.own.Address = address
+	m.gossiper.mu.Unlock()
+	m.pool.trim(0) // They were made from the old one.
+	m.gossiper.advertise()
+}
+
+// advertise signs a new advert if the policy or the address has changed, or if this run has signed none.
 func (g *gossiper) advertise() {
 	policy := g.mesh.policy()
 	g.mu.Lock()
