@@ -67,6 +67,8 @@ type (
 	Status = schema.Status
 	// SpaceStatus is [schema.SpaceStatus].
 	SpaceStatus = schema.SpaceStatus
+	// LockedScope is [schema.LockedScope].
+	LockedScope = schema.LockedScope
 	// PeerStatus is [schema.PeerStatus].
 	PeerStatus = schema.PeerStatus
 	// Health is [schema.Health].

@@ -128,6 +128,9 @@ type Revocation struct {
 	// UnlistedKeep is what the members of closed groups still have on the scope and inside
 	// it. Whoever is listed as out and is in such a group keeps that.
 	UnlistedKeep []Holding `json:"unlisted_keep,omitempty"`
+	// ClosedMayRemain is set if the user is no admin of the scope, so that the person may stay in a closed group inside it.
+	// It does not tell whether there is one.
+	ClosedMayRemain bool `json:"closed_may_remain,omitempty"`
 	// Digest identifies the effect of a dry run, for [RevokeRequest.Expect].
 	Digest string `json:"digest,omitempty"`
 	// Confirmation is set if something was cut.

@@ -78,6 +78,8 @@ type SpaceStatus struct {
 	Needed bool `json:"needed,omitempty"`
 	// Released is set while this host serves the space on its operator's word, without most of the hosts.
 	Released bool `json:"released,omitempty"`
+	// Locked are the scopes with documents that this device has no key to. They are not counted while it catches up.
+	Locked []LockedScope `json:"locked,omitempty"`
 	// Damaged names the documents that await repair, by path or else by ID.
 	Damaged []string `json:"damaged,omitempty"`
 	// Unerased names the documents, as SCOPE:PATH, that still have a text which was erased where they were moved from or to.
@@ -86,6 +88,14 @@ type SpaceStatus struct {
 	Undeleted []UndeletedGroup `json:"undeleted,omitempty"`
 	// Problems are conditions that need a person's attention, in words.
 	Problems []string `json:"problems,omitempty"`
+}
+
+// LockedScope is a space or group whose listing is short for want of keys.
+type LockedScope struct {
+	Scope     string `json:"scope"`
+	Documents int    `json:"documents"`
+	// Stranded is set if no other device reads there, so that no key is on its way.
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 // PeerStatus is one peer's standing in one space.

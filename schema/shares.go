@@ -33,7 +33,9 @@ type Share struct {
 	Until    time.Time `json:"until,omitzero"`
 	// Group is the scope in which the person finds their copy.
 	Group string `json:"group"`
-	// Held is the metadata that keeps the current version from them until it is shared again. Only admins' devices know it.
+	// HeldBack is set once an admin's device has kept the current version from them, until it is shared again.
+	HeldBack bool `json:"held_back,omitempty"`
+	// Held is the reason. Only admins' devices know it.
 	Held []Warning `json:"held"`
 }
 

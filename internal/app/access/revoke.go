@@ -32,6 +32,8 @@ type revocation struct {
 	audience authority.Audience
 	// view is from before the cut, which may close groups to this device.
 	view visible.View
+	// closedMayRemain is as in [schema.Revocation].
+	closedMayRemain bool
 }
 
 func (r revocation) cuts(g *authority.Graph, signer *identity.Device, keepInvitees bool) ([]*authority.Record, error) {
@@ -43,6 +45,10 @@ func (r revocation) cuts(g *authority.Graph, signer *identity.Device, keepInvite
 		err = authority.ErrNotFound // or the refusal would tell that they are in a closed group
 	}
 	return cuts, err
+}
+
+func (r revocation) isOtherPerson(than identity.PersonID) bool {
+	return r.audience.Scope == (authority.ScopeID{}) && r.audience.Person != than
 }
 
 // isShown reports whether the person is an owner, or has a live grant within the scope that this device is shown.
@@ -78,6 +84,7 @@ func (s *Service) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 	// The cut goes first, since working out who loses costs more than the cascade.
 	unfinished := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
 		target.view = s.Catalog.ViewOf(g)
+		target.closedMayRemain = target.isOtherPerson(s.Device.Person()) && g.DeviceLevel(s.Device.ID(), target.scope.ID) < authority.Admin
 		cuts, refusal = target.cuts(g, s.Device, req.KeepInvitees)
 		if errors.Is(refusal, authority.ErrNotFound) {
 			// Asking again for what is still pending waits for it again.
@@ -259,7 +266,7 @@ func (s *Service) report(target revocation, cuts []*authority.Record, req schema
 
 // describe gives the effect of cuts, whether or not they are held.
 func (r revocation) describe(g *authority.Graph, cuts []*authority.Record, names schema.Names) (schema.Revocation, error) {
-	out := schema.Revocation{Lost: []string{}, Invitees: []string{}, Names: names}
+	out := schema.Revocation{Lost: []string{}, Invitees: []string{}, Names: names, ClosedMayRemain: r.closedMayRemain}
 	effect, err := r.view.Effect(g, cuts, r.scope.ID)
 	if err != nil {
 		return out, err

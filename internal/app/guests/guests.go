@@ -328,10 +328,10 @@ func (s *Service) describe(l link) (shares []schema.Share) {
 	for _, grant := range grants {
 		share := schema.Share{
 			Scope: l.team.ID.String(), Resource: l.Resource.String(), Path: original.Path, Group: l.group.ID.String(),
-			Level: describe.Level(grant.Level), Until: describe.Grant(grant).Until, Name: "members of a group",
+			Level: describe.Level(grant.Level), Until: describe.Grant(grant).Until, Name: "members of a group", HeldBack: isHold(s.holdChanges(l)),
 		}
 		if held, is := s.held.Load(l.group); is {
-			share.Held = held.(heldVersion).warnings
+			share.Held, share.HeldBack = held.(heldVersion).warnings, true
 		}
 		if grant.To.Scope == (authority.ScopeID{}) {
 			share.Person = grant.To.Person.String()

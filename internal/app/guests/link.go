@@ -18,8 +18,10 @@ import (
 // takenTopic, with a group's ID, holds the latest versions of its copy that have been taken into the original.
 const takenTopic = "share-taken/"
 
-// IsProgress reports whether a note only says how far a copy has been taken in, which no user is shown.
-func IsProgress(topic string) bool { return strings.HasPrefix(topic, takenTopic) }
+// IsProgress reports whether a note only says how far a copy is in step, which gives no device work.
+func IsProgress(topic string) bool {
+	return strings.HasPrefix(topic, takenTopic) || strings.HasPrefix(topic, heldTopic)
+}
 
 // link ties a document to its copy.
 type link struct {
@@ -140,16 +142,22 @@ func (s *Service) revoke(l link, keep authority.RecordID) (cuts []*authority.Rec
 // taken returns the versions of a copy that those who were admins then say they took into the original. Their ancestors are taken too.
 func (s *Service) taken(l link) map[item.ID]bool {
 	taken := map[item.ID]bool{}
-	notes, _ := s.Vault.Notes(l.team, takenTopic+l.group.ID.String()) // with none, nothing is
-	for _, n := range notes {
-		var heads []item.ID
-		if s.Vault.NotedWith(l.team, n, authority.Admin) && codec.Unmarshal(n.Value, &heads) == nil {
-			for _, head := range heads {
-				taken[head] = true
-			}
-		}
+	for _, head := range slices.Concat(adminNotes[[]item.ID](s, l, takenTopic)...) {
+		taken[head] = true
 	}
 	return taken
+}
+
+// adminNotes returns what those who were admins then have noted about a share.
+func adminNotes[T any](s *Service, l link, topic string) (values []T) {
+	notes, _ := s.Vault.Notes(l.team, topic+l.group.ID.String()) // the others come with the error
+	for _, n := range notes {
+		var value T
+		if s.Vault.NotedWith(l.team, n, authority.Admin) && codec.Unmarshal(n.Value, &value) == nil {
+			values = append(values, value)
+		}
+	}
+	return values
 }
 
 func (s *Service) markTaken(l link, heads []item.ID) error {

@@ -42,7 +42,7 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 	}
 	if inStep {
 		r.held.Delete(r.group)
-		return r.join(r.group, r.copyID(), idsOf(heads)) // Two devices may have passed the same text on.
+		return errors.Join(r.tellOfHold(r.link, false), r.join(r.group, r.copyID(), idsOf(heads))) // Two devices may have passed the same text on.
 	}
 	if waits, err := r.lateEditAwaitsPause(settled); err != nil {
 		return err
@@ -50,13 +50,18 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 		return errTyping
 	}
 	if original.Entry.Version != agreed {
-		if held, err := r.holdBack(original.Entry); held || err != nil {
+		if held, err := r.holdBack(original.Entry); err != nil {
 			return err
+		} else if held {
+			return r.tellOfHold(r.link, true)
 		}
 	}
 	r.held.Delete(r.group)
 	_, err = r.Vault.Put(r.ctx, r.group, vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}, original)
-	return err
+	if err != nil {
+		return err
+	}
+	return r.tellOfHold(r.link, false)
 }
 
 // successorOf opens the original's current version, unless that is concurrent with the twins of some versions of the copy.

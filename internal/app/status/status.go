@@ -123,16 +123,19 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if status.Lease != authority.NoLease {
 		out.LeaseSeconds = int(status.Lease)
 	}
-	if status.Needed {
+	var awaited int
+	out.Locked, awaited = r.lockedDocuments(space, out.State, problem)
+	switch {
+	case status.Needed:
 		out.Reason = "this peer is no longer a host, but is still needed: keep it on until most of the hosts have what it holds, and the space leaves `harborline ls`; " +
 			"if an owner removed it and the hosts below are gone too, ask an owner to add this peer again, so that it learns of their successors"
-	} else if status.Listed && out.State != schema.InSync {
+	case status.Listed && out.State != schema.InSync:
 		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
-	} else if out.State == schema.Offline && status.Freshness.State == freshness.Current { // Only by its own word, as a space's only host is.
+	case out.State == schema.Offline && status.Freshness.State == freshness.Current: // Only by its own word, as a space's only host is.
 		out.Reason, out.LastSync = arrival.Reasons[freshness.Offline], time.Time{}
-	} else if out.State != schema.InSync {
+	case out.State != schema.InSync:
 		out.Reason = arrival.Reasons[status.Freshness.State]
-	} else if awaited := r.lockedDocuments(space, problem); awaited > 0 {
+	case awaited > 0:
 		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", awaited)
 	}
 	hosts, lateCuts := 0, 0
@@ -213,23 +216,27 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	return out
 }
 
-// lockedDocuments counts the documents whose latest version this device cannot read yet.
+// lockedDocuments counts the documents whose latest version this device cannot read, and those of them whose key may come.
 // Where no other device reads, no key is on its way, and that is a problem instead.
-func (r *Reporter) lockedDocuments(space authority.SpaceID, problem func(string, ...any)) (awaited int) {
-	if r.Role == mesh.RoleCommunity {
-		return 0
+func (r *Reporter) lockedDocuments(space authority.SpaceID, state schema.SyncState, problem func(string, ...any)) (scopes []schema.LockedScope, awaited int) {
+	if r.Role == mesh.RoleCommunity || state != schema.InSync && state != schema.Offline {
+		return nil, 0
 	}
 	for _, id := range r.Catalog.ReadableScopes(space) {
 		in, alone := vault.Scope{Space: space, ID: id}, false
 		locked := r.Vault.Locked(in)
-		_ = r.Node.Graph(space, func(g *authority.Graph) { alone = locked > 0 && len(g.Readers(id)) == 1 })
+		if locked == 0 {
+			continue
+		}
+		_ = r.Node.Graph(space, func(g *authority.Graph) { alone = len(g.Readers(id)) == 1 })
+		scopes = append(scopes, schema.LockedScope{Scope: id.String(), Documents: locked, Stranded: alone})
 		if alone {
 			problem("%d documents of %s are locked, and nobody who is in it has their key; they open with `harborline recover` if you could read them before, or if someone who could is let in again", locked, r.Catalog.ScopePath(in))
 		} else {
 			awaited += locked
 		}
 	}
-	return awaited
+	return scopes, awaited
 }
 
 // describePending leaves out the adding of a host, which takes nothing from anyone.

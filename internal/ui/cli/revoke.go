@@ -74,6 +74,9 @@ func (r revokeCmd) describe(line func(string, ...any), v client.Revocation, verb
 	if len(v.UnlistedKeep) > 0 {
 		line("Whoever is in a closed group keeps %s. An admin of the space can tell who that is.", describeHoldings(v.UnlistedKeep))
 	}
+	if v.ClosedMayRemain {
+		line("If they are also in a group that is closed to you, they may stay in it. An admin can remove them from all.")
+	}
 	switch {
 	case len(v.Invitees) == 0:
 	case r.KeepInvitees:

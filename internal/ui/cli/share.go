@@ -72,7 +72,7 @@ func (s sharesCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	return list(e, shares, "Nothing here is shared on its own.", func(share client.Share) []string {
 		return []string{
 			share.Path, cmp.Or(share.Name, "-"), short(share.Person), string(share.Level) + untilText(share),
-			when(len(share.Held) > 0, "the latest version has new metadata or is an earlier draft, and waits until you share it again"),
+			when(share.HeldBack, "the latest version has new metadata or is an earlier draft, and waits until an admin shares it again"),
 		}
 	})
 }

@@ -30,8 +30,12 @@ const statuses = () => store.spaces;
 /**
  * Reports whether all the user's changes in a space are confirmed. Those of someone who was removed meanwhile may never be.
  * @param {string} space
+ * @param {boolean} [leaving] The user's own removal is among them.
  */
-export const isSettled = (space) => statuses().some((s) => s.space === space && !s.removed && !s.pending?.length);
+export function isSettled(space, leaving = false) {
+  const status = statuses().find((s) => s.space === space);
+  return (leaving || Boolean(status && !status.removed)) && !status?.pending?.length;
+}
 
 /**
  * Shows one thing while a change is pending, and another from when it is confirmed.
@@ -84,5 +88,5 @@ export async function changeDialog(form) {
   if (!done?.pending) return done;
   // What waits may also be no change of access, such as a write to a full disk. The store says nothing of that.
   const spaces = statuses().filter((s) => changes(s).some((record) => !earlier.has(record))).map((s) => s.space);
-  await showPending(done.pending, () => spaces.length > 0 && spaces.every(isSettled));
+  await showPending(done.pending, () => spaces.length > 0 && spaces.every((space) => isSettled(space)));
 }

@@ -11,7 +11,7 @@ import { baseName, count, docHref, levels, personName } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path?: string}} Doc
- * @typedef {{group: string, person: string, name?: string, level: 'read' | 'write', until?: string, held?: object[]}} Share
+ * @typedef {{group: string, person: string, name?: string, level: 'read' | 'write', until?: string, held_back?: boolean}} Share
  */
 
 /** @type {(doc: Doc, terms: {who: string, level: string, until?: string}) => Promise<any>} */
@@ -69,13 +69,14 @@ export function guestBanners(signal, doc) {
   if (original) return banner('warn', [h('strong', 'This is a guest’s copy. '), 'They see all that is here.'], original.resource && link(docHref(original), 'Open the team’s document', '.button'));
   if (for_guest) return banner('note', [h('strong', 'Shared with you. '), 'The text is kept in step with the team’s document, and all who read that see what you write.']);
   const el = h('');
-  const line = (/** @type {Share} */ share) => banner(share.held?.length ? 'warn' : 'note',
+  const line = (/** @type {Share} */ share) => banner(share.held_back ? 'warn' : 'note',
     [
       h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), share.level === 'write' ? ' can read and edit this document' : ' can read this document',
       share.until ? `, until ${new Date(share.until).toLocaleString()}.` : '.',
-      Boolean(share.held?.length) && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
+      share.held_back && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
+      share.held_back && !may('admin', doc.scope) && ' An admin can send it.',
     ],
-    Boolean(share.held?.length) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until })),
+    share.held_back && may('admin', doc.scope) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until })),
     may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share)));
   live({
     signal,

@@ -4,7 +4,7 @@ import { findSpaces, isRetired } from './devices.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { staleBanner } from './freshness.js';
 import { invitationList } from './invite.js';
-import { documentRow } from './listing.js';
+import { documentRow, lockedIn } from './listing.js';
 import { waiting } from './review.js';
 import { leftOut } from './search.js';
 import { joinSpace, newSpace } from './spaces.js';
@@ -22,14 +22,21 @@ export function homePage(page, signal) {
     signal,
     when: aboutScope(),
     gap: 1000,
-    load: async () => [await call('recent'), readable()],
+    load: async () => [await call('recent'), readable(), anyLocked()],
     failed: (error) => fill(body, banner('bad', explain(error))),
-    draw: ([{ documents, left_out }, scopes]) => fill(body, leftOut(left_out), documents.length
+    draw: ([{ documents, left_out }, scopes, locked]) => fill(body, leftOut(left_out), documents.length
       ? h('ul.rows', documents.map((doc) => documentRow(doc, { detail: place(doc.scope) })))
-      : isRetired() ? retired() : !left_out.length && (scopes.length ? empty('No documents yet', 'Open a space to write or upload the first one.') : welcome())),
+      : isRetired() ? retired() : !left_out.length && (scopes.length ? nothingToRead(locked) : welcome())),
   });
-  fromStore(signal, () => [readable(), isRetired()], reload);
+  fromStore(signal, () => [readable(), isRetired(), anyLocked()], reload);
 }
+
+const anyLocked = () => readable().some(({ scope }) => lockedIn(scope));
+
+/** @param {boolean} locked */
+const nothingToRead = (locked) => (locked
+  ? empty('Only locked documents', 'This device does not have their keys.')
+  : empty('No documents yet', 'Open a space to write or upload the first one.'));
 
 const retired = () => empty('This device has been retired', 'It is locked out of your spaces. If that was not your doing, use your recovery code on another computer.');
 

@@ -2,7 +2,7 @@
 import { call } from './api.js';
 import { banner, empty, fill, h, icon, link, named } from './dom.js';
 import { isProse, newDocument } from './files.js';
-import { aboutScope, live, liveNames, may, scopeOf } from './store.js';
+import { aboutScope, fromStore, live, liveNames, may, scopeOf, statusOf } from './store.js';
 import { droppedFiles, folderActions } from './tree.js';
 import { button, paged, report } from './ui.js';
 import { pickedFiles, uploadFiles } from './uploads.js';
@@ -19,10 +19,21 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
     stateChip(doc.state)));
 }
 
+/** @type {(scope: string) => {documents: number, stranded?: boolean} | undefined} */
+export const lockedIn = (scope) => statusOf(scopeOf(scope)?.space)?.locked?.find((locked) => locked.scope === scope);
+
+/** @type {(locked: {documents: number}) => string} */
+export const lockedWords = ({ documents }) => `${count(documents, 'document is', 'documents are')} locked`;
+
+/** @type {(locked: {documents: number, stranded?: boolean}) => HTMLElement} */
+const lockedBanner = (locked) => banner('warn', `${lockedWords(locked)}, so this list may be short or old. ${locked.stranded
+  ? 'Nobody who is in it has the key. It comes if someone who could read here before is let in again.'
+  : 'The key comes when a colleague who has it is online.'}`);
+
 /** The folder is the one at a depth above the document called within: see folderHref. */
 export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   const writable = may('write', scope) && !deleted && !scopeOf(scope).for_guest;
-  const [trail, rows, whole, waiting] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder'), h('')];
+  const [trail, rows, whole, waiting, locks] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder'), h(''), h('')];
   let opened = foldersByHref.get(location.hash);
   const folder = () => opened ?? '';
   const pick = ({ target }) => uploadFiles(scope, folder(), pickedFiles(target)).then(() => (target.value = ''));
@@ -45,6 +56,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
       ? folderRow(...entry, folderHref(entry[1][0], folder() + entry[0]))
       : documentRow(entry, { label: deleted ? entry.path : baseName(entry.path), detail: subject(names, entry.author) }));
     if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
+    else if (lockedIn(scope)) fill(rows);
     else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
     else fill(rows, empty('No documents yet', writable && 'Write one, or drop files and folders here.'));
   }
@@ -52,7 +64,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   fill(el, h('.toolbar', trail, writable && h('.actions', picker, folderPicker,
     button('Upload', () => picker.click(), { drawing: 'up' }),
     button('Upload a folder', () => folderPicker.click()),
-    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), whole, waiting, rows);
+    button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), whole, waiting, locks, rows);
   if (writable) acceptDrops(el, (files) => uploadFiles(scope, folder(), files));
 
   const take = (all) => {
@@ -61,6 +73,10 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   };
   const failed = (error) => fill(rows, banner('bad', explain(error)));
   live({ signal, failed, when: aboutScope(scope), gap: 200, load: () => call('documents', { scope, deleted, set_aside: !deleted }), draw: take });
+  fromStore(signal, () => lockedIn(scope), (locked) => {
+    fill(locks, locked && lockedBanner(locked));
+    draw();
+  });
   liveNames(signal, scope, (known) => draw((names = known)));
 }
 

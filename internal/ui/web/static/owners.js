@@ -129,7 +129,8 @@ async function propose(o, title, body, wanted) {
 /** @param {Change} change */
 async function showApplied(change) {
   const [{ confirmation }, closed] = [change, new AbortController()];
-  const confirmed = () => Boolean(confirmation?.confirmed || (confirmation?.hosts && isSettled(change.space)));
+  const leaving = change.removed?.some(isMe);
+  const confirmed = () => Boolean(confirmation?.confirmed || (confirmation?.hosts && isSettled(change.space, leaving)));
   await dialog({
     title: 'The change is made',
     body: [

@@ -3,9 +3,11 @@ import { call } from './api.js';
 import { heldBy, isSettled, showPending } from './confirmation.js';
 import { avatar, banner, fill, h, named } from './dom.js';
 import { latestAnswer } from './latest.js';
-import { scopeOf, statusOf } from './store.js';
+import { may, scopeOf } from './store.js';
 import { checkbox, dialog, paged, toast } from './ui.js';
 import { allowance, capital, count, grantSentence, list, personName, place, someone } from './words.js';
+
+const closedWarning = 'If they are also in a group that is closed to you, they may stay in it. An admin can remove them from all.';
 
 /** Removes target, which is a person as {who} or a whole group's access as {grant}. */
 export async function remove(scope, target, name) {
@@ -41,7 +43,8 @@ export async function remove(scope, target, name) {
     title: ['Remove ', named(name), ' from ', named(place(scope)), '?'],
     action: 'Remove',
     danger: true,
-    body: [effect, keepBox, routes, h('p.muted', 'This covers the groups inside too. It cannot take back what someone has already read or copied. Their work stays.')],
+    body: [effect, keepBox, routes, shown.closed_may_remain && banner('warn', closedWarning),
+      h('p.muted', target.who && may('admin', scope) && 'This covers the groups inside too. ', 'It cannot take back what someone has already read or copied. Their work stays.')],
     opened: (parts) => draw(void (confirm = parts.confirm)),
     submit: () => request({ ...keeping(), expect: shown.digest }).catch(async (error) => {
       if (error.code !== 'conflict') return error.revocation ? { ...error.revocation, pending: error.code === 'timeout' } : Promise.reject(error);
@@ -51,7 +54,7 @@ export async function remove(scope, target, name) {
   });
   if (!done) return;
   const progress = done.confirmation ? heldBy(done.confirmation) : '';
-  if (done.pending) return showPending(progress, () => (name === 'yourself' ? !statusOf(space)?.pending?.length : isSettled(space)));
+  if (done.pending) return showPending(progress, () => isSettled(space, name === 'yourself'));
   if (!done.remaining.length) return void toast(`${summary(done)} ${progress}`);
   await dialog({
     title: [named(name === 'yourself' ? 'You' : name), ' can still get in'],

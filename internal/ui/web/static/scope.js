@@ -3,7 +3,7 @@ import { accessView } from './access.js';
 import { empty, fill, h, link, named } from './dom.js';
 import { deleteScope } from './erase.js';
 import { asOf } from './freshness.js';
-import { listing } from './listing.js';
+import { listing, lockedIn, lockedWords } from './listing.js';
 import { scopeTabs } from './registry.js';
 import { share } from './share.js';
 import { syncDot } from './sidebar.js';
@@ -51,18 +51,19 @@ export function scopePage(page, pageSignal, id, tab = '', ...folder) {
         admin && button('Delete', () => deleteScope(scope)),
         !scope.public && primary('Share', () => share(scope), { drawing: 'people' })));
     });
-    fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id)), ([state, text]) => fill(sync, syncDot(state), text));
+    fromStore(signal, () => syncLine(statusOf(space), store.folders.filter((f) => f.scope === id), lockedIn(id)), ([state, text]) => fill(sync, syncDot(state), text));
     const view = tab === 'access' ? accessView : added.find(({ key }) => key === tab)?.view;
     if (view) view(body, signal, id);
     else listing(body, signal, id, tab === 'deleted', ...folder);
   });
 }
 
-function syncLine({ state = 'offline', last_sync, reason, unsaved } = {}, folders = []) {
-  const parts = [syncWords[state]];
+function syncLine({ state = 'offline', last_sync, reason, unsaved } = {}, folders = [], locked) {
+  const onlyLocked = locked && state === 'in sync';
+  const parts = [onlyLocked ? lockedWords(locked) : syncWords[state]];
   if (state === 'offline' || state === 'behind') parts.push(asOf({ last_sync }));
   if (state === 'behind' && reason) parts.push(reason);
   if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} on this device only`);
   for (const { dir, state: standing } of folders) parts.push(`${standing === 'paused' ? 'paused in' : 'synced with'} ${dir}`);
-  return [state, parts.join(' · ')];
+  return [onlyLocked ? 'behind' : state, parts.join(' · ')];
 }
