@@ -46,6 +46,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | Decision | What it gained |
 |---|---|
 | [Gossip, and placement by the owner's hash](directory.md) | An idle peer sends 274 B/s among 350, where heartbeats would take 1,517 |
+| [A community peer asks others to dial it](reachability.md) | It knows when its port is closed, for one handshake a minute |
 | [Gossip is taken only from members](admission.md) | A stranger cannot become a host |
 | [Five hosts, which replace each other](repair.md) | No space stuck or lost in five simulated years, with no owner online |
 | [One numbered line of rosters](rosters.md) | Changes of hosts cannot cross. An exhaustive model found that plain Paxos forks when a host loses its disk |
