@@ -276,7 +276,11 @@ func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (best *account[P], 
 
 // hasRoom reports whether a source may be asked for more. A backlog waits for the urgent blobs of
 // other sources, which cross this node's own link too. One source sends its urgent blobs first.
+// The only source may owe two items of a backlog, however large, or the link would be idle for a round trip after each.
 func (b *blobRows[P]) hasRoom(a *account[P], urgency Urgency) bool {
+	if urgency < Live && len(b.accounts) == 1 && b.open == 1 {
+		return true
+	}
 	return a.load(urgency) < a.window &&
 		(urgency >= Live || !slices.ContainsFunc(b.accounts, func(other *account[P]) bool { return other != a && other.load(Live) > 0 }))
 }
