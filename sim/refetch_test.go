@@ -63,3 +63,27 @@ func TestAPeerThatWasAskedInVainHearsWhenTheItemHasComeAnotherWay(t *testing.T) 
 	w.within(time.Minute, "a comparison brings it", wr.reaches(n.ada))
 	w.within(time.Second, "the standby hears that it need not send it", func() bool { return skipped })
 }
+
+func TestThePrimaryHearsOfEachLargeItemThatWasFetchedFromAnotherHost(t *testing.T) {
+	w, n := newNewsroom(t, 2)
+	primary := n.primaryOf(n.ada)
+	var first *write
+	var skipped []item.ID
+	w.net.withhold = func(from *end, frame []byte) bool {
+		if m, skips := decoded[*protocol.Skip](frame); skips && from.owner == n.ada && from.other.owner == primary {
+			skipped = append(skipped, m.IDs...)
+		}
+		hint, hints := decoded[*protocol.Hint](frame)
+		_, whole := decoded[*protocol.Item](frame)
+		_, piece := decoded[*protocol.Piece](frame)
+		return from.other.owner == n.ada && ((whole || piece) && from.owner == primary || hints && first != nil && slices.Contains(hint.IDs, first.entry.Version))
+	}
+	first, err := n.tryWrite(n.ben, n.root, "photo", 200_000)
+	w.must(err)
+	if w.run(time.Second); first.reaches(n.ada)() {
+		t.Fatal("it has come already, so the test shows nothing")
+	}
+	n.write(n.ben, n.root, "photo")
+	w.within(10*time.Second, "the standby sends it as a parent", first.reaches(n.ada))
+	w.within(time.Second, "the primary hears that it need not send it", func() bool { return slices.Contains(skipped, first.entry.Version) })
+}

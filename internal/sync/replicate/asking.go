@@ -9,6 +9,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 	"harborline/internal/sync/wants"
 )
 
@@ -238,13 +239,19 @@ func (a *asking) need(id item.ID, from *channel, until time.Time) {
 }
 
 // stored is remove for an item that is here now. A peer that was given up on may be slow, and would fill the link with second copies.
+// So would the usual source, which may have a large item queued though nobody hinted at it.
 func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
-	for _, c := range a.table.TakeAbandoned(e.id) {
+	late := a.table.TakeAbandoned(e.id)
+	was := a.remove(e.id, e.scope, from)
+	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.whole() && e.size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
+		late = append(late, usual)
+	}
+	for _, c := range late {
 		if c != from {
 			c.skip(e.scope, []item.ID{e.id})
 		}
 	}
-	return a.remove(e.id, e.scope, from)
+	return was
 }
 
 // remove ends the wait for an item, and returns what was known of it. It came on a channel, or with nil on none.
