@@ -40,6 +40,21 @@ so the lists of keys treat it as an offline write. If that epoch is not behind t
 A copy with its own bytes could have been hidden by the reader's program, but the reader would have had the key. A copy that is no document at all would have needed a second kind of thing in folders, search, comments and the web app.
 The pointer keeps the document and gives away only a name and a size. An edit of it writes all its bytes anew.
 
+## A deletion and then a put
+
+A model tester ran `rm` and `put` offline while a colleague cut a name, deleted the story or erased it. The put began a new document, so the name was live again in 7 of 7 cases. The new document has to say which one it replaces:
+
+| Option | Why not |
+|---|---|
+| Go on with the old document | Its guests, comments and history would pass to a text that may be unrelated |
+| Look for it by path | An erased document has no path, and a rename hides the new one |
+| A note for each | A device has a quota of notes |
+| Derive its whole nonce from the old ID | A device that lost its last writes would begin one document twice |
+
+So half of the nonce names the old document, and half is random. The price is that hosts see that link, as they would for an edit.
+The erasure of a whole document does not say what its signer had seen, and erasing the old story after putting a clean one is plain use. So the eraser leaves a note for each replacement that she knows of.
+Only the device that wrote the replacement checks it, so that waits until the device is online.
+
 ## The upgrade
 
 Old deletions and erasures have been crossed by work that is in use. So only those with a new bit win, and old concurrent `put`s are left as they are until the next write.

@@ -218,6 +218,7 @@ func (s *Service) chooseParents(in vault.Scope, w *vault.Write, opts schema.Writ
 			return err
 		}
 		w.New = opts.Create && byPath // It does not mean to replace a document that has yet to arrive.
+		w.Replaces = w.New
 		return nil
 	}
 	w.Resource, w.Parents = base.Resource, []item.ID{base.Version}

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Watcher settles in the background what no person is there to: typed versions
@@ -136,6 +137,9 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 				w.visit(ctx, subject{about.scope, doc.Resource}, state)
 			}
 		}
+		for resource := range w.Node.Eraser.ErasedIn(about.scope.Space, about.scope.ID) {
+			w.visit(ctx, subject{about.scope, resource}, state)
+		}
 		return
 	}
 	wait, err := w.settle(ctx, about, state)
@@ -162,6 +166,13 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		return 0, err
 	}
 	heads := w.Heads(in, resource)
+	if old := (vault.Doc{Scope: in, Resource: resource}); w.mayHaveCrossedReplacement(old, heads) {
+		if !w.current(in) {
+			return turn, nil
+		} else if err := w.CheckReplacements(ctx, old); err != nil {
+			return 0, err
+		}
+	}
 	crossed := w.crossesErasure(in, resource)
 	if len(heads) < 2 && !state.contested && !crossed || !w.mayWrite(w.Device, in) {
 		w.noteLeftBehind(about, false)
@@ -196,6 +207,16 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		return 0, w.Merge(ctx, in, resource)
 	}
 	return 0, w.Join(ctx, in, resource, heads)
+}
+
+// mayHaveCrossedReplacement spares a document with a plain history the search for its replacements.
+func (w *Watcher) mayHaveCrossedReplacement(old vault.Doc, heads []item.ID) bool {
+	in, hasCrossed := old.Scope, func(r replicate.Revision) bool { return len(r.Parents) > 1 || r.AfterGap }
+	if len(heads) == 0 && !w.Node.Eraser.WasErased(in.Space, in.ID, old.Resource) ||
+		len(heads) == 1 && !slices.ContainsFunc(w.Node.Reader.Revisions(in.Space, old.Resource, heads[0]), hasCrossed) {
+		return false
+	}
+	return w.mayWrite(w.Device, old.Scope) && len(w.Vault.Replacements(old)) > 0
 }
 
 // needsJoin reports whether some heads are joined unasked, even if that takes a conflict copy.

@@ -39,7 +39,7 @@ func (s *scope) used() {
 func (s *scope) shed() {
 	if x := &s.paths; x.mu.TryLock() {
 		s.v.indexBytes.Add(-x.bytes)
-		x.slots, x.byPath, x.clashes, x.renamed, x.order, x.locked, x.unread, x.bytes = nil, nil, nil, nil, nil, nil, nil, 0
+		x.slots, x.byPath, x.clashes, x.renamed, x.order, x.locked, x.unread, x.replacements, x.bytes = nil, nil, nil, nil, nil, nil, nil, nil, 0
 		x.staleMu.Lock()
 		x.stale = nil
 		x.staleMu.Unlock()

@@ -27,6 +27,7 @@ func (v *Vault) EraseScope(in Scope) (item.ID, error) {
 func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.ResourceID) ([]item.ID, error) {
 	return v.erasing(ctx, in, resource, func(x *eraser) error {
 		if x.s.isAdmin(v.me) {
+			v.spareReplacements(Doc{in, resource})
 			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce}, nil)
 		}
 		if err := x.check(revisionIDs(x.history)); err != nil {

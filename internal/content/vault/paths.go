@@ -44,7 +44,9 @@ type pathIndex struct {
 	unread map[item.ResourceID]error
 	// contested are documents of this device that have met a clash, and have yet to be announced.
 	contested []item.ResourceID
-	bytes     int64
+	// replacements has the documents that were put in place of others.
+	replacements map[forerunner]map[item.ResourceID]bool
+	bytes        int64
 }
 
 type slot struct {
@@ -61,11 +63,12 @@ type slot struct {
 	author        identity.DeviceID
 	marks         document.Marks
 	isCopy        bool
+	replaces      *forerunner
 }
 
 func newSlot(ver *version, live bool) *slot {
 	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
-	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy()}
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy(), forerunnerIn(ver.item.Nonce)}
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
@@ -143,6 +146,7 @@ func (s *scope) updatePaths() {
 		docs = s.v.node.Latest.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
 		x.locked, x.unread = map[item.ResourceID]struct{}{}, map[item.ResourceID]error{}
+		x.replacements = map[forerunner]map[item.ResourceID]bool{}
 	}
 	for resource := range x.unread {
 		doc, _ := s.v.node.Latest.Document(s.Space, resource)
@@ -215,6 +219,7 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 	}
 	if fresh != nil {
 		x.slots[resource] = fresh
+		x.noteReplacement(fresh)
 		i, _ := slices.BinarySearchFunc(x.byPath[fresh.path], fresh, compareSlots)
 		x.setPath(fresh.path, slices.Insert(slices.Clip(x.byPath[fresh.path]), i, fresh))
 		grown += slotOverhead + int64(len(fresh.path))

@@ -25,6 +25,8 @@ type Write struct {
 	Resource item.ResourceID
 	// New makes a new document even if another has the path.
 	New bool
+	// Replaces, with New, lets it count among the [Vault.Replacements] of one that had the path, as it would without New.
+	Replaces bool
 	// Seed, with New, fixes the document's ID: devices that use one seed write
 	// versions of one document. Zero means a random one.
 	Seed [32]byte
@@ -207,7 +209,7 @@ func (e *edit) check(w Write) error {
 // locate finds the base and the parents.
 func (e *edit) locate(w *Write) (err error) {
 	switch {
-	case w.New:
+	case w.New && !w.Replaces:
 		return nil
 	case len(w.Parents) > 0:
 		e.parents = w.Parents
@@ -219,9 +221,11 @@ func (e *edit) locate(w *Write) (err error) {
 		}
 		shown, err := e.s.lookup(w.Path)
 		if errors.Is(err, ErrNotFound) || (err == nil && !shown.live()) {
-			w.Action = document.Placed // A deleted document keeps its history to itself.
+			if w.Seed = e.s.replacing(shown); !w.New {
+				w.Action = document.Placed // A deleted document keeps its history to itself.
+			}
 			return nil
-		} else if err != nil {
+		} else if err != nil || w.New {
 			return err
 		}
 		// The name may be one that a clash gave it, which is not its path.

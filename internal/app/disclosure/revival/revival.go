@@ -302,6 +302,13 @@ func (s Scope) Equals(file *File, resource item.ResourceID, version item.ID) boo
 	return err == nil && file.Is(content)
 }
 
+// IsLike reports whether a version is known to have most of another's words.
+func (s Scope) IsLike(ctx context.Context, version, other vault.Entry) bool {
+	mine, _ := s.textOf(ctx, version.Resource, version.Version) // What cannot be read has no words.
+	theirs, _ := s.textOf(ctx, other.Resource, other.Version)
+	return len(theirs.words) > 0 && mine.hasMostOf(theirs)
+}
+
 func (s Scope) textOf(ctx context.Context, resource item.ResourceID, version item.ID) (text, error) {
 	if entry, err := s.Vault.Stat(s.In, resource, version); err != nil || entry.Deleted || entry.Size > MaxCompared {
 		return text{known: entry.Deleted}, err

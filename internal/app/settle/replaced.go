@@ -1,0 +1,122 @@
+package settle
+
+import (
+	"context"
+	"slices"
+
+	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// CheckReplacements keeps what this device put in place of a document from undoing a removal that it had not seen.
+// A cut is merged into the replacement. If it does not merge, or the document was deleted, a replacement that is like
+// the old text waits for review. So does any, if that text has been erased.
+func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
+	for _, resource := range s.Vault.Replacements(old) {
+		log, err := s.Vault.Log(old.Scope, resource)
+		if err != nil {
+			return err
+		} else if len(log) == 0 || log[0].Author != s.Device || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Deleted }) {
+			continue // If it is listed after a deletion, a person has decided.
+		}
+		now, err := s.Vault.Stat(old.Scope, resource, item.ID{})
+		if err != nil {
+			return err
+		}
+		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(now, log[0])
+		if err == nil && undoes {
+			err = s.Vault.HoldForReview(ctx, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReplacement gives a replacement the cuts that merge, and reports whether it still undoes a removal.
+func (j *joiner) checkReplacement(now vault.Entry, first vault.Revision) (undoes bool, _ error) {
+	if j.Node.Eraser.WasErased(j.scope.Space, j.scope.ID, j.resource) {
+		spared, err := j.Vault.IsSpared(vault.Doc{Scope: j.scope, Resource: j.resource}, now.Resource)
+		return !spared && j.Node.Eraser.ErasedWhole(j.scope.Space, j.scope.ID, j.resource) && j.Node.Eraser.ErasedIn(j.scope.Space, j.scope.ID)[j.resource], err
+	}
+	own, crossing, err := j.crossingOwnDeletion(first)
+	if err != nil {
+		return false, err
+	} else if j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, own) {
+		return true, nil
+	}
+	for _, other := range crossing {
+		if undoes = other.Action == document.MovedAway || other.Action == document.Saved && other.Marks.Has(document.Final); !other.Deleted {
+			undoes, err = j.takeCut(&now, own, other)
+		}
+		if err == nil && undoes {
+			undoes, err = j.mayBeMadeFrom(now, own)
+		}
+		if undoes || err != nil {
+			return undoes, err
+		}
+	}
+	return false, nil
+}
+
+// crossingOwnDeletion returns this device's last deletion before a replacement began,
+// and the latest versions that neither follow it nor lead to any of this device's.
+func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossing []*draft, _ error) {
+	log, err := j.Vault.Log(j.scope, j.resource)
+	follows, covered := map[item.ID]bool{}, map[item.ID]bool{}
+	for _, r := range log {
+		if r.Deleted && r.Author == j.Device && !r.Written.After(first.Written) {
+			own, follows = r.Version, map[item.ID]bool{r.Version: true}
+		} else {
+			follows[r.Version] = slices.ContainsFunc(r.Parents, func(id item.ID) bool { return follows[id] })
+		}
+	}
+	if err != nil || own == (item.ID{}) {
+		return own, nil, err
+	}
+	for _, r := range slices.Backward(log) {
+		crosses := !covered[r.Version] && !follows[r.Version] && r.Author != j.Device && !r.SetAside
+		if crosses {
+			d, err := j.load(r.Version)
+			if err != nil {
+				return own, nil, err
+			}
+			crossing = append(crossing, d)
+		}
+		for _, parent := range r.Parents {
+			covered[parent] = covered[parent] || covered[r.Version] || crosses || r.Author == j.Device
+		}
+	}
+	return own, crossing, nil
+}
+
+// takeCut merges an edit of the old document into its replacement, if that has words which the edit took out. It reports whether those stay.
+func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft) (stay bool, _ error) {
+	base, err := j.base([]item.ID{deletion}, edit.Version, 0)
+	if err != nil {
+		return false, err
+	}
+	joined := &draft{Entry: *now}
+	if words, known, err := j.bringsBack(joined, base, edit); err != nil || known && words == 0 {
+		return false, err
+	} else if kept, err := j.takeContent(joined, base, edit, false); err != nil || !kept || j.widensToGuests(j.scope, *now) {
+		return true, err
+	} else if same, err := j.same(joined, &draft{Entry: *now}); err != nil || same {
+		return false, err
+	} else if *now, err = j.copyOnto(*now, joined, document.Accepted); err != nil {
+		return false, err
+	}
+	_, err = j.Decline(j.ctx, j.scope, j.resource, edit.Version) // It has nothing left to review, and is not taken twice.
+	return false, err
+}
+
+// mayBeMadeFrom reports whether a replacement is like the text that a deletion ended.
+func (j *joiner) mayBeMadeFrom(now vault.Entry, deletion item.ID) (bool, error) {
+	texts, err := j.deletedTexts([]item.ID{deletion}, nil)
+	return slices.ContainsFunc(texts, func(text *draft) bool {
+		return j.SameBytes(j.ctx, now, text.Entry) || revival.Scope{In: j.scope, Vault: j.Vault, Node: j.Node}.IsLike(j.ctx, now, text.Entry)
+	}), err
+}

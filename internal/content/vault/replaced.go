@@ -1,0 +1,97 @@
+package vault
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/sync/item"
+)
+
+// A device that deletes a document and puts another at its path has, to its user, edited it. The replacement shares no
+// history, guests or comments with it, but its nonce names it. Unlike a manifest, that outlasts any rename or erasure.
+
+// forerunner is the start of a replaced document's ID.
+type forerunner [12]byte
+
+// replacesMark and a forerunner begin a replacement's nonce. The other half is random.
+const replacesMark = "over"
+
+// sparedTopic, with the ID of an erased document and of its replacement, says that the eraser knew of that.
+const sparedTopic = "erased-before/"
+
+// replacing returns the nonce for a document at the path of a deleted one, or zero if it does not count as a replacement.
+func (s *scope) replacing(old view) (nonce [32]byte) {
+	if old.version != nil && !s.public && old.rank() == final && old.item.Author == s.v.me && len(old.doc.Heads) == 1 {
+		rand.Read(nonce[:])
+		copy(nonce[:], append([]byte(replacesMark), old.doc.Resource[:len(forerunner{})]...))
+	}
+	return nonce
+}
+
+// forerunnerIn returns nil unless a nonce is a replacement's.
+func forerunnerIn(nonce [32]byte) *forerunner {
+	if rest, is := bytes.CutPrefix(nonce[:], []byte(replacesMark)); is {
+		return new(forerunner(rest))
+	}
+	return nil
+}
+
+func (x *pathIndex) noteReplacement(sl *slot) {
+	if sl.replaces == nil {
+		return
+	} else if x.replacements[*sl.replaces] == nil {
+		x.replacements[*sl.replaces] = map[item.ResourceID]bool{}
+	}
+	x.replacements[*sl.replaces][sl.resource] = true
+}
+
+// Replacements returns the listed documents that have replaced one, directly or in turn.
+func (v *Vault) Replacements(of Doc) (listed []item.ResourceID) {
+	s, err := v.scope(of.Scope)
+	if err != nil || s.public {
+		return nil
+	}
+	s.withPaths(func(x *pathIndex) {
+		for todo := []item.ResourceID{of.Resource}; len(todo) > 0; todo = todo[1:] {
+			if sl := x.slots[todo[0]]; sl != nil && sl.live && sl.resource != of.Resource {
+				listed = append(listed, sl.resource)
+			}
+			todo = slices.AppendSeq(todo, maps.Keys(x.replacements[forerunner(todo[0][:])]))
+		}
+	})
+	return listed
+}
+
+// spareReplacements comes before the erasure of a whole document, whose order does not say what its signer had seen.
+func (v *Vault) spareReplacements(of Doc) {
+	for _, resource := range v.Replacements(of) {
+		_, _ = v.SetNote(of.Scope, sparedTopic+sparedPair(of.Resource, resource), []byte{1}) // The erasure goes on, and the replacement is then reviewed.
+	}
+}
+
+func sparedPair(erased, replacement item.ResourceID) string {
+	return erased.String()[:16] + replacement.String()[:16]
+}
+
+// IsSpared reports whether whoever erased a document knew of a replacement.
+func (v *Vault) IsSpared(erased Doc, replacement item.ResourceID) (bool, error) {
+	notes, err := v.Notes(erased.Scope, sparedTopic+sparedPair(erased.Resource, replacement))
+	return len(notes) > 0, err
+}
+
+// HoldForReview gives a document a deletion that follows none of its versions, and so leaves them all behind.
+func (v *Vault) HoldForReview(ctx context.Context, current Entry) error {
+	it, err := v.node.Latest.Item(current.Scope.Space, current.Version)
+	if err != nil {
+		return err
+	}
+	_, err = v.write(ctx, current.Scope, Write{New: true, Seed: it.Nonce, Path: current.Path}, func(e *edit) (document.Written, error) {
+		e.meta.Deleted = true
+		return e.draft().Write(bytes.NewReader(nil))
+	})
+	return err
+}
