@@ -43,6 +43,31 @@ func TestAnUnansweredPublicationIsUndoneAfterARestart(t *testing.T) {
 	}
 }
 
+func TestAnAnsweredPublicationKeepsItsOriginalThroughAPowerCut(t *testing.T) {
+	d, disk := deskThatCanFill(t)
+	d.host.Stop()
+	must(d.ana.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("desk:story"), Wait: client.Local}))(t)
+	d.ana.CutPower(disk)
+	d.ana.Start()
+	if copies := d.ana.Running.Publishing.Publications().Copies(located(t, d.ana, "desk:story").Doc()); len(copies) != 1 {
+		t.Errorf("the story has %d public copies", len(copies))
+	}
+}
+
+func TestAnOfflinePublicationGoesUpThoughAColleagueAddedWords(t *testing.T) {
+	n := twoPublishers(t)
+	n.editor.Write("paper:story.md", "A story.", client.Replicated)
+	n.reporter.AwaitText("paper:story.md", "A story.")
+	var link string
+	n.whileAlone(func() {
+		link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("paper:story.md"), Wait: client.Local}))(t).Link
+		n.reporter.Write("paper:story.md", "A next draft.", client.Local)
+	})
+	n.editor.Write("paper:story.md", "A story. And more.", client.Replicated)
+	n.reporterReturns()
+	n.serves(link, "A story.")
+}
+
 // outsidersTake reports whether a follower would accept a version that the reporter has, from any host.
 func (n paper) outsidersTake(p client.Published) bool {
 	space := must(n.reporter.Running.Names.Scope("paper"))(n.T).Space
@@ -62,6 +87,7 @@ func TestAnOfflinePublicationOfAStoryThatHasEndedIsNeverPublic(t *testing.T) {
 	for name, end := range map[string]func(paper){
 		"withdrawn":                    withdrawn(story.String()),
 		"withdrawn by its public name": withdrawn("paper/@public:story.md"),
+		"a name was cut":               func(n paper) { n.editor.Write(story.String(), "A clerk told us.", client.Replicated) },
 		"deleted":                      func(n paper) { must(n.editor.Remove(n.Context(), story, client.WriteOptions{}))(n.T) },
 	} {
 		t.Run(name, func(t *testing.T) {

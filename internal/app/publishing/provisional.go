@@ -3,9 +3,11 @@ package publishing
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"harborline/internal/app/publication"
+	"harborline/internal/app/settle"
 	"harborline/internal/app/trails"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -48,6 +50,13 @@ func (s *Service) release(ctx context.Context, held publication.Standing) error 
 		return nil
 	}
 	link, _ := register.OriginalOf(public.Resource)
+	settler := settle.Settler{Vault: s.Vault, Node: s.Node, Device: public.Author}
+	if missed, err := settler.MissedCut(ctx, link.Original, link.Source); missed {
+		_, err = s.Vault.Remove(ctx, public.Scope, public.Resource)
+		return err
+	} else if err != nil && !errors.Is(err, vault.ErrNotFound) { // A version that was thinned, or left behind by a move, cannot be compared.
+		return errors.Join(err, trails.ErrTooEarly)
+	}
 	content, err := s.Vault.Open(public.Scope, public.Resource, public.Version)
 	if err != nil {
 		return err

@@ -149,6 +149,9 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	if err == nil && !out.Held {
 		err = cmp.Or(awaitAll(made), ctx.Err())
 	}
+	if err == nil && !out.Held && out.State != schema.Pending {
+		err = s.Node.Sync(ctx) // Without its link, a copy would outlast its original.
+	}
 	if err == nil {
 		err = s.answer(intent, made)
 	}
@@ -159,7 +162,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	if err == nil && out.State.Reached(schema.Saved) && s.Vault.IsProvisional(made[0].Entry) {
 		switch now := s.awaitRelease(ctx, made[0].Entry, time.Duration(req.Timeout)); {
 		case now.Deleted:
-			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn or deleted while this device was away", input.Clip(req.Doc.String())).
+			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or cut while this device was away", input.Clip(req.Doc.String())).
 				WithHint("look at it as it is now, and publish it again if it should be public")
 		case s.Vault.IsProvisional(now):
 			out.State = schema.Local
