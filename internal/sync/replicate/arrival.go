@@ -60,7 +60,7 @@ const (
 func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error) {
 	s, it := as.space, st.item
 	n := s.n
-	st.direct = from != nil && !s.host && !from.host && !from.feed.fromCarrier()
+	st.direct = from != nil && !s.host && !from.host && !from.delivery().fromCarrier()
 	sc := s.byScope[it.Scope]
 	if (it.Kind == item.Version || it.Kind == item.Vouch) && !sc.signer(it).live && !sc.signer(it).cutsStored {
 		sc.signer(it).cutsStored = true

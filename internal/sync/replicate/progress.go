@@ -54,6 +54,11 @@ func (p channelProgress) late() bool {
 // settled reports whether the two ends have found out what each lacks.
 func (p channelProgress) settled() bool { return p.c.compare.settled() }
 
+// comparing reports whether they are finding that out for a scope that they share.
+func (p channelProgress) comparing(sc *scope) bool {
+	return p.c.shares(sc.main) && !p.c.compare.sets[sc.main.slot].until.IsZero()
+}
+
 // crowded reports whether so many questions and answers wait to be sent that no more should be added.
 func (p channelProgress) crowded() bool { return p.c.queue.length(storedLane) >= maxQueuedLive }
 

@@ -349,7 +349,7 @@ func (sc *scope) recountsAtOnce(revoker bool) bool {
 func (sc *scope) askForVouches() {
 	for _, c := range sc.s.channels {
 		if c.host && sc.vouchLevel() != authority.None {
-			c.compare.book(sc.main, recountAfter/2)
+			c.delivery().fetchAgain(sc.main, recountAfter/2)
 		}
 	}
 }
@@ -404,7 +404,7 @@ func (rc *recounts) tick() {
 	hasVouches := func(c *channel) bool {
 		return c.inSync() && (c.host || s.host || len(s.graph.Hosts()) == 0) &&
 			!slices.ContainsFunc(s.scopes, func(sc *scope) bool {
-				return sc.staleSupport && c.shares(sc.main) && !c.compare.sets[sc.main.slot].until.IsZero()
+				return sc.staleSupport && c.progress().comparing(sc)
 			})
 	}
 	if !slices.ContainsFunc(s.channels, hasVouches) {
