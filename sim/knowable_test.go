@@ -32,6 +32,8 @@ type saver struct {
 	disksThen        int
 	// witness is set if it had lost no disk and knew that. A new host does not, until it has the word of the others.
 	witness bool
+	// leaving is set if it was a host whose dismissal had been asked for.
+	leaving bool
 	// heads are those of its records.
 	heads []authority.RecordID
 	// compared is when it had last compared its clock with each of the hosts that it knew, and runs in which of their runs.
@@ -91,7 +93,8 @@ func (p *peer) noteHistory(a replicate.Audit) {
 	case a.Kind == replicate.AuditItem:
 		compared := maps.Clone(p.compared)
 		maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
-		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), g.DeviceLevel(p.id, a.Scope) >= authority.Write, p.disks, p.disks == 0 && p.past.witness, slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
+		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), g.DeviceLevel(p.id, a.Scope) >= authority.Write, p.disks, p.disks == 0 && p.past.witness,
+			g.IsHost(p.id) && !slices.Contains(g.Appointed(), p.id), slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs)}
 	}
 }
 
@@ -138,6 +141,19 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 	})
 }
 
+// disputeBecameFinal reports whether a host has restarted since it signed a verdict on a write. It then hears no later vote.
+func (r *schedule) disputeBecameFinal(wr *write) bool {
+	for _, it := range r.w.items {
+		if it.Kind == item.Verdict && slices.Contains(it.Needs, wr.entry.Version) {
+			judge := r.w.byID[it.Author]
+			if signed, known := judge.past.took[it.ID]; known && judge.community && judge.startedBetween(signed.at, r.w.now) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // leaseFollowed reports whether a host that has forgotten nothing heard from all the others, well after it had a write and before it had the cut.
 func (r *schedule) leaseFollowed(s saver, cut authority.RecordID, hosts []identity.DeviceID) bool {
 	return s.hosting && s.disks == 0 && !s.everFilled && slices.Contains(hosts, s.id) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool {
@@ -149,7 +165,7 @@ func (r *schedule) leaseFollowed(s saver, cut authority.RecordID, hosts []identi
 // saverRemains reports whether a peer that had a write may still speak for it. One that has been removed could backdate anything.
 func (r *schedule) saverRemains(wr *write, s saver) bool {
 	truth := r.owner.graphs[r.id]
-	return (s.community && truth.IsHost(s.id) || truth.DeviceLevel(s.id, wr.entry.Scope.ID) >= authority.Write) &&
+	return (s.community && truth.IsHost(s.id) && !s.leaving || truth.DeviceLevel(s.id, wr.entry.Scope.ID) >= authority.Write) &&
 		!slices.ContainsFunc(truth.GrantsTo(authority.Audience{Person: s.device.Person()}), func(g authority.Grant) bool {
 			return g.EndedBy != nil && (s.community || g.Level >= authority.Write) && !truth.Covers(s.heads, g.EndedBy.ID)
 		})

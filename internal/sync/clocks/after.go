@@ -27,5 +27,9 @@ func (p Present) follows(held Held, v Vote) bool {
 			heldAt = signed
 		}
 	}
-	return voterCompared && lag > longestPath && heldAt.After(v.At.Add(-voter.Least))
+	var margin time.Duration
+	for _, o := range p.Offsets {
+		margin = max(margin, o.Path)
+	}
+	return voterCompared && lag > margin && heldAt.After(v.At.Add(margin-voter.Least))
 }

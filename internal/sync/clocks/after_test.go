@@ -20,7 +20,7 @@ func TestAWriteIsLateOnlyIfTwoMeasuresSaySo(t *testing.T) {
 		"it is within a round trip":        {reading: 100 * time.Millisecond, others: 100 * time.Millisecond},
 		"the voter cannot be asked again":  {reading: time.Minute, others: time.Minute, voterGone: true},
 	} {
-		present := Present{Now: voted.Add(time.Hour), Offsets: map[Host]Offset{saver: {}, voter: {}}}
+		present := Present{Now: voted.Add(time.Hour), Offsets: map[Host]Offset{saver: {}, voter: {Path: 200 * time.Millisecond}}}
 		if c.voterGone {
 			delete(present.Offsets, voter)
 		}

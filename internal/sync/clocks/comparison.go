@@ -69,13 +69,15 @@ func (c *Comparison) Doubt(now time.Time) time.Duration {
 
 // Offset returns how far the other clock was ahead at the last question.
 func (c *Comparison) Offset() Offset {
-	return Offset{c.last.least + c.path/2, c.last.most - c.path/2, c.Run}
+	return Offset{c.last.least + c.path/2, c.last.most - c.path/2, c.Run, c.path}
 }
 
 // Offset bounds how far another clock is ahead of this one, in one of its runs.
 type Offset struct {
 	Least, Most time.Duration
 	Run         Run
+	// Path is the round trip to it, which the bounds take to be as long each way.
+	Path time.Duration
 }
 
 func (o Offset) width() time.Duration { return o.Most - o.Least }
