@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -14,6 +15,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/internal/authority"
 	"harborline/tools/slow"
 )
 
@@ -156,13 +158,26 @@ func TestHomesOfEveryVersionOpenWhole(t *testing.T) {
 	}
 }
 
+func isRoster(t *testing.T, exported string) bool {
+	raw, err := base64.StdEncoding.DecodeString(exported)
+	must(t, err)
+	record, err := authority.Parse(raw)
+	must(t, err)
+	return record.Kind() == authority.KindRoster
+}
+
 func openHomes(t *testing.T, dir string) {
 	text, err := os.ReadFile(filepath.Join(dir, "expected.json"))
 	must(t, err)
 	want := decode[expected](t, string(text))
 	holdsAll := func(p *peer) {
 		t.Helper()
-		if !slices.Equal(p.records(want.Space), want.Records) || !slices.Equal(p.blobs(), want.Blobs) {
+		records := p.records(want.Space)
+		// The host signs the first roster of a space from before there were any.
+		if i := slices.IndexFunc(records, func(text string) bool { return !slices.Contains(want.Records, text) && isRoster(t, text) }); i >= 0 {
+			records = slices.Delete(records, i, i+1)
+		}
+		if !slices.Equal(records, want.Records) || !slices.Equal(p.blobs(), want.Blobs) {
 			t.Fatalf("%s does not hold the records and blobs that it did", p.Name)
 		}
 		if report := ask[client.Verified](p, "verify"); report.Checked == 0 || report.Damaged != 0 {
