@@ -92,6 +92,7 @@ func TestADismissalThatHasOutrunItsNoteIsLeftAlone(t *testing.T) {
 	ana.Write("desk:a", "text", client.Replicated)
 	ana.AwaitStatus("to be in sync", func(s client.Status) bool { return s.Attached && s.Spaces[0].State == client.InSync })
 	ana.Running.ReviewHosts(ctx)
+	awaitPending(ana, false) // The host is listed until the others have signed the next roster.
 	if hosts := must(ana.Hosts(ctx, "desk"))(t); len(hosts) != 2 {
 		t.Errorf("the hosts are %+v", hosts)
 	}
