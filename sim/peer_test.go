@@ -164,7 +164,7 @@ func (p *peer) start() {
 	p.listed, p.successors = map[item.ID]bool{}, map[*peer]bool{}
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
-	p.compared, p.past.run = map[identity.DeviceID]time.Time{}, 0
+	p.compared, p.past.run, p.past.witness = map[identity.DeviceID]time.Time{}, 0, false
 	p.slept = 0 // A start reads the wall clock, which ran on.
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
