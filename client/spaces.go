@@ -92,7 +92,7 @@ func (c *Client) Release(ctx context.Context, space string) error {
 	return c.ReleaseHosts(ctx, ReleaseRequest{Space: space})
 }
 
-// ReleaseHosts, on an owner's device, ends the wait of the space's restarted hosts. They go on with this device's records and their own.
+// ReleaseHosts ends the wait of a space's restarted hosts, from an owner's device. They go on with this device's records and their own.
 func (c *Client) ReleaseHosts(ctx context.Context, req ReleaseRequest) error {
 	return c.command(ctx, "/v1/hosts/release", req)
 }
