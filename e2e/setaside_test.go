@@ -101,6 +101,20 @@ func TestADisputedTextIsNotReadUntilAWriterChooses(t *testing.T) {
 			t.Errorf("get of the whole space: %v", o)
 		}
 	}
+	if hits := owner.run("search", "Jo"); !strings.Contains(hits, "story.md  (disputed)") || strings.Contains(hits, "other.md  (disputed)") {
+		t.Errorf("search:\n%s", hits)
+	}
+	owner.run("group", "create", "desk/legal")
+	owner.put("desk/legal:advice.md", "wait", client.Local)
+	archive := t.TempDir()
+	if o := owner.try("export", "desk", archive, "--groups", "--history", "--access-log"); o.code != 1 || !strings.Contains(o.stderr, "Left out new.md") {
+		t.Errorf("export: %v", o)
+	}
+	_, err := os.Stat(filepath.Join(archive, "access-log.json"))
+	if err = errors.Join(err, hasFile(archive, "groups/legal/documents/advice.md", "wait"),
+		hasFile(archive, filepath.Join("history", cut.Resource, cut.Version+".md"), "a clerk said so")); err != nil {
+		t.Errorf("the export ended at a disputed document: %v", err)
+	}
 	owner.run("set-aside", "decline", declined.Version)
 	eventually(t, func() error { return hasFile(synced, "kept.md", "Jo said so") })
 	if err := hasHerWork(); err != nil {

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -29,6 +31,8 @@ type archive struct {
 	c    *client.Client
 	root *os.Root
 	done archived
+	// incomplete is reported once all the rest is written.
+	incomplete error
 }
 
 // archived is the answer to export.
@@ -64,7 +68,7 @@ func (x exportCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if err = a.scopes(ctx, top); err == nil && x.AccessLog {
 		err = a.writeJSON("access-log.json", changes)
 	}
-	if err != nil {
+	if err = cmp.Or(err, a.incomplete); err != nil {
 		return err
 	}
 	return e.result(a.done, func() {
@@ -103,16 +107,19 @@ func freeName(taken map[string]bool, dir, name, id string) string {
 }
 
 func (a *archive) scope(ctx context.Context, scope, dir string) error {
-	docs, err := a.c.List(ctx, scope, client.ListOptions{})
+	docs, err := listForExport(ctx, a.c, scope, client.ListOptions{})
 	if err != nil {
 		return err
 	}
 	written, err := writeDocuments(ctx, a.e, a.c, docs, a.root, func(name string) string { return path.Join(dir, "documents", name) })
 	a.done.Scopes, a.done.Documents, a.done.Size = a.done.Scopes+1, a.done.Documents+written.Documents, a.done.Size+written.Size
+	if errors.Is(err, errLeftOutDisputed) {
+		a.incomplete, err = err, nil
+	}
 	if err != nil || !a.History {
 		return err
 	}
-	docs, err = a.c.List(ctx, scope, client.ListOptions{Deleted: true})
+	docs, err = listForExport(ctx, a.c, scope, client.ListOptions{Deleted: true})
 	for i := 0; err == nil && i < len(docs); i++ {
 		err = a.history(ctx, docs[i], path.Join(dir, "history", docs[i].Resource))
 	}

@@ -126,7 +126,7 @@ func replace(root *os.Root, name string, mode fs.FileMode, content io.Reader) er
 // exportFolder writes every document under a folder to a directory. Paths come
 // from other people, so all writing goes through an os.Root.
 func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) error {
-	docs, err := c.List(ctx, g.Doc.Scope, client.ListOptions{Prefix: g.Doc.prefix()})
+	docs, err := listForExport(ctx, c, g.Doc.Scope, client.ListOptions{Prefix: g.Doc.prefix()})
 	if err != nil {
 		return err
 	}
@@ -152,6 +152,13 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 	}
 	result.GroupsLeftOut, result.Freshness = groups, e.stale.Load()
 	return e.result(result, func() { e.say("Wrote %s, %s, to %s.", count(result.Documents, "file"), size(result.Size), g.Output) })
+}
+
+// listForExport also lists the documents that have only disputed versions, since an export is not whole without them.
+func listForExport(ctx context.Context, c *client.Client, scope string, opts client.ListOptions) ([]client.Document, error) {
+	opts.SetAside = true
+	docs, err := c.List(ctx, scope, opts)
+	return slices.DeleteFunc(docs, func(d client.Document) bool { return d.OnlySetAside && len(d.Disputed) == 0 }), err
 }
 
 // writeDocuments writes the current versions of some documents under root, each at the place for its path.

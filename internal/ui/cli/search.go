@@ -80,7 +80,8 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func printHit(e *env, hit client.Hit, withSnippet bool) {
-	e.say("%s:%s%s", hit.ScopePath, hit.Path, when(hit.Skipped != "", "  ("+when(hit.SkippedPart != "", hit.SkippedPart+": ")+skipReasons[hit.Skipped]+")"))
+	e.say("%s:%s%s%s", hit.ScopePath, hit.Path, when(len(hit.Disputed) > 0, "  (disputed)"),
+		when(hit.Skipped != "", "  ("+when(hit.SkippedPart != "", hit.SkippedPart+": ")+skipReasons[hit.Skipped]+")"))
 	var snippet strings.Builder
 	for _, span := range hit.Snippet {
 		snippet.WriteString(span.Text)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"harborline/client"
@@ -41,10 +42,16 @@ type treeTicket struct {
 // offerTree issues the ticket for a zip archive of a folder, as it is now.
 func (s *Server) offerTree(ctx context.Context, at client.Doc) (treeTicket, error) {
 	prefix := strings.TrimSuffix(at.Path, "/") + "/"
-	docs, err := s.peer.List(ctx, at.Scope, client.ListOptions{Prefix: prefix})
+	docs, err := s.peer.List(ctx, at.Scope, client.ListOptions{Prefix: prefix, SetAside: true})
 	if err != nil {
 		return treeTicket{}, err
 	}
+	for _, doc := range docs {
+		if len(doc.Disputed) > 0 {
+			return treeTicket{}, client.Errorf(client.CodeConflict, "the text of %s is disputed, so a writer must first accept or decline the change", doc.Path)
+		}
+	}
+	docs = slices.DeleteFunc(docs, func(d client.Document) bool { return d.OnlySetAside })
 	files, leftOut := folder.ExportNames(docs, func(path string) string { return strings.TrimPrefix(path, prefix) })
 	if len(files) == 0 {
 		return treeTicket{}, client.Errorf(client.CodeNotFound, "the folder has nothing to download")
