@@ -79,7 +79,7 @@ def cbor(b, i=0):
 class Rules:
     """One space's records. A set of records is a bit mask."""
     FIELDS = "kind space signer device via scope person target nonce seen list level can_share chain notice rules".split()
-    FIELDS += "lease no_history relay overrides_past owners trustees need approvals until learner among heritable".split()
+    FIELDS += "lease no_history relay overrides_past owners trustees need approvals until learner among heritable number round".split()
 
     def __init__(self, lines):
         self.r = {}
