@@ -54,6 +54,14 @@ func (s story) find(subject int) (claim, bool) {
 	return claim{}, false
 }
 
+// hasParagraphOf reports whether a story has, unchanged, the paragraph of base in which a claim is.
+func (s story) hasParagraphOf(base story, subject int) bool {
+	return slices.ContainsFunc(base, func(paragraph []claim) bool {
+		_, there := story{paragraph}.find(subject)
+		return there && slices.ContainsFunc(s, func(other []claim) bool { return slices.Equal(other, paragraph) })
+	})
+}
+
 // edit makes a few changes as one side, whose added claims are numbered from firstNew.
 func (s story) edit(r *rand.Rand, firstNew int, reword func(*claim)) (edited story) {
 	for _, paragraph := range s {
@@ -122,7 +130,7 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 				if n > 0 {
 					fail("it was cut or reworded, and is back", c)
 				}
-			case n == 0 && inA && c == ofA && !clean && slices.ContainsFunc(lines(string(text)), func(p string) bool {
+			case n == 0 && inA && c == ofA && !clean && !b.hasParagraphOf(base, c.subject) && slices.ContainsFunc(lines(string(text)), func(p string) bool {
 				return strings.Contains(p, Blank) && (c == old || strings.Contains(p, c.verb)) && (inBase || strings.Contains(p, fmt.Sprint(c.subject)))
 			}): // Its paragraph shows that the loser took words out, and the winner's own are all there.
 			case n == 0 && (inA && c == ofA || !inB || !offered(c)):
@@ -130,6 +138,11 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 			}
 		}
 		// Whatever is chosen, the text is made of whole sentences that someone wrote, each once, or shows where it is not, and loses none that both have.
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, Blank) && !regexp.MustCompile("(?m)^"+strings.ReplaceAll(regexp.QuoteMeta(line), regexp.QuoteMeta(Blank), ".+")).Match(a.bytes()) {
+				fail("it is no paragraph of the winner's with words left out", line)
+			}
+		}
 		texts := []string{string(text)}
 		for _, e := range choices {
 			texts = append(texts, string(text[:e.Start])+e.Text+string(text[e.End:]))
