@@ -97,3 +97,15 @@ func TestAMoveThatCrossesADeletionDoesNotUndoIt(t *testing.T) {
 		return len(waiting) == 1 && waiting[0].CrossedDeletion
 	})
 }
+
+func TestAnEditThatWasMovedAcrossADeletionWaitsForReview(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.withDesk()
+	n.apart(func() { must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t) }, func() {
+		n.ben.Write("news:story.md", bensEdit, client.Local)
+		must(n.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+	})
+	n.awaitPaths(n.ben, "news/desk", "plan.md")
+	must(n.ben.Accept(ctx, testnet.Doc("news:story.md"), n.awaitReview(n.ben, 1)[0].Version, agreed))(t)
+	n.ana.AwaitText("news:story.md", bensEdit)
+}

@@ -217,3 +217,13 @@ func TestADragToTheSameReadersUndoesNoCutAndNoDeletion(t *testing.T) {
 	settle(files{}, ann, bob)
 	settle(files{"cut.md": cut}, second)
 }
+
+func TestAFileFromAnotherFolderIsHeldIfAColleagueDeletedItThere(t *testing.T) {
+	_, ann, bob, second := withSecond(t, files{"kept.md": "It stays.", "deleted.md": storyText}, true)
+	bob.remove("deleted.md")
+	settle(files{"kept.md": "It stays."}, ann, bob)
+	second.save(files{"kept.md": "It stays.", "deleted.md": storyText})
+	second.awaitFolder("only the deleted text to be held", func(f client.Folder) bool {
+		return f.Files == 1 && len(f.Problems) == 1 && f.Problems[0].Path == "deleted.md"
+	})
+}

@@ -49,6 +49,9 @@ func (f *folder) question(batch []*upload) {
 		if u.asked == nil {
 			u.asked = f.askOfOthers(u, file, lately)
 		}
+		if u.asked == nil && u.original.record != nil {
+			u.asked = f.askOfOriginal(u.original, file)
+		}
 		if u.asked == nil && f.isLikeErased(u, erasedAt[u.stamp.Size]) {
 			if u.asked = (&revival.Question{Reason: revival.MayBeErased}); u.was != nil {
 				u.asked.Resource = u.was.Resource
@@ -105,6 +108,26 @@ func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.Resour
 		}
 	}
 	return nil
+}
+
+// askOfOriginal compares a file from another folder with the past of its document there, if another device has changed that since.
+func (f *folder) askOfOriginal(of original, file *revival.File) *revival.Question {
+	holder := f.Holder(of.scope.Space)
+	there := revival.Scope{In: of.scope, Vault: holder.Vault, Node: holder.Node}
+	if holder.Node.Eraser.WasErased(of.scope.Space, of.scope.ID, of.Resource) {
+		return &revival.Question{Reason: revival.MayBeErased}
+	}
+	now, err := holder.Vault.Stat(of.scope, of.Resource, item.ID{}) // Of a scope that it has lost, the guard asks.
+	if err != nil || now.Version == of.Version || now.Author == holder.Device && len(now.Parents) < 2 || there.Equals(file, of.Resource, now.Version) {
+		return nil
+	} else if there.Erasures(of.Resource) > of.Erasures {
+		return &revival.Question{Reason: revival.MayBeErased}
+	}
+	q := there.AskBeside(f.ctx, file, of.Resource)
+	if q != nil {
+		q.Resource = item.ResourceID{} // It is none of this scope's.
+	}
+	return q
 }
 
 // wasRenamedFrom reports whether another device has given a departed file's document another name than this, which it had.

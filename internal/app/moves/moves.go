@@ -231,10 +231,14 @@ func (s Service) end(ctx context.Context, m Move) error {
 		return err
 	}
 	now, err := v.Stat(from.Scope, from.Resource, item.ID{})
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if now.Action == document.MovedAway && now.Successor == m.To.Resource {
+	case now.Action == document.MovedAway && now.Successor == m.To.Resource:
 		return nil
+	case now.Deleted && now.Action != document.MovedAway && slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return slices.Contains(now.LeftBehind, seen) }):
+		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy}) // What was copied waits for review where it is.
+		return err
 	}
 	if gone, _ := s.copyIsGone(m); !gone && IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.
 		if _, err := s.Settler.Node.Writes.Await(ctx, m.To.Scope.Space, s.awaited(m), replicate.Local); err != nil {
