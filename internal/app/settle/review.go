@@ -128,7 +128,10 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 			return out, err
 		}
 	}
-	if out.Entry = there; !kept && !asked && loser == edit && (there.Deleted || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
+	undone, _, err := j.bringsBack(edit, base, &draft{Entry: there})
+	if err != nil {
+		return out, err
+	} else if out.Entry = there; !kept && !asked && loser == edit && (there.Deleted || undone > 0 || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
 		return out, nil
 	} else if !kept {
 		made, err := j.saveCopy(loser, there.Scope, there.Path)
