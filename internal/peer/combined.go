@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"harborline/internal/app/arrival"
@@ -133,8 +134,19 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 		}
 	}
 	slices.SortStableFunc(out.Spaces, func(a, b schema.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
-	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), unsaved.In(c.home).Problems())
+	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), c.unfinishedMoves(), unsaved.In(c.home).Problems())
 	return out
+}
+
+func (c Combined) unfinishedMoves() (problems []string) {
+	for _, q := range c.Identities() {
+		for _, original := range q.departures.Unfinished() {
+			problems = append(problems, fmt.Sprintf("the move of %q has not finished: if it has arrived, delete it here; otherwise move it again, or save it to keep it here",
+				q.catalog.ScopePath(original.Scope)+":"+original.Path))
+		}
+	}
+	slices.Sort(problems)
+	return problems
 }
 
 // Sync covers every identity.
@@ -221,7 +233,13 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if target != publication.ScopeOf(target.Space) {
 		copying.Time, copying.Executable = original.Time, original.Mode == documents.ExecutableMode
 	}
+	if err := c.departures.Depart(original); err != nil {
+		return schema.Written{}, err
+	}
 	moved, err := receiver.Documents.PutMoved(ctx, to, passed.Content, copying)
+	if moved.Version == "" {
+		c.departures.Departed(original)
+	}
 	if schema.CodeOf(err) == schema.CodeConflict {
 		return moved, schema.Errorf(schema.CodeExists, "there is already a document at %q", input.Clip(to.String())).WithHint("remove or rename it first")
 	} else if err != nil {
@@ -242,6 +260,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 		return moved, schema.Errorf(schema.CodeInDoubt, "the document is now at %q, but it could not be deleted where it was: %v", input.Clip(to.String()), err).
 			WithHint("delete it there with `harborline rm`")
 	}
+	c.departures.Departed(original)
 	moved.Removed = passed.Removed
 	if original.Pinned {
 		_, err = receiver.Documents.Pin(ctx, schema.PinRequest{Doc: schema.Doc{Scope: to.Scope, Resource: moved.Resource}, Pinned: true})

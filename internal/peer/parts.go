@@ -24,6 +24,7 @@ import (
 	"harborline/internal/app/joining"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/operator"
 	"harborline/internal/app/owners"
@@ -262,6 +263,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Publishing: p.Publishing, Guests: p.Guests,
 	}
+	p.departures = moves.Departures{Table: kept.departures, Service: p.Documents.Moves()}
 	*p.Comments = comments.Service{
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/folder"
 	"harborline/internal/app/home"
 	"harborline/internal/app/metrics"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
@@ -99,13 +100,14 @@ type Peer struct {
 	// roaming is the listener of a device that was given no address.
 	roaming *wire.Roaming
 
-	endpoint *wire.Endpoint
-	store    *store.Store
-	node     *replicate.Node
-	vault    *vault.Vault
-	mesh     *mesh.Mesh
-	folders  *folder.Manager
-	settling *settle.Watcher
+	endpoint   *wire.Endpoint
+	store      *store.Store
+	node       *replicate.Node
+	vault      *vault.Vault
+	mesh       *mesh.Mesh
+	folders    *folder.Manager
+	settling   *settle.Watcher
+	departures moves.Departures
 
 	watchers *events.Watchers
 	upkeep   *upkeep.Queue

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 )
 
 // tables are the small files of a home, which the parts keep up to date.
@@ -20,6 +21,7 @@ type tables struct {
 	cancelled   home.Table[authority.SpaceID, bool]
 	notices     home.Table[string, joining.PendingNotice]
 	moves       *moves.Open
+	departures  home.Table[item.ResourceID, moves.Departure]
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	handouts    *handoutFiles
 }
@@ -29,6 +31,9 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.moves, err = moves.Load(h); err != nil {
+		return t, err
+	}
+	if t.departures, err = home.LoadTable[item.ResourceID, moves.Departure](h, "departures.json"); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

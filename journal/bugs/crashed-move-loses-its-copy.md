@@ -6,4 +6,4 @@
 - **Fix.** It is looked for by the path that it began with. The plan of a public or cleaned copy names the version that is copied, and has the SHA-256 of the cleaned bytes.
 - **Tests.** `TestTheNextStartFinishesAMoveWhoseCopyWasRenamed` and `TestTheNextStartFinishesAMoveWhoseCopyIsPublicOrCleaned`.
 - **Cost.** A folder's move writes to the disk once more for each such file.
-- **Left.** A move to or from a source's space has no plan, since that would tie the reporter's two identities on her disk.
+- **Left.** A move to or from a source's space has no plan, since that would tie the reporter's two identities on her disk. The original's identity stores only that a move began, and `status` names the original until it is deleted or saved again (`TestAMoveFromASourcesSpaceThatWasBrokenOffIsNamedUntilItsOriginalGoes`).
