@@ -2,13 +2,16 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"harborline/internal/app/access"
 	"harborline/internal/app/leftovers"
 	"harborline/internal/app/trails"
+	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 )
 
 // runUpkeep does a device's background work: after each change, and at intervals.
@@ -16,7 +19,14 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
-	p.watchTrails(p.erased, "noting erased documents' histories", leftovers.Finder{Catalog: p.catalog}.NoteHistories)
+	p.watchTrails(p.erased, "noting erased documents' histories", func(ctx context.Context, space authority.SpaceID) ([]vault.Trail, error) {
+		if err := p.Documents.Moves().DropOvertaken(ctx, p.catalog, space); errors.Is(err, trails.ErrTooEarly) {
+			return nil, err
+		} else if ctx.Err() == nil {
+			p.life.LogFailure("deleting the copies of erased documents", err)
+		}
+		return leftovers.Finder{Catalog: p.catalog}.NoteHistories(ctx, space)
+	})
 	for _, space := range p.node.Spaces() {
 		p.erased.Review(space)
 	}

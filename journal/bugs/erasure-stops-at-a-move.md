@@ -6,6 +6,7 @@
 - **Cause.** A move makes a new document, and each of these looked at one end only.
 - **Fix.** Each now follows the moves. `Vault.TextOf` says which version a move carried, so a publication is due once any copy of its version is erased, and a move that crossed an erasure deletes every unedited copy down the line.
   What cannot be destroyed from where the erasure was ordered gets a note in its own scope, from a device that sees both ends. `status` and `erasures` show that to the scope's admins until they erase it.
+- **A move that had ended.** An offline erasure still left its copy listed, and looked just like the erasure of the history that a move leaves behind. An admin who is out of touch now notes that she knew of no move, and the mover's device then treats the copy as above (`TestAnOfflineErasureReachesTheCopyOfAMoveThatHasEnded`).
 - **What was not done.** The mover's device could erase the rest by itself. But the eraser may have seen a document in both places and meant to keep one, and nothing stored says whether she had. Nor should a right in one space destroy history in another.
 - **Tests.** `TestTheCopiesOfMovesThatCrossedAnErasureAreDeletedAndNamed`, `TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach` and `TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater`.
 - **Cost.** The text stays in a deleted document until an admin acts. A device that knows of an erased document goes through its deleted ones at each start and each such erasure. The old place's readers can learn that the document was erased where it went.

@@ -28,6 +28,7 @@ func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.Resou
 	return v.erasing(ctx, in, resource, func(x *eraser) error {
 		if x.s.isAdmin(v.me) {
 			v.spareReplacements(Doc{in, resource})
+			x.s.noteIfApart(resource)
 			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce}, nil)
 		}
 		if err := x.check(revisionIDs(x.history)); err != nil {
@@ -35,6 +36,26 @@ func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.Resou
 		}
 		return x.erase(item.Listed, revisionIDs(x.history), v.node.Eraser.Carriers(in.Space, resource))
 	})
+}
+
+// apartTopic, with a document's ID, says that its eraser knew of no move of it, and may have missed one.
+const apartTopic = "erased-apart/"
+
+// noteIfApart tells such an erasure from one of the history that a move has left behind.
+func (s *scope) noteIfApart(resource item.ResourceID) {
+	if shown, err := s.view(resource); err == nil && !s.public && !shown.movedAway() && !s.v.node.Freshness(s.Space, s.ID).State.UpToDate() {
+		_, _ = s.v.SetNote(s.Scope, apartTopic+resource.String(), []byte{1}) // Nothing may hold up the erasure.
+	}
+}
+
+// ErasedApart returns the documents that someone has erased while out of touch, knowing of no move of them.
+func (v *Vault) ErasedApart(in Scope) (erased []item.ResourceID) {
+	for _, topic := range v.Topics(in, apartTopic) {
+		if resource, err := item.ParseResourceID(topic[len(apartTopic):]); err == nil && v.node.Eraser.WasErased(in.Space, in.ID, resource) {
+			erased = append(erased, resource)
+		}
+	}
+	return erased
 }
 
 // EraseVersions destroys some versions of a document, and the blobs that only they have.

@@ -1,0 +1,50 @@
+package moves
+
+import (
+	"context"
+	"errors"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/leftovers"
+	"harborline/internal/app/trails"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// DropOvertaken is for this device's moves that had ended when an erasure came which had not seen them.
+// Their copies fare as those of open moves do.
+func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space authority.SpaceID) (failed error) {
+	node, v, erased := s.Settler.Node, s.Settler.Vault, map[item.ResourceID]bool{}
+	for _, id := range c.ReadableScopes(space) {
+		if !node.Eraser.Any(space, id) {
+			continue
+		} else if node.Freshness(space, id).State.InProgress() {
+			return trails.ErrTooEarly
+		}
+		for _, resource := range v.ErasedApart(vault.Scope{Space: space, ID: id}) {
+			erased[resource] = true
+		}
+	}
+	if len(erased) == 0 {
+		return nil
+	}
+	for _, to := range node.Spaces() {
+		for _, id := range c.ReadableScopes(to) {
+			failed = errors.Join(failed, s.dropCopiesOf(ctx, erased, vault.Scope{Space: to, ID: id}))
+		}
+	}
+	return failed
+}
+
+func (s Service) dropCopiesOf(ctx context.Context, originals map[item.ResourceID]bool, in vault.Scope) (failed error) {
+	v := s.Settler.Vault
+	for _, doc := range s.Settler.Node.Reader.Documents(in.Space, in.ID) {
+		first, own := s.begunHere(vault.Entry{Scope: in, Resource: doc.Resource})
+		to := vault.Doc{Scope: in, Resource: doc.Resource}
+		if origin, err := v.Origin(first); own && err == nil && originals[origin] && !leftovers.MayBeCopy(v, to) {
+			failed = errors.Join(failed, s.dropCopies(ctx, Move{To: to, Copy: first.Version}))
+		}
+	}
+	return failed
+}
