@@ -66,7 +66,11 @@ func (r *rogue) grant(to *peer, level authority.Level) {
 // takeOver makes a community peer the only host, and has its operator say that it may serve.
 func (r *rogue) takeOver(host *peer, from []*peer) {
 	host.hostile = true
-	r.forgeFirstRoster(host)
+	if r.graph.IsOwner(r.id) {
+		r.forgeFirstRoster(host)
+	} else {
+		r.grant(host, authority.Hold)
+	}
 	r.remove(from...)
 	r.w.run(5 * time.Second)
 	if host.running() && host.node.Cuts.Release(r.s.id) == nil {
@@ -77,7 +81,7 @@ func (r *rogue) takeOver(host *peer, from []*peer) {
 // forgeFirstRoster starts another line of rosters, as if the space had never had hosts, and ends it with one host.
 // It tries keys until peers would prefer that line to the true one.
 func (r *rogue) forgeFirstRoster(host *peer) {
-	if !r.graph.IsOwner(r.id) || r.graph.IsHost(host.id) {
+	if r.graph.IsHost(host.id) {
 		return
 	}
 	g, err := authority.New(r.graph.At(0))
