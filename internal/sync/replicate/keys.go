@@ -98,6 +98,7 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 
 // askReaders passes a question to two connected readers, chosen at random. If it
 // came from the device itself and has failed before, the other hosts ask theirs too.
+// A host that is still catching this one up is asked at once, since its envelopes wait behind the backlog.
 func (k *keyRequests) askReaders(sc *scope, m *protocol.WantKeys) {
 	c := k.channel
 	s := c.space
@@ -107,7 +108,7 @@ func (k *keyRequests) askReaders(sc *scope, m *protocol.WantKeys) {
 		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || o.progress().crowded() {
 			continue
 		}
-		if o.host && !c.host && m.Again {
+		if o.host && !c.host && (m.Again || o.progress().promised(sc)) {
 			o.send(storedLane, m)
 		} else if !o.host && o.mode == protocol.Full && readers < 2 {
 			readers++

@@ -108,3 +108,6 @@ func (p channelProgress) claims(current bool) (st protocol.Standing) {
 	}
 	return st
 }
+
+// promised reports whether the other end is a host that is sending a backlog of a scope.
+func (p channelProgress) promised(sc *scope) bool { return p.c.promises.of(sc.main) != nil }
