@@ -21,6 +21,8 @@ type swamp struct {
 	// roundFrom is the space's count of writes when this round began. seen is that count as of movedAt.
 	roundFrom, seen uint64
 	movedAt         time.Time
+	// absent is the bytes of blobs that it lacked then.
+	absent int64
 }
 
 // swamped reports whether the other end is a device that takes versions in rounds.
@@ -47,14 +49,14 @@ func (s *space) swampsReaders() bool {
 	return len(people) >= manySwamped && 2*swamped > readers
 }
 
-// tick ends the rounds if they bring nothing.
+// tick ends the rounds if they bring nothing. Blobs count, since those that were asked for go ahead of a round.
 func (sw *swamp) tick() {
 	s := sw.space
 	if !sw.on {
 		return
 	}
-	if s.writes != sw.seen {
-		sw.seen, sw.movedAt = s.writes, s.n.now
+	if s.writes != sw.seen || s.blobs.absent != sw.absent {
+		sw.seen, sw.absent, sw.movedAt = s.writes, s.blobs.absent, s.n.now
 	}
 	if s.wakeIn(retryEvery); s.routes.primary == nil || s.n.now.Sub(sw.movedAt) >= compareTimeout+s.n.slack() {
 		sw.set(false)
