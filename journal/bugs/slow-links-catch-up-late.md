@@ -23,7 +23,7 @@
 Beginning rounds once 64 parked writes are overdue did not help the swamped reader. By then the harm was done.
 
 **What is open.** In 866 the owner has to fetch 6.3 MB at 1 Mbit/s, which takes 50 s, and no large item comes twice. The hosts need 3 s to settle who they are.
-One write in fifty is lost, and stalls a path's whole window for 200 to 600 ms, which takes most of the rest. At the limit, the last part is on its way.
+One write in fifty is lost, and stalls a path's whole window for 200 to 600 ms, which takes most of the rest. At the limit, the last blobs have yet to come.
 A window wide enough to ride out a stall would put a queue in front of every live write.
 
 With other losses, up to 3.5 MB came twice. The likely cause, which was not traced, is that a parked item is dropped after 10 s while what it needs is still queued.
