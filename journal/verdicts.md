@@ -40,6 +40,7 @@ A write with no removal costs nothing more.
 - At first an author disputed her own saved versions until a verdict came. A restart changed which of them looked saved, and no verdict ever came for those. She now leaves that to her receipts.
 - One reading of a voter's clock, if it was later by more than drift explains, at first made a write late. Seed 6042 had one that was 20 s ahead. "Late" now always takes two measures.
 - A reader or a learner has no date for what it showed, so no verdict might ever come, and it alone called the version disputed (seeds 6017, 6117 and 6128). After 20 s it now signs the dispute.
+- A clock that could not be compared was taken at its face, though the others were 6 s apart. An edit from 138 ms after the confirmation counted (seed 1129). Its lead must now exceed their disagreement.
 - A stored preview leaves out a disputed document's heads. A first version took them out of the preview in memory too, which seed 5095 showed.
 
 ## Two seeds of 0.5.0
@@ -54,4 +55,4 @@ The order cannot be known, so such a write is now disputed. The check had though
 - Without hosts, all of a leaver's work that the remover's device lacked is disputed. After a recovery that can be every document, so one command accepts them all.
 - A write that only a replaced host had saved used to stay current in one case, and is now disputed.
 - A removed person with a changed program and a second former key can have documents disputed again and again. Nothing tells that from an honest pair.
-- If a write's saver loses its disk, and its author loses the receipt in a crash, nobody knows that it was ever saved, and it is late.
+- If a write's saver loses its disk, and its author loses the receipt in a crash, nobody knows that it was saved. The author disputes it if a peer was in reach as she wrote it (seed 1563). One that she wrote offline is late.

@@ -10,12 +10,8 @@ import (
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"1129 with removals and a wrong clock": "confirmed, and counts",
 	"1355 with a host that is rolled back": "and is set aside",
 	"1517 with hosts that retire":          "and is set aside",
-	"1563 with light devices":              "neither current nor disputed",
-	"1563 with previews":                   "neither current nor disputed",
-	"1563 with previews from slow hosts":   "neither current nor disputed",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

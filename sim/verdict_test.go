@@ -193,3 +193,23 @@ func TestADisputeThatOnlyAReaderKnowsOfReachesEveryone(t *testing.T) {
 	w.run(time.Minute)
 	work.mustBeDisputed(n.owner, reader)
 }
+
+func TestASavedWriteIsDisputedIfItsReceiptAndItsSaversDiskAreLost(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.hosts[0], n.ada)
+	w.run(20 * time.Second)
+	work := n.write(n.ada, n.root, "first")
+	n.ada.node.Commit()
+	beforeTheReceipt := n.ada.disk.Copy()
+	w.within(20*time.Second, "it is saved", work.isSaved)
+	w.net.split(n.ada)
+	n.ada.restoreInPlace(beforeTheReceipt)
+	n.hosts[0].wipe()
+	n.cut(n.ada)
+	w.net.heal()
+	w.net.split(n.ada)
+	w.run(time.Minute)
+	w.net.heal()
+	w.run(time.Minute)
+	work.mustBeDisputed(n.owner)
+}

@@ -31,3 +31,14 @@ func TestAWriteIsLateOnlyIfTwoMeasuresSaySo(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatCannotBeComparedIsTakenToBeAsFarOffAsTheOthers(t *testing.T) {
+	const gone, ahead, behind = 1, 2, 3
+	voted := time.Unix(1_000_000, 0)
+	ballot := Ballot{Hosts: []Host{gone, ahead, behind}, Votes: []Vote{{Host: ahead, At: voted}, {Host: behind, At: voted.Add(-6 * time.Second)}}}
+	present := Present{Now: voted.Add(140 * time.Second), Offsets: map[Host]Offset{ahead: {}, behind: {Least: -6 * time.Second, Most: -6 * time.Second}}}
+	held := Held{Claimed: voted.Add(-time.Second / 2), Date: Date{Readings: []Reading{{Host: gone, At: voted.Add(-6200 * time.Millisecond).UnixNano()}}}}
+	if present.Judge(held, ballot) == Before {
+		t.Error("it is first by less than the clocks disagree")
+	}
+}

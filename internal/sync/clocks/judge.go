@@ -130,6 +130,15 @@ func (p Present) saw(held Held, v Vote) bool {
 	return read && reading.Run == v.Run || compared && offset.Run == v.Run
 }
 
+// disagreement returns how far apart the compared clocks are. One that cannot be compared may be as far off.
+func (p Present) disagreement() time.Duration {
+	var ahead, behind time.Duration
+	for _, o := range p.Offsets {
+		ahead, behind = max(ahead, o.Least), min(behind, o.Most)
+	}
+	return ahead - behind
+}
+
 // order is that of an item and one vote.
 type order uint8
 
@@ -185,7 +194,7 @@ func (p Present) order(held Held, v Vote) order {
 			return voteFirst
 		}
 	// The signer had not compared its clock with the voter's. They must agree by themselves, or the lead be beyond doubt.
-	case claimedFirst && claimStands && (agree && (!measured || lead > 0) || measured && lead > drift):
+	case claimedFirst && claimStands && (agree && (measured && lead > 0 || !measured && (claimLead > drift || signerLead > p.disagreement())) || measured && lead > drift):
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		if lead+voter.width()+signer.width() > 0 { // An answer was held up, and the next may say more.

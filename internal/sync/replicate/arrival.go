@@ -53,6 +53,8 @@ const (
 	dated
 	// datedDirect is for what a device got from another device.
 	datedDirect
+	// offered is for this node's own version, if a peer that could save it was in reach.
+	offered
 )
 
 // append stores an item, with its arrival if this node may have to vouch for it. That is so for what came through
@@ -70,7 +72,11 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	}
 	if it.Kind != item.Version && it.Kind != item.Vouch || s.items[it.ID] != nil || !sc.signer(it).live ||
 		!s.host && !st.direct && (from == nil || sc.vouchLevel() == authority.None) {
-		st.ref, err = n.disk.append(append(st.meta(), undated), it.Raw, payload)
+		how := undated
+		if from == nil && it.Kind == item.Version && it.Author == n.self && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.well() }) {
+			how, st.counted = offered, true
+		}
+		st.ref, err = n.disk.append(append(st.meta(), how), it.Raw, payload)
 		return err
 	}
 	as.settle()
@@ -201,10 +207,10 @@ func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) 
 		return
 	}
 	how := r.Uint8()
-	if st.direct = how == datedDirect; how == undated {
+	if st.direct, st.counted = how == datedDirect, how != undated; how == undated || how == offered {
 		return
 	}
-	st.counted, as.leased = true, max(as.leased, store.Ref(r.Uint64()))
+	as.leased = max(as.leased, store.Ref(r.Uint64()))
 	end := found.kept
 	for end < len(as.recent) && as.recent[end].ref <= as.leased {
 		end++

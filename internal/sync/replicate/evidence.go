@@ -200,8 +200,21 @@ func (ev *evidence) drop(unwanted func(*datedReceipt) bool) {
 
 // resume follows a start.
 func (ev *evidence) resume() {
+	ev.nameWhatMayBeSaved()
 	ev.afterCut()
 	ev.prune()
+}
+
+// nameWhatMayBeSaved makes receipts with no date for this device's versions whose real receipts a crash may have taken.
+func (ev *evidence) nameWhatMayBeSaved() {
+	s := ev.space
+	unsure := slices.DeleteFunc(slices.Clone(s.outbox.list), func(e *entry) bool { return !e.own() || !e.counted || e.saved() || !e.signer.live })
+	for batch := range slices.Chunk(ids(unsure), protocol.MaxIDs) {
+		r := &datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock()}
+		if !slices.ContainsFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }) {
+			ev.keep(r)
+		}
+	}
 }
 
 // afterCut follows the cutting of some signers.

@@ -41,7 +41,7 @@ type entry struct {
 	copies    copies
 	direct    bool // one device gave it to another, so no host may have it
 	returned  bool // this device wrote it, and another peer has sent it back
-	counted   bool // its signer was live when it came
+	counted   bool // its signer was live when it came, or this node wrote it with a peer in reach
 	early     bool // the observer is to hear of it again when its blobs come
 	holding   holding
 	archived  bool // see past.go
