@@ -56,7 +56,7 @@ The cost is in the first table: two to three times the conflicts. **Compare word
 
 What failed on the way:
 
-- Refusing any merge that had a word which one side had dropped from the whole text. An ordinary word in a colleague's new paragraph would have clashed. It takes a pair of words from the old text now, so a name that someone types afresh in another sentence stays.
+- Refusing any merge that had a word which one side had dropped from the whole text. An ordinary word in a colleague's new paragraph would have clashed. It takes a pair of words from the old text now, so a name that someone types afresh in another sentence stays, unless something else clashes.
 - Blanking every word of a cut paragraph in the one that had taken its place, which left "[...] was councillor [...] the". A paragraph is blanked only if it has some word more often than the cutter's text does.
 - Blanking a Word file that was called `story.md`.
 

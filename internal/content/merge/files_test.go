@@ -312,6 +312,7 @@ func TestWithoutBlanksWhatWasCut(t *testing.T) {
 		{"a.md", "Robin told us today.\n\nRobin is mayor.\n", "She told us today.\n\nRobin is mayor.\n", "Robin told us later.\n\nRobin is the mayor.\n", "[...] told us later.\n\nRobin is the mayor.\n"},
 		{"a.md", "We heard it today from Robin.\n\nRobin is mayor.\n", "We heard it today.\n\nRobin is mayor.\n", "We heard it later. It was Robin.\n\nRobin is mayor.\n", "We heard it later. It was [...].\n\nRobin is mayor.\n"},
 		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nSo Robin told them.\n", "He told us.\n\nOne.\n\nTwo.\n\nSo [...] told them.\n"},
+		{"a.md", "Robin told us.\n\nOne.\n\nTwo.\n", "She told us.\n\nOne.\n\nTwo.\n", "He told us.\n\nOne.\n\nTwo.\n\nThank Robin.\n", "He told us.\n\nOne.\n\nTwo.\n\nThank [...].\n"},
 		{"a.md", "It was sold.\n", "It was sold to Robin.\n", "It was sold today.\n", "It was sold today.\n"},
 		{"a.md", "One.\n\nFrom Robin.\n\nTwo.\n\nFrom Robin.\n", "One.\n\nTwo.\n\nFrom Robin.\nNew.\n", "", "One.\n\n[...].\n\nTwo.\n\nFrom Robin.\n"},
 		{"a.md", "Robin told us.\n", "She told us.\n", "", "[...] told us.\n"},

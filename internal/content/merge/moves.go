@@ -63,39 +63,23 @@ func repeatsCut(base, cutter, added []string) bool {
 }
 
 // phrases are pairs of words in a row, in lower case. A sentence that is copied into another paragraph is no token, so only they show it.
-// Each says which of its two words have gone.
-type phrases map[[2]string][2]bool
+type phrases map[[2]string]bool
 
 // cutPhrases returns the pairs of base with a word that cutter no longer has anywhere.
 func cutPhrases(base, cutter string) phrases {
 	left, cut := countWords(cutter), phrases{}
 	for _, paragraph := range paragraphs(base) {
 		for _, pair := range wordPairs(paragraph) {
-			if gone := [2]bool{left[pair[0]] == 0, left[pair[1]] == 0}; gone[0] || gone[1] {
-				cut[pair] = gone
+			if pair[1] != "" && (left[pair[0]] == 0 || left[pair[1]] == 0) {
+				cut[pair] = true
 			}
 		}
 	}
 	return cut
 }
 
-// find reports for each token whether it is a word that has gone, in one of the phrases.
-func (p phrases) find(tokens []string) []bool {
-	found, last := make([]bool, len(tokens)), -1
-	for i, token := range tokens {
-		if !isWord(token) {
-			continue
-		} else if last >= 0 {
-			gone := p[[2]string{strings.ToLower(tokens[last]), strings.ToLower(token)}]
-			found[last], found[i] = found[last] || gone[0], gone[1]
-		}
-		last = i
-	}
-	return found
-}
-
 func (p phrases) anyIn(paragraph string) bool {
-	return len(p) > 0 && slices.Contains(p.find(words(paragraph)), true)
+	return len(p) > 0 && slices.ContainsFunc(wordPairs(paragraph), func(pair [2]string) bool { return p[pair] })
 }
 
 // echoes reports whether one of the added tokens may be a rewording of some that were cut:

@@ -15,7 +15,7 @@ func Without(name string, base, cutter, text []byte) []byte {
 	old, cut, kept := proseOf(string(base)), proseOf(string(cutter)), proseOf(string(text))
 	cut.trace(old, len(old.list))
 	kept.trace(old, len(old.list)+len(cut.list))
-	phrases, written, times := cutPhrases(string(base), string(cutter)), count(cut.texts()), count(kept.texts())
+	written, times := count(cut.texts()), count(kept.texts())
 	inBase, inCutter, inText := countWords(string(base)), countWords(string(cutter)), countWords(string(text))
 	isBack := func(token string) bool {
 		word := strings.ToLower(token)
@@ -24,7 +24,7 @@ func Without(name string, base, cutter, text []byte) []byte {
 	var rest strings.Builder
 	for _, p := range kept.list {
 		tokens := words(p.text)
-		goes := phrases.find(tokens)
+		goes := make([]bool, len(tokens))
 		if source := old.find(p.id); source != nil && written[p.text] < times[p.text] {
 			left := ""
 			if now := cut.find(p.id); now != nil {
@@ -34,6 +34,8 @@ func Without(name string, base, cutter, text []byte) []byte {
 		}
 		back := false
 		for i, token := range tokens {
+			word := strings.ToLower(token)
+			goes[i] = goes[i] || inBase[word] > 0 && inCutter[word] == 0
 			back = back || goes[i] && isBack(token)
 		}
 		if rest.WriteString(p.gap); back {
