@@ -10,6 +10,7 @@ import (
 
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
+	"866 with previews":                    "lacks the blobs",
 	"1355 with a host that is rolled back": "and is set aside",
 	"1517 with hosts that retire":          "and is set aside",
 }
