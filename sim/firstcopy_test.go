@@ -72,12 +72,16 @@ func TestANewcomerDoubtsAHostThatItsLinkDidNotName(t *testing.T) {
 
 			w.net.link(newcomer, honest, true)
 			w.within(2*time.Minute, "it has a first copy", func() bool { return newcomer.graphs[n.id] != nil })
-			if newcomer.graphs[n.id].Membership(thiefs.id) != authority.Member {
-				t.Fatal("its first copy lacks the thief's host")
+			forged := r.graph.RostersSince(nil)
+			if g := newcomer.graphs[n.id]; g.Membership(thiefs.id) != authority.Member || !r.graph.IsHost(thiefs.id) || !g.Has(forged[len(forged)-1].ID()) {
+				t.Fatal("its first copy lacks the roster that seats the thief's host")
 			}
 			if restarts {
 				newcomer.node.Commit()
 				newcomer.restart()
+			}
+			if newcomer.graphs[n.id].IsHost(thiefs.id) {
+				t.Fatal("it goes by the thief's roster")
 			}
 			w.net.link(newcomer, thiefs, true)
 			if w.until(2*time.Minute, func() bool { return newcomer.node.RecordFreshness(n.id).State.UpToDate() }) {

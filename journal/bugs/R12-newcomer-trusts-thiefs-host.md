@@ -17,3 +17,5 @@ Its own grant would not do as the starting point: a new device of an old member 
 
 **What that missed.** An honest colleague who was cut off with the thief made links that named her host too. The simulation had hidden that, by keeping newcomers away from the thief's peers. Without that excuse, seed 130 of the first 1,500 showed it.
 While a peer doubts a change of hosts, its links now name those from before it (`TestAColleagueWhoIsCutOffWithAThiefLeadsNoNewcomerToTheThiefsHost`).
+
+**Since [rosters](../rosters.md),** an appointment seats nobody, so the doubt and its mark are gone. The thief has to forge a first roster. The test checks that the first copy has it, and that the newcomer does not go by it.
