@@ -50,7 +50,6 @@ func (f *folder) holdBack(batch []*upload) {
 	}
 	f.traceHolds(batch)
 	f.traceFolders(batch)
-	batch = slices.DeleteFunc(batch, f.awaitsOriginal)
 	wider := map[vault.Scope]bool{}
 	isNarrower := func(from vault.Scope) bool {
 		if _, known := wider[from]; !known {

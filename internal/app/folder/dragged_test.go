@@ -2,9 +2,11 @@ package folder_test
 
 import (
 	"os"
+	"sync"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/folder"
 	"harborline/tools/testnet"
 )
 
@@ -22,7 +24,25 @@ func TestAFileDraggedWhileThePeerWasStoppedUndoesNoRemoval(t *testing.T) {
 	must(bob.Remove(t.Context(), testnet.Doc("news:deleted.md"), client.WriteOptions{}))
 	bob.Write("news:cut.md", withoutName, client.Saved)
 	bob.erase("erased.md", "")
+
+	// The second folder reads its files only once the first has dealt with the erasure.
+	second.rename("erased.md", "ledger.md")
+	dealtWith := make(chan struct{})
+	goOn := sync.OnceFunc(func() { close(dealtWith) })
+	defer goOn()
+	ann.onIO(func(op folder.Op, name string) error {
+		if op == folder.OpRead && name == "ledger.md" {
+			<-dealtWith
+		}
+		return nil
+	})
 	ann.Start()
-	second.awaitHolds(holds{"cut.md": client.HoldUndoing, "deleted.md": client.HoldUndoing, "erased.md": client.HoldUndoing})
+	ann.awaitFile("cut.md", withoutName)
+	for _, later := range []string{"one", "two"} {
+		bob.Write("news:"+later, later, client.Saved)
+		ann.awaitFile(later, later)
+	}
+	goOn()
+	second.awaitHolds(holds{"cut.md": client.HoldUndoing, "deleted.md": client.HoldUndoing, "ledger.md": client.HoldUndoing})
 	ann.AwaitText("news/second:kept.md", start["kept.md"])
 }

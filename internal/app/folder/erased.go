@@ -114,10 +114,6 @@ func (f *folder) scrub() error {
 			of = r.Hold.Back.Resource
 		}
 		if (r.Kind == departed || r.Hold.Gone != 0) && of != (item.ResourceID{}) && (erased[of] || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, of)) {
-			if f.mayBeSought(r) {
-				f.wakeAt(time.Now().Add(minRetry))
-				return nil
-			}
 			f.index.forget(r)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"path"
-	"slices"
 	"time"
 
 	"harborline/internal/app/moves"
@@ -65,36 +64,6 @@ func (u *upload) noteOriginal(other original) {
 		u.original = other
 	}
 }
-
-// awaitsOriginal puts off an upload from another folder while news of its document is on its way, and reports whether it has.
-func (f *folder) awaitsOriginal(u *upload) bool {
-	if other := f.folderOf(u.original); other == nil || !other.node().Freshness(other.scope.Space, other.scope.ID).State.InProgress() {
-		return false
-	}
-	u.change.due, u.err = time.Now().Add(minRetry), errLater
-	return true
-}
-
-// folderOf returns the folder that an original is in, or nil.
-func (f *folder) folderOf(o original) *folder {
-	for _, other := range f.siblings() {
-		if o.record != nil && other.scope == o.scope {
-			return other
-		}
-	}
-	return nil
-}
-
-// mayBeSought reports whether another folder may yet need the record of an erased file, to know it by. That is for a short time only.
-func (f *folder) mayBeSought(r *record) bool {
-	return time.Since(f.opened) < soughtFor && slices.ContainsFunc(f.neighbours(), func(other *folder) bool {
-		in := other.incoming.Load()
-		return in == nil || in.mayHave(r.Stamp)
-	})
-}
-
-// soughtFor is long enough for the folders to catch up after a start.
-const soughtFor = 2 * time.Minute
 
 // arrival is the document that another folder's file has gone into.
 type arrival struct {
