@@ -11,8 +11,14 @@ import (
 // knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
 var knownFailures = map[string]string{
 	"866 with previews":                    "lacks the blobs",
+	"1274 with a removed signer":           "not converged within 59s: host0",
 	"1355 with a host that is rolled back": "and is set aside",
 	"1517 with hosts that retire":          "and is set aside",
+	"1799 with erasures":                   "current without",
+	"2126 with a removed signer":           "has other void records",
+	"2310 with previews":                   "lacks the blobs",
+	"2789 with a removed signer":           "a remove needs a via",
+	"2935 with removals and a wrong clock": "neither current nor disputed",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

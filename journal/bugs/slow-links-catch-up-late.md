@@ -1,6 +1,6 @@
 # Devices on slow links catch up late
 
-**Partly fixed.** Schedule 866 with previews is a known failure. Nothing is lost in any of these: the device only finishes late.
+**Partly fixed.** Schedules 866 and 2310 with previews are known failures. Nothing is lost in any of these: the device only finishes late.
 
 **Found by** the simulation, once its fault schedules had been drawn anew.
 
@@ -11,7 +11,7 @@
 | `TestANewDocumentWithPartsGoesAheadOfAHeal` | The readers had the document but no key. Its envelopes were behind the backlog between the hosts, and a reader asks again only after a second | A host passes the first request on to the host that is catching it up: 0.63 s, from 1.33 s |
 | `TestWritersAreHeldBackAndToldWhileMostReadersCannotKeepUp` | A swamped reader got only blobs for a while, took its round for dead, and went back to live writes whose parents it lacked | Blobs count as progress |
 
-**The two schedules pass narrowly.** These are the seconds to converge with the packet losses after the heal drawn six other ways. The limit is 59.
+**The margin is thin.** 2310 passed with its fix, and failed again, on its last part, once other changes had shifted the traffic. These are the seconds to converge with the packet losses after the heal drawn six other ways. The limit is 59.
 
 | Code | 2310 | 866 from slow hosts | 866 |
 |---|---|---|---|
