@@ -29,6 +29,7 @@ func TestASpaceThatHasLostARecordIsReportedUntilItsUserGivesThatUp(t *testing.T)
 	must(ana.Grant(ctx, client.GrantRequest{Scope: "paper", Who: ben.Self.Card, Level: client.Read}))(t)
 	lost := must(base64.StdEncoding.DecodeString(records()[before]))(t)
 	must(ana.Grant(ctx, client.GrantRequest{Scope: "paper", Who: testnet.Device(t, "Cam").Self.Card, Level: client.Read}))(t)
+	space := must(ana.Resolve(ctx, "paper"))(t).Space
 	ana.Stop()
 	for name, data := range disk.Files() {
 		disk.Rot(name, bytes.Index(data, lost))
@@ -40,6 +41,10 @@ func TestASpaceThatHasLostARecordIsReportedUntilItsUserGivesThatUp(t *testing.T)
 	}
 	_, err := ana.Offboard(ctx, client.OffboardRequest{Who: ben.Self.Card})
 	wantCode(t, err, client.CodeDamaged)
+	if _, err := ana.Resolve(ctx, space); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("the refusal does not tell of the damage: %v", err)
+	}
+	wantCode(t, ana.CancelJoin(ctx, space), client.CodeNotFound)
 
 	if err := ana.GiveUpLostRecords(ctx); err != nil {
 		t.Fatal(err)

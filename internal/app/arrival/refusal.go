@@ -2,6 +2,7 @@ package arrival
 
 import (
 	"fmt"
+	"slices"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
@@ -54,6 +55,9 @@ func (a *Waiter) DoubtUnmet(refusal error, space authority.SpaceID, least lack) 
 		}
 		switch lacks {
 		case lacksSpace:
+			if slices.Contains(a.Node.AwaitingLostRecords(), e.space) {
+				return doubt(refusal, "its copy of the space %.12s is damaged, and stays closed until another peer supplies what is lost", e.space)
+			}
 			return doubt(refusal, "the space %.12s has not arrived: no peer in its link has been reached and admitted this device", e.space).
 				WithHint("this peer keeps trying until `harborline join --cancel %.12s`, and `harborline status` shows how far it is", e.space)
 		case LacksGrant:

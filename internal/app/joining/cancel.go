@@ -23,7 +23,7 @@ func (s *Service) Cancel(_ context.Context, req schema.CancelJoinRequest) error 
 		prefix = link.Space.String()
 	}
 	var awaited []authority.SpaceID
-	held := s.Node.Spaces()
+	held := slices.Concat(s.Node.Spaces(), s.Node.AwaitingLostRecords())
 	for _, status := range s.Node.Status() {
 		if !slices.Contains(held, status.Space) && !s.Arrival.IsCancelled(status.Space) {
 			awaited = append(awaited, status.Space)
