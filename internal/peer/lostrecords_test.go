@@ -41,8 +41,10 @@ func TestASpaceThatHasLostARecordIsReportedUntilItsUserGivesThatUp(t *testing.T)
 	}
 	_, err := ana.Offboard(ctx, client.OffboardRequest{Who: ben.Self.Card})
 	wantCode(t, err, client.CodeDamaged)
-	if _, err := ana.Resolve(ctx, space); err == nil || !strings.Contains(err.Error(), "damaged") {
-		t.Errorf("the refusal does not tell of the damage: %v", err)
+	if !testing.Short() { // A refusal first waits 10 s for the space.
+		if _, err := ana.Resolve(ctx, space); err == nil || !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("the refusal does not tell of the damage: %v", err)
+		}
 	}
 	wantCode(t, ana.CancelJoin(ctx, space), client.CodeNotFound)
 
