@@ -8,12 +8,14 @@ import (
 	"testing"
 )
 
-// knownFailures are the fault schedules that show one of the README's known issues, each with words of its failure.
+// knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
 var knownFailures = map[string]string{
+	"563 with previews":                    "neither current nor disputed",
 	"866 with previews":                    "lacks the blobs",
 	"1274 with a removed signer":           "not converged within 59s: host0",
 	"1355 with a host that is rolled back": "and is set aside",
 	"1517 with hosts that retire":          "and is set aside",
+	"1535 with a host that is rolled back": "current without the cut",
 	"1799 with erasures":                   "current without",
 	"2126 with a removed signer":           "has other void records",
 	"2310 with previews":                   "lacks the blobs",
@@ -37,7 +39,7 @@ func runSchedule(t *testing.T, seed uint64, kind string, play func(*testing.T)) 
 		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$", fmt.Sprint("-first=", seed), "-seeds=1")
 		again.Env = append(os.Environ(), showsFailure+"=1")
 		if said, err := again.CombinedOutput(); err == nil || !strings.Contains(string(said), words) {
-			t.Errorf("it no longer fails with %q, so take it out of knownFailures and the README:\n%s", words, said)
+			t.Errorf("it no longer fails with %q, so take it out of knownFailures and docs/known-issues.md:\n%s", words, said)
 		}
 	})
 }
