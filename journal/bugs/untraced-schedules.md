@@ -1,6 +1,6 @@
-# Seven fault schedules fail, and have not been traced
+# Seven fault schedules fail
 
-**Open.** They are in `knownFailures`, so CI expects each to fail. This is what their frames show. No cause is known.
+**Open.** They are in `knownFailures`, so CI expects each to fail. This is what their frames show. Two have been traced, below.
 
 **Found by** the simulation, after hosts became a line of rosters.
 
@@ -13,5 +13,18 @@
 | 1535 with a host that is rolled back | A host calls its records current without a cut that was confirmed 74 s before. It may then serve the removed person, so treat this as a leak |
 | 1799 with erasures | A second after a heal, a device calls a scope current without a version that most hosts have. The owner had erased that document just before the partition, but the device does not count it as erased |
 | 2935 with removals and a wrong clock | A host that is cut off saves a write 132 ms before its author's removal. It ends up set aside as late, where it should at least be disputed |
+
+## Schedule 2789
+
+The new host took its first copy from a thief's host, with a forged roster. It holds the owner's change of owners void and the thief's in force, so to it she is no owner. `lateRecords.excuses` wants two charters, and it has one.
+It does not recover: 80 s after the heal it still calls its records current without three confirmed cuts. It was not seen to send the thief anything.
+
+Excusing the refusal whenever a succession is void failed, since the host then refuses an item. The real hosts need a way to overturn a first copy.
+
+## Schedule 563
+
+The only host that had saved the write was leaving. The author lost her disk and her receipt, and was removed. The other hosts got the write after that, with no receipt, and the saver erased the scope 4 ms after its hand-over. The text is kept, set aside.
+
+`nameWhatIsHandedOver` never looked at the write, probably because leaving by a roster does not call it. Not yet tried: show the receipts whenever a hand-over starts, and erase only afterwards.
 
 Replay one with `go test ./sim -run TestFaultSchedules -first SEED -seeds 1 -frames -v`, with `HARBORLINE_SHOW_KNOWN_FAILURE=1` set.
