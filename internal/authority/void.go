@@ -170,6 +170,9 @@ func (g *Graph) LateSince(from int) (late []RecordID) {
 	unseen := position(from)
 	for i := len(g.cuts) - 1; i >= 0 && g.cuts[i].at >= position(from); i-- {
 		unseen = min(unseen, g.pastOf(g.cuts[i].at).prefix())
+		if g.cuts[i].term != nil { // By settling between rivals, a succession can make a cut late that it has seen.
+			unseen = 0
+		}
 	}
 	for i := len(g.policies) - 1; i >= 0 && g.policies[i].at >= position(from); i-- {
 		unseen = min(unseen, g.pastOf(g.policies[i].at).prefix())
