@@ -148,8 +148,13 @@ func TestWorkOnADraftFromBeforeTheShareIsNotPassedOn(t *testing.T) {
 		shares, err := c.ana.Shares(t.Context(), client.Doc{Scope: "news"})
 		return err == nil && len(shares) == 1 && len(shares[0].Held) > 0
 	})
-	c.ana.Write("news:story.md", bothEdit, client.Saved)
-	s.gus.Start().AwaitText(s.copy, bothEdit)
+	c.ben.Stop() // A join of his that crossed her next version would be held too.
+	until(t, "the two to be joined", func() bool {
+		now := c.stat(c.ana, "news:story.md")
+		return len(now.Concurrent) == 0 && string(must(c.ana.ReadAll(t.Context(), testnet.Doc("news:story.md"), now.Version))(t)) == bothEdit
+	})
+	c.ana.Write("news:story.md", bothEdit+"Checked.\n", client.Saved)
+	s.gus.Start().AwaitText(s.copy, bothEdit+"Checked.\n")
 	s.wantNeverSent(t, "sold")
 }
 

@@ -71,7 +71,7 @@ func (s *Service) announceWithdrawals(ctx context.Context) error {
 		return err
 	}
 	s.Mesh.SaveProfile()
-	s.Life.Poll(ctx, listWait, func() bool { return s.Mesh.Published() || !s.Mesh.Status().Attached })
+	s.Life.Poll(ctx, listWait, s.Mesh.Published)
 	if !s.Mesh.Published() {
 		return schema.Errorf(schema.CodeTimeout, "withdrawn on this device, but no other peer has heard of that yet").
 			WithHint("go online before you put this device back from a snapshot, or the invitation could work again")

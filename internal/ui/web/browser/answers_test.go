@@ -106,7 +106,7 @@ func TestALeavingOwnerSeesHerHandOverConfirmed(t *testing.T) {
 	resume := sync.OnceFunc(disks.Unlock)
 	defer resume()
 	b.submit("Go ahead")
-	b.seeIn("dialog", "on 1 of 3 hosts")
+	b.seeIn("dialog", "of 3 hosts") // The one whose disk works may not have answered yet.
 	resume()
 	b.seeIn("dialog", "The hosts have confirmed it")
 }
