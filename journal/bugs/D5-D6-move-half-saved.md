@@ -12,4 +12,4 @@
 
 **Cost.** A move takes one more round trip. Offline, the document is listed in both places until the copy is saved. A move to or from a source's space keeps no record, so if its wait runs out the original stays, and the user is told.
 
-**After the upgrade.** A home that 0.4.0 left so does not mend by itself, as a run with both programs showed. To any one device, a copy that was lost looks like one in a group that it cannot read, and bringing that back would show it to people who came since. The text is whole, and `get --version` gives it. The refusal of `restore` and the changelog say so.
+**After the upgrade.** A home that 0.4.0 left so does not mend by itself, as a run with both programs showed. To any one device, a copy that was lost looks like one in a group that it cannot read, and bringing that back would show it to people who came since. So a person decides: `restore` names everyone who would read it, and once that is confirmed begins a new document with the text. The old history stays closed (`TestATextThatMovedOutOfSightIsRestoredAsANewDocumentOnceThatIsConfirmed`).

@@ -7,3 +7,15 @@
 - **Tests.** `TestTheNextStartFinishesAMoveWhoseCopyWasRenamed` and `TestTheNextStartFinishesAMoveWhoseCopyIsPublicOrCleaned`.
 - **Cost.** A folder's move writes to the disk once more for each such file.
 - **Left.** A move to or from a source's space has no plan, since that would tie the reporter's two identities on her disk. The original's identity stores only that a move began, and `status` names the original until it is deleted or saved again (`TestAMoveFromASourcesSpaceThatWasBrokenOffIsNamedUntilItsOriginalGoes`).
+
+## Why a move between identities cannot finish itself
+
+The copy and the end are writes to two stores, so a kill can fall between them. The next start then sees a document under each identity. A reporter who sent a copy on purpose, and kept her own, leaves the same two documents.
+Only a record of both ends tells those cases apart, and that record is what must not exist: each identity's files can be backed up or deleted by themselves, and neither may name the other's space.
+
+| Option | Why not |
+|---|---|
+| Store both ends until the move is over | A laptop that is seized in mid-move has the record, and a deleted file can be recovered |
+| End the original first | A kill then loses the document |
+| At the start, end an original whose bytes are found under another identity | It destroys on a guess. The same bytes may have been there before, and the copy that the user meant may not exist |
+| **Store only that a move began, and ask** | Chosen. Nobody reads either document who was not meant to, and the move never reported success |

@@ -9,4 +9,6 @@
 - **Tried first.** Following the origin that a copy names. That says where a copy came from, and not where the original went. A model tester showed that erasing a stray copy then took a live story's drafts. Looking for other copies of the same origin missed those that the admin could not read. It also reached only one move back.
 - **Tests.** `TestErasingOneOfTwoMovesThatWereMadeApartNamesTheOther`, `TestAnAdminWhoCameAfterTwoMovesErasesTheHistoryAtBothOldPlaces` and `TestALaterAdminWhoErasesAStrayCopyLeavesTheHistoryOfTheStory`.
 - **Cost.** 64 bytes in an inventory for each document that has moved away.
-- **Left.** An admin whom 0.4.0 let in has an inventory without those links. She is told what stays, and the [admins who can read it are asked](erasure-stops-at-a-move.md). A file that was dragged between synced folders leaves no link for anyone.
+- **An admin whom 0.4.0 let in** has an inventory without those links. Her device asks about each version that is withheld for no stated reason, and any earlier reader's answer has the link.
+  We had listed this as open without trying it. In a run with 0.4.0's program, three hosts and two admins, her `erase` left the old history. After the upgrade it erased it.
+- **Left.** A file that was dragged between synced folders leaves no link for anyone.

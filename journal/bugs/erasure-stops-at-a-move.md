@@ -11,3 +11,17 @@
 - **Tests.** `TestTheCopiesOfMovesThatCrossedAnErasureAreDeletedAndNamed`, `TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach` and `TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater`.
 - **Cost.** The text stays in a deleted document until an admin acts. A device that knows of an erased document goes through its deleted ones at each start and each such erasure. The old place's readers can learn that the document was erased where it went.
 - **Left.** Nobody is asked if nobody reads both places any more, or if a whole group or space was deleted. An admin who wants to keep such a history cannot dismiss the request.
+
+## Why nobody can be asked once nobody reads both places
+
+Only the readers and hosts of the place where a text is erased learn of that. To ask the other place's admins, one of them must know which place that is, and be heard there.
+A move names no scope at either end, because the existence of a source's space is itself a secret. And a stranger who asks about a space gets the same reply as for one that does not exist.
+
+| Option | Why not |
+|---|---|
+| Each end names the other's space | Every reader of a story would learn of the source's space that it came from |
+| The old place asks now and then whether the copy still exists | That is a reply which tells forbidden from absent, to people with no right there |
+| A token for each move, which the eraser posts to the whole network | The old place's readers, a source among them, would learn when a space that they may not see erases a story. The peers that carry the token would see who posts it and who looks for it, which ties the two spaces together |
+| The last person who reads both places erases the history as she leaves one | She may have no right to, and nobody has asked for an erasure |
+
+So the promise that an erasure reaches every copy conflicts here with the promise that a space shows nothing to outsiders, and the second wins. `erase` tells its user that the other end stays.

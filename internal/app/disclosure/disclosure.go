@@ -195,6 +195,15 @@ func (c *Checker) PassAgain(ctx context.Context, old vault.Entry, consent schema
 	return c.Guard().Check(ctx, audience.Passage{To: old.Scope, Name: old.Path, Consent: consent}, content)
 }
 
+// PassBack asks before a text returns to a scope that it was moved out of.
+func (c *Checker) PassBack(ctx context.Context, old vault.Entry, consent schema.Consent) error {
+	readers := c.OtherReaders(old.Scope)
+	if consent.Confirmed || len(readers) == 0 {
+		return nil
+	}
+	return audience.Held(old.Path, schema.Disclosure{Readers: c.describeReaders(ctx, old.Scope, audience.Target{}, readers)})
+}
+
 // PassDocument takes the current version of a document through the guard, on its way to another scope.
 func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
 	if err := c.Catalog.CheckNotGuestCopy(at.Scope, "moved"); err != nil && to != at.Scope {

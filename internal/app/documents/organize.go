@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/moves"
 	"harborline/internal/app/progress"
@@ -115,8 +117,27 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		return s.Vault.Restore(ctx, at.Scope, old.Resource, old.Version)
+		restored, err := s.Vault.Restore(ctx, at.Scope, old.Resource, old.Version)
+		if doc := (vault.Doc{Scope: at.Scope, Resource: old.Resource}); errors.Is(err, vault.ErrMoved) && s.Vault.Trail(doc).Fate == vault.FateUnseen && !leftovers.MayBe(s.Vault, doc, leftovers.History) {
+			return s.restoreAnew(ctx, old, opts.Consent)
+		}
+		return restored, err
 	})
+}
+
+// restoreAnew begins a document with the text of one that has moved out of sight. Its copy may have been lost, or
+// hidden on purpose, and no device can tell which. So every reader counts as new, and the history stays closed.
+func (s *Service) restoreAnew(ctx context.Context, old vault.Entry, consent schema.Consent) (vault.Entry, error) {
+	if _, err := s.Vault.Lookup(old.Scope, old.Path); !errors.Is(err, vault.ErrNotFound) {
+		return vault.Entry{}, cmp.Or(err, vault.ErrExists)
+	} else if err := s.Disclosure.PassBack(ctx, old, consent); err != nil {
+		return vault.Entry{}, err
+	}
+	content, err := s.Vault.Open(old.Scope, old.Resource, old.Version)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	return s.Vault.Put(ctx, old.Scope, vault.Write{Path: old.Path, New: true, Mode: old.Mode}, content)
 }
 
 // copyCleaned begins a move with the cleaned copy that the guard made.

@@ -40,10 +40,10 @@ func Note(v *vault.Vault, doc vault.Doc, kind Kind) error {
 	return err
 }
 
-// MayBeCopy reports whether a document is noted as a [Copy], or its notes cannot be read.
-func MayBeCopy(v *vault.Vault, doc vault.Doc) bool {
+// MayBe reports whether a document is noted as a kind of leftover, or its notes cannot be read.
+func MayBe(v *vault.Vault, doc vault.Doc, kind Kind) bool {
 	notes, err := v.Notes(doc.Scope, topic+doc.Resource.String())
-	return err != nil || slices.ContainsFunc(notes, func(n vault.Note) bool { return len(n.Value) == 1 && Kind(n.Value[0]) == Copy })
+	return err != nil || slices.ContainsFunc(notes, func(n vault.Note) bool { return len(n.Value) == 1 && Kind(n.Value[0]) == kind })
 }
 
 // Finder finds leftovers in the scopes that this device reads.

@@ -42,7 +42,7 @@ func (s Service) dropCopiesOf(ctx context.Context, originals map[item.ResourceID
 	for _, doc := range s.Settler.Node.Reader.Documents(in.Space, in.ID) {
 		first, own := s.begunHere(vault.Entry{Scope: in, Resource: doc.Resource})
 		to := vault.Doc{Scope: in, Resource: doc.Resource}
-		if origin, err := v.Origin(first); own && err == nil && originals[origin] && !leftovers.MayBeCopy(v, to) {
+		if origin, err := v.Origin(first); own && err == nil && originals[origin] && !leftovers.MayBe(v, to, leftovers.Copy) {
 			failed = errors.Join(failed, s.dropCopies(ctx, Move{To: to, Copy: first.Version}))
 		}
 	}

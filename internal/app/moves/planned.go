@@ -116,7 +116,7 @@ func (s Service) carriedOut(ctx context.Context, p Plan, candidates []begunDocum
 	for _, doc := range candidates {
 		to := vault.Doc{Scope: p.To, Resource: doc.first.Resource}
 		switch {
-		case p.To.ID != p.To.Space.Public() && leftovers.MayBeCopy(v, to): // An earlier move made it, and was called off.
+		case p.To.ID != p.To.Space.Public() && leftovers.MayBe(v, to, leftovers.Copy): // An earlier move made it, and was called off.
 		case p.Seen == item.ID{}:
 			if m, found := s.moveThatMade(ctx, p.From, doc.first, doc.current); found {
 				return m, true

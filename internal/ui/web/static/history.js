@@ -1,5 +1,6 @@
 // A document's versions, what each changed, and the ways to bring one back.
 import { call, ref } from './api.js';
+import { withConsent } from './consent.js';
 import { avatar, banner, fill, h, named, spans } from './dom.js';
 import { erase } from './erase.js';
 import { download } from './files.js';
@@ -109,10 +110,11 @@ function showChange(el, v, current, rivals, entries) {
   const body = h('.prose.plain-text', { dir: 'auto' });
   const act = (label, operation, done, make = primary) => make(label, async () => {
     const here = location.hash;
-    const written = await call(operation, { ...ref(v), version: v.version });
+    const written = await withConsent((consent) => call(operation, { ...ref(v), version: v.version, ...consent }));
+    if (!written) return;
     await changed();
     toast(written.conflict_copy ? `Part of it conflicts with later edits, which stay. All of it is kept as ${written.conflict_copy}.` : done);
-    if (location.hash === here && (operation !== 'decline' || (current && !current.deleted))) location.hash = docHref(v);
+    if (location.hash === here && (operation !== 'decline' || (current && !current.deleted))) location.hash = docHref(operation === 'restore' ? { ...v, resource: written.resource } : v);
   });
   const action = () => {
     if (toReview(v)) {
@@ -121,7 +123,8 @@ function showChange(el, v, current, rivals, entries) {
         act('Accept this version', 'accept', 'Accepted. Its changes are now in the document.'),
       ];
     }
-    if (v.deleted || current?.action === 'moved_away') return null;
+    if (v.deleted) return null;
+    if (current?.action === 'moved_away') return act('Restore as a new document', 'restore', 'Restored as a new document.', button);
     if (v.head && rivals) return act('Keep this one', 'restore', 'Kept. The other version is in the history.');
     return !v.current && act('Restore this version', 'restore', 'Restored. The text that it replaced is in the history.');
   };
