@@ -121,6 +121,39 @@ func TestARolledBackOnlyHostWaitsForEveryAdmin(t *testing.T) {
 	}
 }
 
+// The snapshot is from when it had fellows. They tell it that they have left, and know nothing of what it then confirmed alone.
+func TestFormerHostsDoNotProveARolledBackOnlyHost(t *testing.T) {
+	for _, hosts := range []int{2, 3} {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			w, n := newBureau(t, hosts)
+			rolled := n.hosts[0]
+			snapshot := rolled.disk.Snapshot()
+			for _, p := range n.hosts[1:] {
+				w.must(n.remove(n.owner, p, n.root))
+			}
+			n.awaitHosts(rolled)
+			w.run(10 * time.Second)
+			w.net.split(n.ada, n.ben, n.cam)
+			n.cut(n.ada)
+			n.owner.node.Commit()
+			n.owner.crash()
+			w.run(pastLease)
+
+			rolled.replaceDisk(snapshot)
+			if w.until(pastLease, n.counts(rolled)) {
+				t.Error("it counts on the word of former hosts")
+			}
+			w.net.heal()
+			w.run(pastLease)
+			n.withholds(n.ben, n.ada)
+
+			n.owner.start()
+			w.run(20 * time.Second)
+			n.delivers(n.ben, n.cam)
+		})
+	}
+}
+
 func TestARestartedHostTakesWritesAndNamesTheHostThatItWaitsFor(t *testing.T) {
 	for name, end := range map[string]func(bureau){
 		"that host returns":        func(n bureau) { n.hosts[2].start() },

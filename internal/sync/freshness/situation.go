@@ -112,9 +112,10 @@ func (s Situation) all(devices []identity.DeviceID, test func(Peer) bool) bool {
 	return len(without(devices, append(s.those(test), s.Self))) == 0
 }
 
-// alone reports whether this peer could confirm a cut with no other host.
+// alone reports whether this peer could confirm a cut with no other host, in any of the possible sets of hosts.
+// A change that is unconfirmed here may be one that it had seen confirmed before its disk was put back.
 func (s Situation) alone() bool {
-	return s.Voters.Has(s.Self) && s.Voters.Majority([]identity.DeviceID{s.Self})
+	return s.Voters.Has(s.Self) && len(without(s.Voters.Steady, []identity.DeviceID{s.Self})) == 0
 }
 
 // leased reports whether the space's peers need a lease to serve it.
