@@ -194,6 +194,34 @@ func TestAnElectionIsFinishedWhereverItsCallerDies(t *testing.T) {
 	}
 }
 
+// The caller hears of the retirement with its fellows' promises. They would never sign the list that it called for.
+func TestAnElectionThatAVoidRequestBeganIsFinished(t *testing.T) {
+	for _, callerAt := range []int{0, 1} {
+		t.Run(fmt.Sprint(callerAt), func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			n.linkLaptop()
+			r := n.turnRogue(n.laptop)
+			caller, victim := n.hosts[callerAt], n.hosts[2]
+			called := false
+			w.net.withhold = func(from *end, frame []byte) bool {
+				m, ok := decoded[*protocol.Election](frame)
+				called = called || ok && m.Step == election.Call && from.owner == caller
+				return false
+			}
+			w.net.split(n.laptop, caller)
+			n.retireLaptop()
+			r.remove(victim)
+			w.within(2*time.Second, "it calls an election", func() bool { return called })
+			victim.crash()
+			w.net.heal()
+			w.run(pastLease)
+			n.delivers(n.ada, n.ben)
+			n.cut(n.cam)
+			n.awaitHosts(n.hosts...)
+		})
+	}
+}
+
 func TestAFormerHostTakesNothingBackWithARivalRoster(t *testing.T) {
 	w, n := newBureau(t, 1)
 	w.must(n.grant(n.owner, n.spare[0], n.root, authority.Hold))

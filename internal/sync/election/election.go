@@ -5,7 +5,7 @@
 //
 //  1. A host calls a round. Each of the others promises to sign in no earlier one, and says what it last signed.
 //  2. With the promises of most, the caller asks them whether those still hold. One may have lost its disk before the others were bound.
-//  3. It proposes the latest list that any of them has signed, or else its own.
+//  3. It proposes the latest list that any of them has signed, or else the one that it wants now that it has their records.
 //  4. Once all of those have signed, their signatures are the roster.
 //
 // From its promise until it has the roster, a host is choosing. It then counts in no majority, and proves no fellow that has restarted.
@@ -23,7 +23,10 @@ import (
 type Host interface {
 	// Proven reports whether its fellows have shown, since it started, that it has forgotten nothing.
 	Proven() bool
-	// AskedFor reports whether its records ask for each change that a list makes. It must never go back on a yes.
+	// Wanted returns the list that its records ask for. It leaves out any request that they show may be void.
+	Wanted() []identity.DeviceID
+	// AskedFor reports whether its records ask for each change that a list makes. That must
+	// hold for good of a list that a fellow wanted when it had the records of most hosts.
 	AskedFor(hosts []identity.DeviceID) bool
 	// Keep stores a pledge, and reports whether it could.
 	Keep(Pledge) bool
@@ -73,11 +76,11 @@ func (e *Election) After() authority.RosterID { return e.pledge.After }
 // Choosing reports whether this host has given its word. The election must then be finished, even if it changes nothing.
 func (e *Election) Choosing() bool { return e.pledge.Promised != 0 }
 
-// Call starts a new round for a list, and gives up any earlier one.
-func (e *Election) Call(h Host, hosts []identity.DeviceID) {
+// Call starts a new round, and gives up any earlier one.
+func (e *Election) Call(h Host) {
 	n := uint64(len(e.voters))
 	e.highest = (e.highest/n+1)*n + uint64(slices.Index(e.voters, e.self))
-	e.own = round{number: e.highest, hosts: hosts}
+	e.own = round{number: e.highest}
 	for _, voter := range e.voters {
 		if voter != e.self {
 			e.send(h, voter, Message{Step: Call, Round: e.own.number})
@@ -168,7 +171,13 @@ func (e *Election) close(h Host) {
 
 func (e *Election) propose(h Host) {
 	r := &e.own
-	if len(r.unchecked) > 0 || r.number != e.pledge.Promised || !e.keep(h, Pledge{e.After(), r.number, r.number, r.hosts}) {
+	if len(r.unchecked) > 0 || r.number != e.pledge.Promised {
+		return
+	}
+	if r.signedIn == 0 {
+		r.hosts = h.Wanted()
+	}
+	if !e.keep(h, Pledge{e.After(), r.number, r.number, r.hosts}) {
 		return
 	}
 	r.approvals = []authority.HostApproval{{By: e.self, Signature: h.Sign(r.number, r.hosts)}}

@@ -33,6 +33,8 @@ const (
 type modelHost struct {
 	election Election
 	proven   bool
+	// wants is the list of its latest call.
+	wants int
 }
 
 type letter struct {
@@ -77,6 +79,7 @@ type seat struct {
 }
 
 func (s seat) Proven() bool                                  { return s.w.hosts[s.i].proven }
+func (s seat) Wanted() []identity.DeviceID                   { return []identity.DeviceID{key(s.w.hosts[s.i].wants)} }
 func (seat) AskedFor([]identity.DeviceID) bool               { return true }
 func (seat) Keep(Pledge) bool                                { return true }
 func (seat) Sign(uint64, []identity.DeviceID) (sig [64]byte) { return sig }
@@ -92,12 +95,13 @@ func (w *world) start(i int, kept Pledge) {
 	if w.flaw == pledgeNotKept {
 		kept = Pledge{}
 	}
-	w.hosts[i] = modelHost{New(key(i), authority.RosterID{1}, voters, kept), w.flaw == provenAtOnce}
+	w.hosts[i] = modelHost{election: New(key(i), authority.RosterID{1}, voters, kept), proven: w.flaw == provenAtOnce}
 	w.post = slices.DeleteFunc(w.post, func(l letter) bool { return l.to == i })
 }
 
 func (w *world) call(i, list int) {
-	w.hosts[i].election.Call(seat{w, i}, []identity.DeviceID{key(list)})
+	w.hosts[i].wants = list
+	w.hosts[i].election.Call(seat{w, i})
 	w.noteResult(i)
 }
 
@@ -164,7 +168,7 @@ func (w *world) fingerprint() [16]byte {
 		for _, a := range r.approvals {
 			signers |= 1 << a.By[0]
 		}
-		b = append(b, bit(h.proven), byte(e.highest), byte(p.Promised), byte(p.SignedIn), listName(p.Hosts),
+		b = append(b, bit(h.proven), byte(h.wants), byte(e.highest), byte(p.Promised), byte(p.SignedIn), listName(p.Hosts),
 			byte(r.number), byte(r.signedIn), listName(r.hosts), byte(r.proven), bit(r.closed), promisers, unchecked, signers)
 	}
 	var letters [][]byte

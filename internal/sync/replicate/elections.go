@@ -103,7 +103,7 @@ func (el *elections) awaitsSeat() bool {
 	return el.asked && s.n.cfg.Community && s.routes.primary == nil && slices.Contains(s.graph.Appointed(), s.n.self)
 }
 
-// wanted returns the list that this host would call for now.
+// wanted returns the list that this host would propose now.
 func (el *elections) wanted() []identity.DeviceID {
 	s := el.space
 	if s.graph.Roster().Number == 0 {
@@ -178,7 +178,7 @@ func (el *elections) callIfDue() {
 	}
 	if s.due(el.callAt) {
 		el.callAt, el.patience = s.wakeIn(el.patience+turn), min(2*el.patience, longestRound)
-		el.current.Call(elector{s}, wanted)
+		el.current.Call(elector{s})
 	}
 }
 
@@ -241,6 +241,8 @@ func (c *channel) sendElection() {
 type elector struct{ s *space }
 
 func (e elector) Proven() bool { return e.s.fresh.Witness() }
+
+func (e elector) Wanted() []identity.DeviceID { return e.s.elections.wanted() }
 
 func (e elector) AskedFor(hosts []identity.DeviceID) bool { return e.s.graph.AskedFor(hosts) }
 
