@@ -12,10 +12,8 @@ import (
 var knownFailures = map[string]string{
 	"563 with previews":                    "neither current nor disputed",
 	"866 with previews":                    "lacks the blobs",
-	"1274 with a removed signer":           "not converged within 59s: host0",
 	"1355 with a host that is rolled back": "and is set aside",
 	"1517 with hosts that retire":          "and is set aside",
-	"1535 with a host that is rolled back": "current without the cut",
 	"1799 with erasures":                   "current without",
 	"2126 with a removed signer":           "has other void records",
 	"2310 with previews":                   "lacks the blobs",

@@ -1,4 +1,4 @@
-# Seven fault schedules fail
+# Some fault schedules fail
 
 **Open.** They are in `knownFailures`, so CI expects each to fail. This is what their frames show. Two have been traced, below.
 
@@ -6,11 +6,9 @@
 
 | Schedule | What it shows |
 |---|---|
-| 1274 with a removed signer | The owner removes two of three hosts and adds one. A minute after the heal the three still exchange `Election` messages and are not ready. Two versions are disputed on a host and current on the owner's device. Only one host was seen to find the removed signer's records void |
 | 2126 with a removed signer | A host and the owner have the same records, and a minute after the heal still differ on which are void |
 | 2789 with a removed signer | A new host, which had been cut off with the removed signer, refuses the owner's removal of a writer as malformed, since it does not take her for an owner. The removed signer had signed a change of owners. The schedule stops there, so whether the host recovers is unknown |
 | 563 with previews | A write that a host saved a minute before its author's removal is set aside as late |
-| 1535 with a host that is rolled back | A host calls its records current without a cut that was confirmed 74 s before. It may then serve the removed person, so treat this as a leak |
 | 1799 with erasures | A second after a heal, a device calls a scope current without a version that most hosts have. The owner had erased that document just before the partition, but the device does not count it as erased |
 | 2935 with removals and a wrong clock | A host that is cut off saves a write 132 ms before its author's removal. It ends up set aside as late, where it should at least be disputed |
 
