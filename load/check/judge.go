@@ -41,6 +41,7 @@ func (m *machine) try(s *space, run *Run, found tally) *trial {
 	t := &trial{
 		space: s, machine: m, run: run, found: found, all: s.rules.NewView(),
 		holdings: map[*content][]holding{}, receipted: map[*content]int64{}, arrivals: map[*record][]arrival{}, passedOn: map[*content]int64{}, begun: map[*content]bool{}, destroyedAt: map[*content]int64{},
+		inherited:   map[*content]map[model.ID]*model.View{},
 		cutHoldings: map[*record][]holding{}, published: map[*record]int64{}, against: map[identity.DeviceID][]*model.Node{}, lastUnder: map[*model.Node]cutSend{},
 	}
 	for _, r := range s.records {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -30,6 +31,7 @@ type stage struct {
 
 type dummy struct {
 	*identity.Device
+	recovery *identity.Recovery
 	stage    *stage
 	life     Life
 	recorder *Recorder
@@ -53,7 +55,8 @@ func newStage(t testing.TB) *stage {
 }
 
 func (s *stage) newDummy(life Life) *dummy {
-	d := &dummy{Device: newDevice(), stage: s, life: life}
+	recovery := identity.NewRecovery()
+	d := &dummy{Device: identity.NewDevice(recovery), recovery: recovery, stage: s, life: life}
 	d.start()
 	s.Cleanup(func() { _ = d.store.Close() })
 	return d
@@ -84,6 +87,28 @@ func (s *stage) cutWriter() *authority.Record {
 	s.epoch = s.sign(s.owner, item.Body{Kind: item.Epoch})
 	s.owner.keep(s.epoch)
 	return cut
+}
+
+func (s *stage) forOwners(by *dummy) *item.Item {
+	return s.sign(by, item.Body{Kind: item.Envelope, Epoch: s.epoch.ID, To: item.Owners(s.graph.Space())})
+}
+
+// setOwners changes them, and tells the host.
+func (s *stage) setOwners(approvers []*dummy, owners ...*dummy) {
+	var people []identity.PersonID
+	var cards []identity.Card
+	for _, d := range owners {
+		people, cards = append(people, d.Person()), append(cards, d.Card())
+	}
+	proposal := must(s.graph.Propose(s.owner.Device, authority.Charter{Owners: codec.SortIDs(people)}))
+	var approvals []authority.Approval
+	for _, d := range approvers {
+		approvals = append(approvals, proposal.Approve(d.recovery))
+	}
+	for _, r := range must(s.graph.Enact(s.owner.Device, proposal, approvals, cards)) {
+		s.add(r)
+		s.host.apply(r)
+	}
 }
 
 func (s *stage) sign(by *dummy, body item.Body) *item.Item {
@@ -350,6 +375,20 @@ func TestEachBrokenHistoryFails(t *testing.T) {
 		{EntitledAuthors, "a version by a host", func(s *stage) { s.owner.keep(s.version(s.host)) }},
 		{KeysToReaders, "an envelope to a host", func(s *stage) {
 			s.owner.keep(s.sign(s.owner, item.Body{Kind: item.Envelope, Epoch: s.epoch.ID, To: s.host.ID()}))
+		}},
+		{KeysToReaders, "an envelope for the owners by a writer", func(s *stage) { s.host.keep(s.forOwners(s.writer)) }},
+		{KeysToReaders, "an envelope for the owners to a writer", func(s *stage) {
+			envelope := s.forOwners(s.owner)
+			s.host.keep(envelope)
+			s.host.send(s.writer, envelope)
+		}},
+		{NoNewEnemy, "a key that a former owner inherited", func(s *stage) {
+			envelope, heir := s.forOwners(s.owner), s.newDummy(Life{})
+			s.setOwners([]*dummy{s.owner}, s.owner, heir)
+			s.host.keep(envelope)
+			s.host.send(heir, envelope)
+			s.setOwners([]*dummy{s.owner, heir}, s.owner)
+			s.host.keep(s.version(s.owner))
 		}},
 		{RemovalEndsNews, "later heads to a removed device", func(s *stage) {
 			s.cutWriter()

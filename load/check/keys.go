@@ -36,7 +36,11 @@ func (k *keyring) judge(c *content) {
 	}
 	switch c.Kind {
 	case item.Envelope:
-		k.found.expect(c.To == item.Owners(k.id) || past.DeviceLevel(c.To, c.Scope) >= model.Read, KeysToReaders,
+		if c.ForOwners() {
+			k.found.expect(past.OwnersDevice(c.Author), KeysToReaders, "device %v left a key for the owners, and is no owner's", short(c.Author))
+			return
+		}
+		k.found.expect(past.DeviceLevel(c.To, c.Scope) >= model.Read, KeysToReaders,
 			"device %v sealed a key of scope %v to %v, which may not read it", short(c.Author), short(c.Scope), short(c.To))
 	case item.Version:
 		use := keyUse{epoch, past}
@@ -66,8 +70,14 @@ func (k *keyring) isClean(epoch *content, writer *model.View) bool {
 		}
 	}
 	for _, envelope := range k.envelopes[epoch.ID] {
-		if envelope.To != item.Owners(k.id) && lost(envelope.To, k.rules.Past(envelope.heads)) {
-			return false
+		given := map[model.ID]*model.View{envelope.To: k.rules.Past(envelope.heads)}
+		if envelope.ForOwners() {
+			given = k.inherited[envelope]
+		}
+		for device, view := range given {
+			if lost(device, view) {
+				return false
+			}
 		}
 	}
 	return true

@@ -33,6 +33,8 @@ type trial struct {
 	hostSets    []hostSet
 	evictions   []eviction
 	cutHoldings map[*record][]holding
+	// inherited has the devices that were sent an envelope for the owners, with the fewest records that a sender held.
+	inherited map[*content]map[model.ID]*model.View
 	// lastUnder is the last send under each cut.
 	lastUnder map[*model.Node]cutSend
 }

@@ -100,10 +100,23 @@ func (r *replay) sentItem(e history.Event, to identity.DeviceID, c *content) {
 		r.found.fail(PermittedSends, "peer %v sent the relay %v an item that is neither a version nor a part", r.name(), short(to))
 	}
 	if c.Kind == item.Envelope {
-		r.found.expect(to == c.To || r.view.Host(to) || r.handsOverTo(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
+		inherits := c.ForOwners() && r.view.OwnersDevice(to)
+		if inherits {
+			r.noteInherited(to, c)
+		}
+		r.found.expect(to == c.To || inherits || r.view.Host(to) || r.handsOverTo(to), KeysToReaders, "peer %v sent %v an envelope for someone else", r.name(), short(to))
 	}
 	if permitted && len(c.Blobs) > 0 {
 		r.noteExposure(e.At, to, c)
+	}
+}
+
+func (r *replay) noteInherited(to identity.DeviceID, envelope *content) {
+	if r.inherited[envelope] == nil {
+		r.inherited[envelope] = map[model.ID]*model.View{}
+	}
+	if before := r.inherited[envelope][to]; before == nil || before.Len() > r.view.Len() {
+		r.inherited[envelope][to] = r.view.Clone()
 	}
 }
 

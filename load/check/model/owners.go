@@ -64,3 +64,8 @@ func (s *Space) successionTouches(cut, grant *Node) bool {
 		slices.ContainsFunc(cut.Follows, func(id ID) bool { return slices.Contains(s.byID[id].Owners, grant.Person) })
 	return dropped && !slices.ContainsFunc(s.terms, func(same *Node) bool { return same.Term == cut.Term && grant.hasSeen(same) })
 }
+
+// OwnersDevice reports whether a device is live and its person owns the space.
+func (v *View) OwnersDevice(device ID) bool {
+	return slices.ContainsFunc(v.space.devices[device], func(d *Node) bool { return v.Live(d) && v.Owner(d.Person) })
+}
