@@ -42,6 +42,10 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 	if !known && !add {
 		return old, errNotFollowed()
 	}
+	stored := old
+	if len(old.Named) == 0 || add && !slices.Equal(link.Hosts, old.Link.Hosts) {
+		old.Named = keysOf(link.Hosts)
+	}
 	link.Hosts = joinHosts(link.Hosts, old.Link.Hosts)
 	now, err := s.fetchPublic(ctx, link, old)
 	if err != nil && !isOwnFailure(err) && !errors.Is(err, follow.ErrChanged) && (add || s.searchIsDue(link.Resource)) {
@@ -61,7 +65,7 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 		return old, nil
 	}
 	s.kept.stale.Delete(link.Resource)
-	if now.Digest == old.Digest && slices.Equal(link.Hosts, old.Link.Hosts) {
+	if now.Digest == old.Digest && slices.Equal(link.Hosts, old.Link.Hosts) && now.equal(stored.trust) {
 		return old, nil
 	}
 	if err := s.kept.table.Put(link.Resource, now); err != nil {
@@ -104,21 +108,22 @@ func (s *Service) fetchPublic(ctx context.Context, link links.Public, old follow
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // closes every connection
 	all, failure := s.askHosts(ctx, link, old)
-	offers := agreed(all)
+	offers := old.agreed(all)
 	for tries := 1; len(all) > 0 && (len(offers) == 0 || offers[0].edition != all[0].edition) && tries < maxFollowTries && await.Sleep(ctx, spreadWait) == nil; tries++ {
 		all, failure = s.askHosts(ctx, link, old)
-		offers = agreed(all)
+		offers = old.agreed(all)
 	}
 	if len(all) > 0 {
 		failure = errDisputed
 	}
 	for _, o := range offers {
 		e := o.edition
-		if e.Serial < old.Serial {
+		next, ok := old.after(offers)
+		if !ok {
 			return followed{}, follow.ErrAbsent
 		}
 		f := followed{
-			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), Serial: e.Serial,
+			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), trust: next,
 			Path: e.Path, Size: e.Size(), Time: e.Time, Withdrawn: e.Deleted,
 		}
 		if failure = s.saveCopy(f, o); failure == nil {
@@ -129,18 +134,6 @@ func (s *Service) fetchPublic(ctx context.Context, link links.Public, old follow
 }
 
 var errDisputed = errors.New("they do not agree on its text")
-
-// agreed picks from offers, the newest first, those of the version to take. A removed admin can still sign, but no honest host
-// stores what they write. So a text needs most of the hosts that offer any. A withdrawal needs one, so that none can hide it.
-func agreed(offers []offer) []offer {
-	for _, o := range offers {
-		same := slices.DeleteFunc(slices.Clone(offers), func(other offer) bool { return other.edition.Digest != o.edition.Digest })
-		if o.edition.Deleted || 2*len(same) > len(offers) {
-			return same
-		}
-	}
-	return nil
-}
 
 // askHosts asks all the hosts at once, and returns their offers, the newest first.
 func (s *Service) askHosts(ctx context.Context, link links.Public, old followed) (offers []offer, failure error) {

@@ -19,7 +19,6 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
-	"harborline/internal/content/document"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/connect"
 	"harborline/internal/sync/item"
@@ -47,16 +46,16 @@ type kept struct {
 	stale sync.Map
 }
 
-// followed is the latest version that was verified. Its Serial is what keeps a host from turning the clock back.
+// followed is the latest version that was verified.
 type followed struct {
-	Link      links.Public    `json:"link"`
-	Version   item.ID         `json:"version"`
-	Digest    string          `json:"digest"`
-	Serial    document.Serial `json:"serial"`
-	Path      string          `json:"path"`
-	Size      int64           `json:"size"`
-	Time      time.Time       `json:"time"`
-	Withdrawn bool            `json:"withdrawn,omitempty"`
+	Link      links.Public `json:"link"`
+	Version   item.ID      `json:"version"`
+	Digest    string       `json:"digest"`
+	Path      string       `json:"path"`
+	Size      int64        `json:"size"`
+	Time      time.Time    `json:"time"`
+	Withdrawn bool         `json:"withdrawn,omitempty"`
+	trust
 }
 
 // Start loads what is followed, and keeps it current until the peer stops.
