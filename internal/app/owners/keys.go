@@ -22,8 +22,26 @@ func (s *Service) leaves(g *authority.Graph, p proposal) bool {
 	return g.IsOwner(s.Device.ID()) && !slices.Contains(p.record.Owners(), s.Device.Person())
 }
 
-// handOver does that, if this device's person leaves. Unless offline is set, it waits until the keys are saved.
-func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeout time.Duration) error {
+// handOverAndEnact puts into force a proposal of this device's that has every approval.
+func (s *Service) handOverAndEnact(ctx context.Context, p proposal, offline bool, w schema.Waiting) (schema.OwnerChange, error) {
+	succession, err := catalog.InGraph(s.Node, p.record.Space(), func(g *authority.Graph) ([]*authority.Record, error) {
+		if g.Enacted(p.record) != nil || !s.leaves(g, p) {
+			return nil, nil
+		}
+		return g.Enact(s.Device, p.record, p.approvals, p.cards) // Signing it again gives the same bytes.
+	})
+	if err == nil && succession != nil {
+		err = s.handOver(ctx, p, succession[0].Enactment(), offline, time.Duration(w.Timeout))
+	}
+	if err != nil {
+		return schema.OwnerChange{}, err
+	}
+	return s.enact(ctx, p, w)
+}
+
+// handOver gives the keys, if this device's person leaves. Unless offline is set, it waits until they are saved.
+// The signature last is the one that this device adds to the change, and must not be let out before.
+func (s *Service) handOver(ctx context.Context, p proposal, last authority.Enactment, offline bool, timeout time.Duration) error {
 	space, leaves, hosted := p.record.Space(), false, false
 	_ = s.Node.Graph(space, func(g *authority.Graph) { leaves, hosted = s.leaves(g, p), len(g.Hosts()) > 0 })
 	if !leaves {
@@ -34,13 +52,12 @@ func (s *Service) handOver(ctx context.Context, p proposal, offline bool, timeou
 		return schema.Errorf(schema.CodeUnavailable, "nothing was changed: your successor has not accepted the space yet, so nobody might be left with it").
 			WithHint("have them accept its notice or join by its link, and try again")
 	}
-	// With no host to leave them with, keys cannot be taken back if the change fails.
 	online := func() bool { return hosted || s.reachesAny(space, p.record.Owners()) }
 	if s.Life.Poll(ctx, min(cmp.Or(timeout, arrivalPatience), arrivalPatience), online); !online() {
 		return schema.Errorf(schema.CodeUnavailable, "nothing was changed: your keys have to reach your successor first, and this space has no host to keep them").
 			WithHint("try again when your successor is online")
 	}
-	bequests, err := s.Vault.Bequeath(space, p.record.Owners())
+	bequests, err := s.Vault.Bequeath(space, p.record.Owners(), last)
 	bounded, cancel := s.Life.Bound(ctx, cmp.Or(timeout, schema.DefaultTimeout))
 	defer cancel()
 	wanted := replicate.Saved

@@ -107,10 +107,7 @@ func (s *Service) Propose(ctx context.Context, req schema.OwnersRequest) (schema
 	}
 	out := s.describe(p)
 	if len(out.Awaits) == 0 {
-		if err := s.handOver(ctx, p, req.Offline, time.Duration(req.Timeout)); err != nil {
-			return schema.OwnerChange{}, err
-		}
-		return s.enact(ctx, p, req.Waiting)
+		return s.handOverAndEnact(ctx, p, req.Offline, req.Waiting)
 	}
 	out.Text = p.String()
 	return out, s.Node.Sync(ctx) // what it cites must outlast a restart
@@ -192,7 +189,7 @@ func (s *Service) Approve(req schema.ApprovalRequest) (schema.OwnerChange, error
 	p.approve(key)
 	out := s.describe(p)
 	if len(out.Awaits) == 0 {
-		if err := s.handOver(s.Life.Ctx, p, false, 0); err != nil {
+		if err := s.handOver(s.Life.Ctx, p, p.record.Approve(key).Signature, false, 0); err != nil {
 			return schema.OwnerChange{}, err
 		}
 	}
@@ -252,10 +249,7 @@ func (s *Service) Apply(ctx context.Context, req schema.ApplyRequest) (schema.Ow
 	if out := s.describe(p); len(out.Awaits) > 0 {
 		return schema.OwnerChange{}, errAwaits(out)
 	}
-	if err := s.handOver(ctx, p, req.Offline, time.Duration(req.Timeout)); err != nil {
-		return schema.OwnerChange{}, err
-	}
-	return s.enact(ctx, p, req.Waiting)
+	return s.handOverAndEnact(ctx, p, req.Offline, req.Waiting)
 }
 
 // enact adds the succession, unless it is held already, and waits until it is confirmed.

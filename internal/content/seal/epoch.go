@@ -10,6 +10,7 @@ const (
 	epochFormat   = 1
 	historyFormat = 2
 	bequestFormat = 3
+	lockedFormat  = 4
 	linkContext   = "harborline epoch link 1"
 	linkSize      = nonceSize + padUnit + tagSize
 )

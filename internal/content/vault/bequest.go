@@ -13,6 +13,7 @@ import (
 // An epoch is sealed to the recovery keys of those who own the space when it is made, and a horizon keeps
 // later epochs from leading to it. So someone who becomes an owner later is given it by a bequest. Every holder of the scope
 // gets those. So keys for someone who is not an owner yet are left with the hosts, in envelopes that the gate gives only to owners.
+// Where there is no host they are in a bequest that is locked, so that it opens only with the succession itself.
 
 // bequest is one that has come. The keyring's lock guards it.
 type bequest struct {
@@ -35,7 +36,6 @@ func (s *scope) registerBequest(it *item.Item) {
 }
 
 // openBequests opens the epochs that bequests have for this device, or for the recovery key in use.
-// One that was made for a change of owners does nothing unless that takes effect.
 func (s *scope) openBequests() {
 	k, domain := &s.keys, s.domain(seal.ForEpoch)
 	if len(k.bequests) == 0 || !s.isOwner() {
@@ -52,11 +52,27 @@ func (s *scope) openBequests() {
 					break
 				}
 			}
-			if secret, err := domain.OpenLink(e.commitment, b.Links[i], b.secret); err == nil {
-				s.open(e, secret, nil)
+			for _, key := range s.linkKeys(b) {
+				if secret, err := domain.OpenLink(e.commitment, b.Links[i], key); err == nil {
+					s.open(e, secret, nil)
+					break
+				}
 			}
 		}
 	}
+}
+
+// linkKeys returns the secrets that may open the links of a bequest whose bundle is open.
+func (s *scope) linkKeys(b *bequest) (keys []*seal.Secret) {
+	if !b.Locked {
+		return []*seal.Secret{b.secret}
+	}
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { // Without the space, nothing unlocks it.
+		for _, enactment := range g.Enactments() {
+			keys = append(keys, s.domain(seal.ForEpoch).Unlock(b.secret, enactment))
+		}
+	})
+	return keys
 }
 
 func (s *scope) isOwner() (owner bool) {
@@ -72,7 +88,8 @@ func (s *scope) bequeathToOwners() error {
 			owners = slices.Clone(g.Owners())
 		}
 	})
-	return s.bequeath(owners, false)
+	_, err := s.bequeath(owners, nil)
+	return err
 }
 
 // bequeathWhenCurrent waits until all of the scope is here, since a key that has yet to come may lead to the others.
@@ -88,17 +105,18 @@ func (s *scope) bequeathWhenCurrent() error {
 	return err
 }
 
-// bequeath gives this device's keys to the devices and recovery keys of some people who read the scope,
-// unless their recovery keys open them already. A device that is leaving cannot be asked later, so it makes sure of their devices too.
-func (s *scope) bequeath(heirs []identity.PersonID, leaving bool) error {
+// bequeath gives this device's keys to the devices and recovery keys of some people who read the scope, unless their recovery
+// keys open them already, and returns the bequests. A device that is leaving locks them until its
+// succession. It cannot be asked later, so it makes sure of the heirs' devices too.
+func (s *scope) bequeath(heirs []identity.PersonID, until *authority.Enactment) (bequests []item.ID, _ error) {
 	if len(heirs) == 0 {
-		return nil
+		return nil, nil
 	}
 	s.bequeathing.Lock()
 	defer s.bequeathing.Unlock()
-	due, err := s.tipsLacking(s.keysOf(heirs, leaving))
+	due, err := s.tipsLacking(s.keysOf(heirs, until != nil))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for tips := range slices.Chunk(due, item.MaxLinks) {
 		it, err := s.publish(item.Epoch, nil, false, func(body *item.Body) error {
@@ -107,15 +125,20 @@ func (s *scope) bequeath(heirs []identity.PersonID, leaving bool) error {
 			for _, t := range tips {
 				epochs, secrets = append(epochs, t.id), append(secrets, t.secret)
 			}
-			body.Sealed = s.domain(seal.ForEpoch).NewSecret().Bequest(epochs, secrets, s.keysOf(heirs, true))
+			if domain, to := s.domain(seal.ForEpoch), s.keysOf(heirs, true); until != nil {
+				body.Sealed = domain.LockedBequest(*until, epochs, secrets, to)
+			} else {
+				body.Sealed = domain.NewSecret().Bequest(epochs, secrets, to)
+			}
 			return nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		s.withKeys(func(*keyring) { s.registerBequest(it) })
+		bequests = append(bequests, it.ID)
 	}
-	return nil
+	return bequests, nil
 }
 
 // keysOf returns the recovery keys of those of some people who read the scope, and with devices their devices' keys too.
@@ -164,19 +187,6 @@ func (s *scope) tryEntrusted(e *epoch, envelope *item.Item) {
 	}
 }
 
-// giveOutright stands in for entrust where there is no host to leave keys with. It returns all this device's bequests.
-func (s *scope) giveOutright(heirs []identity.PersonID) (bequests []item.ID, _ error) {
-	err := s.bequeath(heirs, true)
-	s.withKeys(func(k *keyring) {
-		for id, b := range k.bequests {
-			if b.author == s.v.me {
-				bequests = append(bequests, id)
-			}
-		}
-	})
-	return bequests, err
-}
-
 // tipsLacking returns the tips that are not sealed to each of some keys.
 func (s *scope) tipsLacking(keys []identity.EncryptionKey) (due []*tip, _ error) {
 	for _, t := range s.tips() {
@@ -187,7 +197,7 @@ func (s *scope) tipsLacking(keys []identity.EncryptionKey) (due []*tip, _ error)
 		served := sealed.Addresses()
 		s.withKeys(func(k *keyring) {
 			for _, b := range k.bequests {
-				if b.byOwner && slices.Contains(b.Epochs, t.id) {
+				if b.byOwner && !b.Locked && slices.Contains(b.Epochs, t.id) {
 					served = append(served, b.Addresses()...)
 				}
 			}
@@ -201,11 +211,12 @@ func (s *scope) tipsLacking(keys []identity.EncryptionKey) (due []*tip, _ error)
 
 // Bequeath gives all this device's keys to the people who are about to own a space in its person's place, in those
 // scopes that they read already. It returns the items that must be saved before it loses access: those of scopes with a horizon.
-func (v *Vault) Bequeath(space authority.SpaceID, heirs []identity.PersonID) (bequests []item.ID, _ error) {
+// The signature until is one that the succession will carry, and that has yet to leave this device.
+func (v *Vault) Bequeath(space authority.SpaceID, heirs []identity.PersonID, until authority.Enactment) (bequests []item.ID, _ error) {
 	give := (*scope).entrust
 	_ = v.node.Graph(space, func(g *authority.Graph) { // Without the space, there are no scopes either.
 		if len(g.Hosts()) == 0 {
-			give = (*scope).giveOutright
+			give = func(s *scope, heirs []identity.PersonID) ([]item.ID, error) { return s.bequeath(heirs, &until) }
 		}
 	})
 	scopes, err := v.privateScopes(space)

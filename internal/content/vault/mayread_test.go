@@ -350,7 +350,7 @@ func (m *manual) handOver() {
 		return
 	}
 	m.note("%s takes over from %s", heir.name, m.owner.name)
-	ok(m.owner.Bequeath(m.desk.Space, []identity.PersonID{heir.device.Person()}))
+	ok(m.owner.Bequeath(m.desk.Space, []identity.PersonID{heir.device.Person()}, authority.Enactment{}))
 	m.room.settle()
 	heir.succeed(m.owner.member)
 	m.room.check(heir.Rekey(m.desk.Space))

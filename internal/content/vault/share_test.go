@@ -95,7 +95,7 @@ func TestALeavingOwnerGivesHerSuccessorsRecoveryKeyEverything(t *testing.T) {
 		o.letIn(heir, r.withoutHistory(authority.Admin))
 		o.letIn(other, r.toWrite())
 		r.settle()
-		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}))
+		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}, authority.Enactment{}))
 		r.settle()
 		other.cannotOpen(notes)
 		heir.cannotOpen(first, notes) // The change may never take effect.
@@ -557,7 +557,7 @@ func TestAFounderWhoTakesASpaceBackOnANewDeviceGetsEverything(t *testing.T) {
 		r.settle()
 		heir.letIn(founder, authority.Terms{Scope: r.root.ID, Level: authority.Admin})
 		r.settle()
-		ok(heir.Bequeath(r.root.Space, []identity.PersonID{founder.device.Person()}))
+		ok(heir.Bequeath(r.root.Space, []identity.PersonID{founder.device.Person()}, authority.Enactment{}))
 		r.settle()
 		founder.succeed(heir)
 		r.settle()

@@ -39,7 +39,7 @@ func TestTheKeysOfAHandOverReachTheHeirOnlyOnceItTakesEffect(t *testing.T) {
 		r.settle()
 		keyItems := func() int { return heir.count(r.root, item.Epoch) + heir.count(r.root, item.Envelope) }
 		before := keyItems()
-		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}))
+		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}, authority.Enactment{}))
 		r.settle()
 		heir.restart()
 		r.settle()
@@ -63,7 +63,7 @@ func TestKeysThatWereLeftOfflineReachTheHeir(t *testing.T) {
 		o.letIn(heir, r.withoutHistory(authority.Admin))
 		r.settle()
 		o.setOffline(true)
-		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}))
+		ok(o.Bequeath(r.root.Space, []identity.PersonID{heir.device.Person()}, authority.Enactment{}))
 		heir.succeed(o)
 		r.settle()
 		o.setOffline(false)
