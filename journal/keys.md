@@ -60,7 +60,7 @@ Every holder gets every epoch and bequest. Two tests showed what that cost: a re
 | An envelope for every reader but the maker and the owners | Taken. A former owner who returns without history still gets the keys of their time |
 | An heir's keys in envelopes to their devices | Not built. A recovered device could not ask for those |
 | An heir's keys in envelopes to "the owners" | Taken where there are hosts |
-| The same without hosts | Not built. The only copy would be on the device that is leaving. Instead the heir must be online before any key is given |
+| The same without hosts | Not built. The only copy would be on the device that is leaving. Instead the bequest is [locked](#a-bequest-that-only-the-succession-opens) |
 
 `go test -run - -bench Rekey -benchtime 20x ./internal/content/vault` times a grant, a removal and the next write until it is saved. Old and new ran alternately, three times each, on four cores of a busy machine.
 
@@ -73,6 +73,18 @@ Every holder gets every epoch and bequest. Two tests showed what that cost: a re
 Hosts drop spent envelopes, which they could not do with inline ones. Other writes pay nothing.
 
 A wrong guess: a device that returns after 300 removals would find envelopes for the epochs in use. Those had been dropped as spent. An admin now sends them again when it names those epochs.
+
+## A bequest that only the succession opens
+
+Without hosts, keys that go before the change stay with the heir if it fails, and keys that go after it are lost if the leaving device dies in between. That looked like a choice between a leak and a loss, and the leak was taken. It was a wrong guess: the two need not be separate events.
+
+| Option | Result |
+|---|---|
+| The heir must be online first | It only narrows the gap. It stays, so that a hopeless attempt fails early |
+| The keys inside the succession | Not built. Records are small and permanent, and their format belongs to the rules |
+| The bequest first, sealed also under a signature that the succession will carry | Taken. Nobody else can compute that signature, and whoever has the record has it |
+
+The signature is the record's own if the leaving owner applies the change, and her approval if she gives the last one. In the second case whoever she sends that approval to has it before the change is applied. The proposer can by then make the change without her, so nothing could keep it from them.
 
 ## Smaller decisions
 

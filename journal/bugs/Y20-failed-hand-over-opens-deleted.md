@@ -3,7 +3,6 @@
 - **Found by** a model tester, in the fix for Y1.
 - **How it showed.** `owner remove` said that nothing was changed, and the would-be successor then opened deleted documents.
 - **Cause.** The bequest has to be saved before the change, and the successor's device opened it at once.
-- **Fix.** A device opens bequests only while its person is an owner. The bequest stays, so this stops no changed program.
-- **Test.** `TestALeavingOwnerGivesHerSuccessorsRecoveryKeyEverything`.
-- **Cost.** None.
-- **Left.** `TestKnownIssueTheKeysOfAFailedHandOverCanBeOpened`. Sending the bequest after the change would lose the keys for good if the leaving owner's device stopped in between.
+- **Fix.** Hosts keep the keys in envelopes that they give only to owners. Without hosts the bequest is [locked until the succession](../keys.md#a-bequest-that-only-the-succession-opens). At first only the successor's own program held back.
+- **Test.** `TestTheKeysOfAHandOverReachTheHeirOnlyOnceItTakesEffect`, `TestWithoutHostsTheKeysOfAHandOverOpenOnlyWithTheChangeItself`.
+- **Cost.** Without hosts, each attempt leaves one more small item in each scope.
