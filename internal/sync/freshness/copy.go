@@ -206,12 +206,20 @@ func (c *Copy) Serves(now time.Time) bool {
 // LeaseAge returns how long ago the lease began.
 func (c *Copy) LeaseAge(now time.Time) (age time.Duration, held bool) {
 	switch {
-	case !c.Serves(now) || c.lease.length == 0:
+	case !c.Serves(now) || c.lease.hostless:
 		return 0, false
 	case c.lease.own:
 		return 0, true
+	case c.lease.began.IsZero():
+		return 0, false
 	}
 	return now.Sub(c.lease.began), true
+}
+
+// LeaseBegan returns a time before which every confirmed cut is here, if there is one. Without hosts, that is now.
+func (c *Copy) LeaseBegan(now time.Time) (_ time.Time, held bool) {
+	age, held := c.LeaseAge(now)
+	return now.Add(-age), held || c.lease.hostless && c.Serves(now)
 }
 
 // Lends returns the age of the lease to pass on. For a host's proof, one that has ended will do too.

@@ -12,8 +12,9 @@ import (
 // of the hosts, and the lease came from a majority, so one host is in both.
 type lease struct {
 	began time.Time
-	// length is zero where no lease is needed.
-	length time.Duration
+	// length is zero where no lease is needed. It is renewed all the same, unless there are no hosts to give one.
+	length   time.Duration
+	hostless bool
 	// own is set on a host that is a majority by itself, or is released. Its lease always begins now.
 	own bool
 	// released is when the host's operator gave up the other hosts, or zero. A majority that answers after that ends it.
@@ -34,7 +35,7 @@ func (l *lease) take(began time.Time) {
 
 // renew takes the best lease that the peers' answers give.
 func (l *lease) renew(s Situation, witness bool) {
-	l.length = 0
+	l.length, l.hostless = 0, s.Voters.Len() == 0
 	if s.leased() {
 		l.length = s.Lease
 	}

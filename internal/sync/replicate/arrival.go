@@ -93,11 +93,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	return err
 }
 
-// leaseBegan returns when this node's lease began, if it has one. Where none is needed, that is now.
-func (s *space) leaseBegan() (time.Time, bool) {
-	age, _ := s.fresh.LeaseAge(s.n.now)
-	return s.n.now.Add(-age), s.fresh.Serves(s.n.now)
-}
+func (s *space) leaseBegan() (time.Time, bool) { return s.fresh.LeaseBegan(s.n.now) }
 
 // settle forgets the arrivals that a lease has followed.
 func (as *arrivals) settle() {

@@ -55,7 +55,7 @@ type datedReceipt struct {
 // onDated keeps a receipt that is the first for one of this node's versions. It is verified only if it is ever shown.
 func (ev *evidence) onDated(c *channel, m *protocol.Dated) {
 	s := ev.space
-	if !m.Date.IsZero() && slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) &&
+	if slices.ContainsFunc(m.IDs, func(id item.ID) bool { e := s.items[id]; return e != nil && e.own() && !e.saved() && e.signer.live }) &&
 		ev.withinRation(c, m) {
 		ev.keep(&datedReceipt{Dated: m, signer: c.link.peer, at: s.n.clock()})
 	}

@@ -52,11 +52,16 @@ func (cl *channelLease) renewsEvery() time.Duration {
 	case s.membership != authority.Member:
 		return 0
 	case s.host, c.feed.feedsRelay():
-		return s.standing.leaseLength() / hostRenewals
+		return s.renewalTerm() / hostRenewals
 	case c.host && c.mode == protocol.Full:
-		return s.standing.leaseLength() / deviceRenewals
+		return s.renewalTerm() / deviceRenewals
 	}
 	return 0
+}
+
+// renewalTerm is the lease's length. A space that needs none to serve renews at the usual pace, since that shows which writes came before a cut.
+func (s *space) renewalTerm() time.Duration {
+	return cmp.Or(s.standing.leaseLength(), time.Duration(authority.DefaultLease)*time.Second)
 }
 
 // renewSoon follows a change that may let the channel give a lease. A device
@@ -116,7 +121,7 @@ func (r *renewal) renewed() *protocol.Renewed {
 			m.Clock, m.Run = r.link.n.clock().UnixNano(), r.link.n.clockRun()
 		}
 		age, leased := answers[i].Age()
-		recent[i] = leased && c.theirs&protocol.Witness != 0 && age <= 2*c.space.standing.leaseLength()/hostRenewals
+		recent[i] = leased && c.theirs&protocol.Witness != 0 && age <= 2*c.space.renewalTerm()/hostRenewals
 		if recent[i] && (m.Usual == protocol.NotRenewed || answers[i] > m.Usual) {
 			m.Usual = answers[i]
 		}
