@@ -74,6 +74,13 @@ func (f *shortfall) add(sc *scope, found digest.Lacks) bool {
 	return len(f.gaps) <= maxGaps
 }
 
+// noteSent follows the sending of a bulk item. If it went behind this node's probe, the answer will call it lacking.
+func (b *backlog) noteSent(e *entry) {
+	if sets, slot := b.channel.compare.sets, int(e.set().slot); slot < len(sets) && sets[slot].probed {
+		put(&sets[slot].lacks.underWay, e, true)
+	}
+}
+
 // conclude ends this side of a comparison: it sends what the other end lacks, and a Compared behind it.
 // A comparison that ends while the last one's findings are being sent is merged with it.
 func (b *backlog) conclude(set *itemSet, ask bool, doubts protocol.Doubts) {
@@ -106,7 +113,9 @@ func (b *backlog) conclude(set *itemSet, ask bool, doubts protocol.Doubts) {
 		f.large = size > smallCatchUp
 	}
 	if len(f.named)+len(f.gaps) > 0 {
+		sent := f.underWay
 		f.underWay = b.underWay(bulkLane, f.sorted)
+		maps.Copy(f.underWay, sent)
 	}
 	if f.preview != nil {
 		f.preview.inherit(f)

@@ -251,7 +251,7 @@ func (cs *comparisons) tick() {
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(cs.timeout()), true
 			v.seekBulk()
-			v.begunAt, room = cs.doubts, room-1
+			v.begunAt, v.lacks.underWay, room = cs.doubts, nil, room-1
 			c.send(storedLane, &protocol.Compare{Set: set.Set, Instead: v.passedOver, Doubts: protocol.Doubts{Sender: v.begunAt}, Data: set.digest.Probe()})
 			v.passedOver = false
 			if !v.settled() && !set.Envelopes {
@@ -326,7 +326,7 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 	}
 	doubts := m.Doubts.Reply()
 	if digest.IsProbe(m.Data) {
-		v.due, v.begunAt, doubts.Sender = time.Time{}, cs.doubts, cs.doubts
+		v.due, v.begunAt, doubts.Sender, v.lacks.underWay = time.Time{}, cs.doubts, cs.doubts, nil
 		v.seekBulk()
 	}
 	v.until, v.probed = s.wakeIn(cs.timeout()), false

@@ -404,6 +404,9 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 	}
 	if o.entry != nil && !o.withoutBlobs() && !o.ahead() {
 		w.items = append(w.items, o.entry)
+		if lane == bulkLane {
+			c.backlog.noteSent(o.entry)
+		}
 	}
 	if o.flags&protocol.Live != 0 && l.n.cfg.UplinkWaited != nil {
 		l.n.cfg.UplinkWaited(l.n.now.Sub(o.queuedAt))
