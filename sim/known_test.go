@@ -10,15 +10,10 @@ import (
 
 // knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"563 with previews":                    "neither current nor disputed",
-	"866 with previews":                    "lacks the blobs",
-	"1355 with a host that is rolled back": "and is set aside",
-	"1517 with hosts that retire":          "and is set aside",
-	"1799 with erasures":                   "current without",
-	"2126 with a removed signer":           "has other void records",
-	"2310 with previews":                   "lacks the blobs",
-	"2789 with a removed signer":           "a remove needs a via",
-	"2935 with removals and a wrong clock": "neither current nor disputed",
+	"866 with previews":          "lacks the blobs",
+	"2126 with a removed signer": "has other void records",
+	"2310 with previews":         "lacks the blobs",
+	"2789 with a removed signer": "a remove needs a via",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

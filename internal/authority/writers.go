@@ -59,6 +59,8 @@ type Hosting struct {
 	Unseen []identity.DeviceID
 	// Changed is set if any appointment or dismissal is not in its past.
 	Changed bool
+	// Elected is set if it had seen a roster, and each later one was signed by most of the hosts before it.
+	Elected bool
 }
 
 // HostingAt returns who hosted the space when a record was made.
@@ -91,8 +93,11 @@ func (g *Graph) HostingAt(id RecordID) (h Hosting) {
 
 // hostingSince is HostingAt for a record that had seen a roster. The later ones that have not seen the record may have come first.
 func (g *Graph) hostingSince(known *roster, id RecordID) Hosting {
-	h := Hosting{Hosts: slices.Clone(known.Hosts), Changed: known != lastOf(g.rosters.line)}
+	h := Hosting{Hosts: slices.Clone(known.Hosts), Changed: known != lastOf(g.rosters.line), Elected: slices.Contains(g.rosters.line, known)}
 	for _, r := range g.rosters.line {
+		if r.Number > known.Number && slices.ContainsFunc(r.records, func(rr *rosterRecord) bool { return rr.record.Warrant() != Elected }) {
+			h.Elected = false
+		}
 		if r.Number >= known.Number && slices.ContainsFunc(r.records, func(rr *rosterRecord) bool { return !g.Covers([]RecordID{rr.record.id}, id) }) {
 			h.Hosts = append(h.Hosts, r.Hosts...)
 		}

@@ -11,25 +11,30 @@ func (p Present) After(held Held, b Ballot) bool {
 }
 
 // follows takes two measures of how long after a vote the item was held, and both must put it later. The first is by a comparison of
-// clocks from before that moment, or by their faces. The second is by the comparisons of now, so drift and resets mislead it the other way.
-// A reading alone is only an upper bound, which a slow answer can put far ahead.
+// clocks from before that moment, or by their faces. The second is by the comparisons of now, so no single reset misleads both.
+//
+// One of them must also be beyond any drift. Only if both set the signer's clock against the voter's need neither be:
+// a voter's that runs slower misleads only the first, and one that runs faster only the second.
 func (p Present) follows(held Held, v Vote) bool {
 	first := held.Date.Readings[0]
 	reading, read := held.Date.by(v.Host)
 	if !read {
 		reading = first
 	}
-	lag := time.Unix(0, reading.At).Sub(v.At)
 	voter, voterCompared := p.Offsets[v.Host]
-	heldAt := held.Claimed
+	heldAt, sameClocks := held.Claimed, false
 	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host && (held.Date.Witness || !heldAt.IsZero()) {
 		if signed := time.Unix(0, first.At).Add(-signer.Most); heldAt.IsZero() || signed.Before(heldAt) {
 			heldAt = signed
 		}
+		sameClocks = held.Date.Witness
 	}
 	var margin time.Duration
 	for _, o := range p.Offsets {
 		margin = max(margin, o.Path)
 	}
-	return voterCompared && lag > margin && heldAt.After(v.At.Add(margin-voter.Least))
+	voted := v.At.Add(-voter.Least)
+	byReading, byOffsets := time.Unix(0, reading.At).Sub(v.At)-held.Date.Slack-margin, heldAt.Sub(voted.Add(margin))
+	readingSure := read && (sameClocks || byReading > held.Date.Doubt)
+	return voterCompared && byReading > 0 && byOffsets > 0 && (readingSure || byOffsets > p.Now.Sub(voted)/worstDrift)
 }

@@ -42,3 +42,73 @@ func TestAClockThatCannotBeComparedIsTakenToBeAsFarOffAsTheOthers(t *testing.T) 
 		t.Error("it is first by less than the clocks disagree")
 	}
 }
+
+// drifting is a clock that starts some way ahead of the true time, and gains at some rate.
+type drifting struct {
+	ahead time.Duration
+	rate  float64
+}
+
+func (d drifting) at(since time.Duration) time.Time {
+	return time.Unix(1_000_000, 0).Add(since + d.ahead + time.Duration(d.rate*float64(since)))
+}
+
+// compared returns what a peer with a true clock knows of it from questions at some times. The first answer is held up.
+func (d drifting) compared(heldUp time.Duration, times ...time.Duration) *Comparison {
+	const oneWay = 20 * time.Millisecond
+	var c Comparison
+	for _, asked := range times {
+		c.Add(drifting{}.at(asked), d.at(asked+oneWay), drifting{}.at(asked+2*oneWay+heldUp))
+		heldUp = 0
+	}
+	return &c
+}
+
+func TestNoDriftMakesAWriteLateThatCameFirst(t *testing.T) {
+	const saver, voter = 1, 2
+	const saved, judged = 80 * time.Second, 140 * time.Second
+	for _, rate := range []float64{-0.06, -0.02, 0, 0.02, 0.06} {
+		for _, ahead := range []time.Duration{-30 * time.Second, 0, 30 * time.Second} {
+			for _, read := range []bool{true, false} {
+				theirs, at := drifting{ahead, rate}, drifting{}.at(saved)
+				date := Date{Witness: true, Readings: []Reading{{Host: saver, At: at.UnixNano()}}}
+				if c := theirs.compared(50*time.Millisecond, 0, 5*time.Second); read {
+					date.Readings = append(date.Readings, Reading{Host: voter, At: c.Latest(at).UnixNano()})
+					date.Doubt, date.Slack = c.Doubt(at), c.Slack(at)
+				}
+				present := Present{Now: drifting{}.at(judged), Offsets: map[Host]Offset{saver: {}, voter: theirs.compared(0, judged).Offset()}}
+				late := func(voted time.Duration) bool {
+					return present.After(Held{date, at}, Ballot{Votes: []Vote{{Host: voter, At: theirs.at(voted)}}})
+				}
+				if late(saved+10*time.Millisecond) || !late(saved-time.Minute) {
+					t.Errorf("%+v, read %t: just before the vote it is late: %t; a minute after: %t", theirs, read, late(saved+10*time.Millisecond), late(saved-time.Minute))
+				}
+			}
+		}
+	}
+}
+
+func TestTheVotesOfHostsThatHaveGoneAreOrderedByTheLastComparison(t *testing.T) {
+	const saver, gone, alsoGone = 1, 2, 3
+	const voted = 100 * time.Second
+	for _, theirs := range []drifting{{}, {time.Hour, 0.06}, {-time.Hour, -0.06}} {
+		for name, c := range map[string]struct {
+			saved           time.Duration
+			voteRun, ownRun Run
+			first           bool
+		}{
+			"well before":            {saved: voted - 30*time.Second, first: true},
+			"just after":             {saved: voted + 10*time.Millisecond},
+			"the voters had started": {saved: voted - 30*time.Second, voteRun: 1},
+			"the saver has started":  {saved: voted - 30*time.Second, ownRun: 1},
+		} {
+			last := theirs.compared(0, voted+time.Minute)
+			present := Present{Now: drifting{}.at(voted + 2*time.Minute), Offsets: map[Host]Offset{saver: {Run: c.ownRun}}, Parted: map[Host]*Comparison{gone: last, alsoGone: last}}
+			ballot := Ballot{Hosts: []Host{saver, gone, alsoGone}, Votes: []Vote{{gone, theirs.at(voted), c.voteRun}, {alsoGone, theirs.at(voted), c.voteRun}}}
+			at := drifting{}.at(c.saved)
+			if first := present.Judge(Held{Date{Readings: []Reading{{Host: saver, At: at.UnixNano()}}}, at}, ballot) == Before; first != c.first {
+				t.Errorf("%+v, %s: it is first: %t", theirs, name, first)
+			}
+		}
+	}
+}

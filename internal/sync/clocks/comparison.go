@@ -67,6 +67,12 @@ func (c *Comparison) Doubt(now time.Time) time.Duration {
 	return now.Add(c.best.most + now.Sub(c.best.askedAt).Abs()/worstDrift).Sub(c.Latest(now))
 }
 
+// Slack returns by how much the other clock can be short of Latest, unless it runs slower than this one.
+func (c *Comparison) Slack(now time.Time) time.Duration {
+	lost := max(c.best.askedAt.Sub(now), 0) / worstDrift
+	return c.Latest(now).Sub(now.Add(c.best.least + c.path/2 - lost))
+}
+
 // Offset returns how far the other clock was ahead at the last question.
 func (c *Comparison) Offset() Offset {
 	return Offset{c.last.least + c.path/2, c.last.most - c.path/2, c.Run, c.path}

@@ -39,8 +39,12 @@ type Date struct {
 	Readings []Reading
 	// Witness is set if it is by a host that has forgotten nothing. That had not voted for a cut which it did not know of.
 	Witness bool
+	// Unpledged is set if that host had not given its word for a next roster either.
+	Unpledged bool
 	// Doubt is how much later any of the clocks can have read, if they have run apart as fast as the lease allows. Zero is unknown.
 	Doubt time.Duration
+	// Slack is how much earlier any of them can have read, unless it runs slower than the peer's.
+	Slack time.Duration
 	// Before, unless it is zero, names a cut that had not yet reached the peer. That orders the two with no clock, if the cut cannot have been confirmed without it.
 	Before [32]byte
 }
@@ -50,6 +54,8 @@ const (
 	isWitness = 1 << iota
 	hasDoubt
 	hasBefore
+	hasSlack
+	isUnpledged
 )
 
 // IsZero reports whether it has no reading.
@@ -77,6 +83,9 @@ func (d Date) AppendTo(b []byte) []byte {
 	if d.Witness {
 		flags = isWitness
 	}
+	if d.Unpledged {
+		flags |= isUnpledged
+	}
 	at := len(b)
 	if b = append(b, flags); d.Doubt != 0 {
 		b[at] |= hasDoubt
@@ -85,6 +94,10 @@ func (d Date) AppendTo(b []byte) []byte {
 	if d.Before != [32]byte{} {
 		b[at] |= hasBefore
 		b = append(b, d.Before[:]...)
+	}
+	if d.Slack != 0 {
+		b[at] |= hasSlack
+		b = binary.BigEndian.AppendUint64(b, uint64(d.Slack))
 	}
 	b = append(b, byte(len(d.Readings)))
 	for _, r := range d.Readings {
@@ -97,11 +110,14 @@ func (d Date) AppendTo(b []byte) []byte {
 // ReadDate decodes one.
 func ReadDate(r *flat.Reader) (d Date) {
 	flags := r.Uint8()
-	if d.Witness = flags&isWitness != 0; flags&hasDoubt != 0 {
+	if d.Witness, d.Unpledged = flags&isWitness != 0, flags&isUnpledged != 0; flags&hasDoubt != 0 {
 		d.Doubt = time.Duration(r.Uint64())
 	}
 	if flags&hasBefore != 0 {
 		d.Before = r.Key()
+	}
+	if flags&hasSlack != 0 {
+		d.Slack = time.Duration(r.Uint64())
 	}
 	for range r.Uint8() {
 		d.Readings = append(d.Readings, Reading{Host(r.Uint64()), int64(r.Uint64()), Run(r.Uint32())})

@@ -45,6 +45,8 @@ type Ballot struct {
 	Unsure []Host
 	// Senior is set if the hosts have changed since. Half of them can confirm a change, and so the cut, if that one is among them.
 	Senior Host
+	// Elected is set if each of those changes was signed by most of the hosts before it.
+	Elected bool
 }
 
 // blockedBy reports whether the cut cannot have been confirmed without one of some hosts.
@@ -63,6 +65,8 @@ type Present struct {
 	Now time.Time
 	// Offsets has its own clock, and those that it has compared since it got the evidence and the votes.
 	Offsets map[Host]Offset
+	// Parted has its last comparisons with the hosts that have gone.
+	Parted map[Host]*Comparison
 }
 
 // Judge orders an item and a cut. The item is first if so many hosts voted later that the rest could not confirm the cut.
@@ -73,7 +77,11 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 	}
 	var later []Host
 	if signer := held.Date.Readings[0].Host; held.Date.Witness && slices.Contains(b.Hosts, signer) {
-		if later = []Host{signer}; b.Senior == 0 && b.blockedBy(later) {
+		alone := b
+		if b.Elected && held.Date.Unpledged { // The hosts cannot have changed without it either.
+			alone.Senior = 0
+		}
+		if later = []Host{signer}; alone.Senior == 0 && alone.blockedBy(later) {
 			return Before
 		}
 	}
@@ -83,7 +91,7 @@ func (p Present) Judge(held Held, b Ballot) Verdict {
 			continue
 		}
 		order := p.order(held, v)
-		if order == unknown && p.borneOut(held, v) {
+		if order == unknown && p.borneOut(held, v) || p.beforeParted(held, v) {
 			order = itemFirst
 		}
 		switch order {
@@ -122,12 +130,25 @@ func (p Present) borneOut(held Held, v Vote) bool {
 	return p.order(held, v) == itemFirst
 }
 
+// beforeParted reports whether an item was held before the vote of a host that has gone, at any drift.
+// The judge must have compared the voter's clock in the run that voted, and the date's first in the run that made it.
+func (p Present) beforeParted(held Held, v Vote) bool {
+	first, voter := held.Date.Readings[0], p.Parted[v.Host]
+	signer, compared := p.Offsets[first.Host]
+	if voter == nil || voter.Run != v.Run || !compared || signer.Run != first.Run {
+		return false
+	}
+	latest := time.Unix(0, first.At).Add(held.Date.Doubt + signer.Path - signer.Least)
+	latest = latest.Add(p.Now.Sub(latest).Abs() / worstDrift)
+	return voter.Latest(latest).Add(voter.Doubt(latest)).Before(v.At)
+}
+
 // saw reports whether a voter's clock was compared in the run in which it voted. Otherwise it may have been
 // set ahead for that run alone, and only a second vote can bear it out.
 func (p Present) saw(held Held, v Vote) bool {
 	reading, read := held.Date.by(v.Host)
 	offset, compared := p.Offsets[v.Host]
-	return read && reading.Run == v.Run || compared && offset.Run == v.Run
+	return read && reading.Run == v.Run || compared && offset.Run == v.Run || p.beforeParted(held, v)
 }
 
 // disagreement returns how far apart the compared clocks are. One that cannot be compared may be as far off.

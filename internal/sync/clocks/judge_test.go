@@ -73,7 +73,7 @@ func (s story) verdict() Verdict {
 	if !s.gone {
 		votes, offsets[0] = append(votes, Vote{Host: 0, At: signer.at(healed)}), compare(judge, signer, healed).Offset()
 	}
-	return Present{judge.at(healed), offsets}.Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes})
+	return Present{Now: judge.at(healed), Offsets: offsets}.Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes})
 }
 
 func between(r *rand.Rand, least, most time.Duration) time.Duration {
@@ -178,7 +178,7 @@ func TestAnEarlyWriteIsKnownToBeThoughAHostsClockIsReset(t *testing.T) {
 func TestOneEarlierVoteOutweighsTheOthers(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano(), 0}, {1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}}}
 	votes := []Vote{{0, epoch.Add(-time.Second), 0}, {1, epoch.Add(time.Hour), 0}, {2, epoch.Add(time.Hour), 0}}
-	if (Present{epoch.Add(time.Hour), map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes}) == Before {
+	if (Present{Now: epoch.Add(time.Hour), Offsets: map[Host]Offset{0: {}, 1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes}) == Before {
 		t.Error("a host had the cut first")
 	}
 }
@@ -187,7 +187,7 @@ func TestTheVotesThatAreUnknownMustBeNoMajority(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{0, epoch.UnixNano(), 0}, {1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}}, Claimed: epoch}
 	votes := []Vote{{0, epoch.Add(time.Second), 0}, {1, epoch.Add(time.Second), 0}}
 	for known, want := range []Verdict{Open, Open, Before} {
-		if got := (Present{epoch, map[Host]Offset{0: {}, 1: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes[:known]}); got != want {
+		if got := (Present{Now: epoch, Offsets: map[Host]Offset{0: {}, 1: {}}}).Judge(held, Ballot{Hosts: []Host{0, 1, 2}, Votes: votes[:known]}); got != want {
 			t.Errorf("with %d votes of 3: %v", known, got)
 		}
 	}
@@ -205,7 +205,7 @@ func TestHalfOfTheHostsAreEnoughUnlessTheRestCouldChangeThem(t *testing.T) {
 func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, Witness: true}}
 	votes := []Vote{{2, epoch.AddDate(-1, 0, 0), 0}}
-	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes}); got != Before {
+	if got := (Present{Now: epoch.Add(time.Hour), Offsets: map[Host]Offset{1: {}, 2: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes}); got != Before {
 		t.Errorf("got %v", got)
 	}
 }
@@ -213,7 +213,7 @@ func TestAWitnessWhoseVoteWasNeededNeedsNoClock(t *testing.T) {
 func TestAVoteThatCannotBeOrderedDoesNotOutweighEnoughThatCan(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}}}, Claimed: epoch}
 	votes := []Vote{{1, epoch.Add(time.Second), 0}, {2, epoch.Add(time.Hour), 0}}
-	if got := (Present{epoch.Add(time.Hour), map[Host]Offset{1: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes, Senior: 1}); got != Before {
+	if got := (Present{Now: epoch.Add(time.Hour), Offsets: map[Host]Offset{1: {}}}).Judge(held, Ballot{Hosts: []Host{1, 2}, Votes: votes, Senior: 1}); got != Before {
 		t.Errorf("got %v", got)
 	}
 }
@@ -238,7 +238,7 @@ func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}, {3, epoch.UnixNano(), 0}}, Witness: true}}
 	b := Ballot{Hosts: []Host{1, 2, 3}, Unsure: []Host{3}, Votes: []Vote{{2, epoch.Add(-time.Second), 0}, {3, epoch.Add(time.Minute), 0}}}
 	setAhead := Offset{Least: time.Hour, Most: time.Hour}
-	if got := (Present{epoch.Add(time.Minute), map[Host]Offset{1: setAhead, 2: {}, 3: {}}}).Judge(held, b); got != Open {
+	if got := (Present{Now: epoch.Add(time.Minute), Offsets: map[Host]Offset{1: setAhead, 2: {}, 3: {}}}).Judge(held, b); got != Open {
 		t.Errorf("got %v", got)
 	}
 }
@@ -246,7 +246,7 @@ func TestAVoteThatMayBeASecondCountsOnlyIfAllCanBeOrdered(t *testing.T) {
 func TestAClockThatIsAYearBehindBearsOutNoClaim(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.AddDate(-1, 0, 0).UnixNano(), 0}}, Witness: true}, Claimed: epoch.Add(-time.Second)}
 	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch, 0}, {3, epoch, 0}}}
-	if (Present{epoch.Add(5 * time.Minute), map[Host]Offset{2: {}, 3: {}}}).Judge(held, b) == Before {
+	if (Present{Now: epoch.Add(5 * time.Minute), Offsets: map[Host]Offset{2: {}, 3: {}}}).Judge(held, b) == Before {
 		t.Error("the author's clock alone, which may have drifted, made the write early")
 	}
 }
@@ -254,7 +254,7 @@ func TestAClockThatIsAYearBehindBearsOutNoClaim(t *testing.T) {
 func TestADevicesDriftShowsInItsClaim(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}}}, Claimed: epoch.Add(time.Second)}
 	b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(time.Second / 2), 0}}}
-	if (Present{epoch.Add(time.Minute), map[Host]Offset{1: {}}}).Judge(held, b) == Before {
+	if (Present{Now: epoch.Add(time.Minute), Offsets: map[Host]Offset{1: {}}}).Judge(held, b) == Before {
 		t.Error("its slow clock made a late write early")
 	}
 }
@@ -272,7 +272,7 @@ func TestALoneVoteCountsOnlyIfItsClockWasComparedInThatRun(t *testing.T) {
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), dated}}}, Claimed: epoch}
 	for run, want := range map[Run]Verdict{dated: Before, unseen: Open, present: Before} {
 		b := Ballot{Hosts: []Host{1}, Votes: []Vote{{1, epoch.Add(5 * time.Second), run}}}
-		if got := (Present{epoch.Add(time.Minute), map[Host]Offset{1: {Run: present}}}).Judge(held, b); got != want {
+		if got := (Present{Now: epoch.Add(time.Minute), Offsets: map[Host]Offset{1: {Run: present}}}).Judge(held, b); got != want {
 			t.Errorf("with a vote of run %d: %v", run, got)
 		}
 	}
@@ -282,7 +282,7 @@ func TestAnAuthorsClaimDoesNotOutweighADriftThatTheHostsHaveSeenSince(t *testing
 	held := Held{Date: Date{Readings: []Reading{{1, epoch.UnixNano(), 0}, {2, epoch.UnixNano(), 0}}, Witness: true}, Claimed: epoch}
 	b := Ballot{Hosts: []Host{1, 2, 3}, Votes: []Vote{{2, epoch.Add(time.Second), 0}}}
 	slow := Offset{Least: -2 * time.Second, Most: -2 * time.Second}
-	if (Present{epoch.Add(time.Minute), map[Host]Offset{1: slow, 2: {}}}).Judge(held, b) == Before {
+	if (Present{Now: epoch.Add(time.Minute), Offsets: map[Host]Offset{1: slow, 2: {}}}).Judge(held, b) == Before {
 		t.Error("the saver's slow clock and the author's word made a late write early")
 	}
 }
@@ -292,7 +292,7 @@ func TestADismissedHostsUncheckedClockDoesNotLetAWipedHostsVoteCount(t *testing.
 	held := Held{Claimed: epoch, Date: Date{Readings: []Reading{{saver, epoch.UnixNano(), 0}, {dismissed, epoch.UnixNano(), 0}}, Witness: true}}
 	b := Ballot{Hosts: []Host{saver, wiped, dismissed}, Unsure: []Host{wiped}, Senior: saver,
 		Votes: []Vote{{wiped, epoch.Add(20 * time.Second), 0}, {dismissed, epoch.Add(10 * time.Second), 1}}}
-	if (Present{epoch.Add(time.Minute), map[Host]Offset{saver: {}, wiped: {}}}).Judge(held, b) == Before {
+	if (Present{Now: epoch.Add(time.Minute), Offsets: map[Host]Offset{saver: {}, wiped: {}}}).Judge(held, b) == Before {
 		t.Error("both may have confirmed the cut before the write")
 	}
 }
@@ -310,7 +310,7 @@ func TestASlowAnswerDoesNotSettleThatAVoteCameFirst(t *testing.T) {
 		{Offset{}, Before},
 		{Offset{Least: time.Second, Most: time.Second}, NotBefore},
 	} {
-		if got := (Present{epoch.Add(5 * time.Second), map[Host]Offset{1: {}, 2: c.offset}}).Judge(held, ballot); got != c.want {
+		if got := (Present{Now: epoch.Add(5 * time.Second), Offsets: map[Host]Offset{1: {}, 2: c.offset}}).Judge(held, ballot); got != c.want {
 			t.Errorf("with an offset of %+v the verdict is %d, want %d", c.offset, got, c.want)
 		}
 	}

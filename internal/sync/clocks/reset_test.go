@@ -20,6 +20,7 @@ func TestTwoResetsOfOneClockDoNotHideAnothersEarlierVote(t *testing.T) {
 	judge := Present{Now: held.Add(13 * time.Second), Offsets: map[Host]Offset{
 		1: {Run: 10}, 2: {Least: 100 * day, Most: 100 * day, Run: 22}, 3: {Run: 30},
 	}}
+
 	if verdict := judge.Judge(Held{Date: date, Claimed: held}, ballot); verdict != NotBefore {
 		t.Errorf("the verdict is %d", verdict)
 	}
@@ -61,6 +62,7 @@ func TestDriftDoesNotHideAVoteThatTwoClocksPutFirst(t *testing.T) {
 	judge := Present{Now: voted.Add(9 * time.Minute), Offsets: map[Host]Offset{
 		1: {Least: 4 * time.Second, Most: 4 * time.Second, Run: 1}, 2: {Run: 1}, 3: {Least: 25 * time.Second, Most: 25 * time.Second, Run: 1},
 	}}
+
 	if judge.Judge(Held{Date: date, Claimed: voted.Add(2 * time.Second)}, ballot) == Before {
 		t.Error("the late edit counts")
 	}

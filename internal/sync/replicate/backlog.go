@@ -76,7 +76,7 @@ func (f *shortfall) add(sc *scope, found digest.Lacks) bool {
 
 // noteSent follows the sending of a bulk item. If it went behind this node's probe, the answer will call it lacking.
 func (b *backlog) noteSent(e *entry) {
-	if sets, slot := b.channel.compare.sets, int(e.set().slot); slot < len(sets) && sets[slot].probed {
+	if sets, slot := b.channel.compare.sets, e.set().slot; slot < len(sets) && sets[slot].probed {
 		put(&sets[slot].lacks.underWay, e, true)
 	}
 }

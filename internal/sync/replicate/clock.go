@@ -25,12 +25,12 @@ func (s *space) date(now time.Time) clocks.Date {
 	n, hosts := s.n, s.graph.Hosts()
 	date := make([]clocks.Reading, 0, len(hosts))
 	var newest time.Time
-	var doubt time.Duration
+	var doubt, slack time.Duration
 	for _, host := range hosts {
 		reading, run, askedAt := now, n.clockRun(), now.Add(1)
 		if c := n.clocks.compared[host]; c != nil {
 			reading, run, askedAt = c.Latest(now), c.Run, c.AskedAt()
-			doubt = max(doubt, c.Doubt(now), 1)
+			doubt, slack = max(doubt, c.Doubt(now), 1), max(slack, c.Slack(now))
 		} else if host != n.self {
 			continue
 		}
@@ -38,7 +38,16 @@ func (s *space) date(now time.Time) clocks.Date {
 			newest, date[0], date[len(date)-1] = askedAt, date[len(date)-1], date[0]
 		}
 	}
-	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: s.host && s.fresh.Witness(), Doubt: doubt}
+	witness := s.host && s.fresh.Witness()
+	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: witness, Unpledged: witness && !s.elections.current.Choosing(), Doubt: doubt, Slack: slack}
+}
+
+// parted returns this node's last comparisons with the space's former hosts.
+func (s *space) parted() (last map[clocks.Host]*clocks.Comparison) {
+	for _, host := range s.graph.FormerHosts() {
+		put(&last, clocks.HostOf(host), s.n.clocks.compared[host])
+	}
+	return last
 }
 
 // offsets compares this host's clock with those that it has asked since some time.

@@ -30,6 +30,7 @@ type disk struct {
 	// unwritten are records in force, and marks that go with them, which the store has not taken yet.
 	unwritten []unwritten
 	owed      []owedReceipt
+	waiting   []syncWait
 	marks     latestMarks
 	removals  []removal
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
@@ -49,6 +50,12 @@ type disk struct {
 type unwritten struct {
 	record *authority.Record
 	mark   []byte
+}
+
+// syncWait is something to do once an entry is durable.
+type syncWait struct {
+	ref  store.Ref
+	then func()
 }
 
 // diskID changes when the store is lost or restored.
@@ -156,6 +163,12 @@ func (d *disk) wantSyncTo(ref store.Ref) {
 	d.commitNow.Ring()
 }
 
+// afterSync asks for a prompt commit, and goes on once one has covered ref.
+func (d *disk) afterSync(ref store.Ref, then func()) {
+	d.waiting = append(d.waiting, syncWait{ref, then})
+	d.wantSyncTo(ref)
+}
+
 // syncWithin asks for a commit that covers ref, unless one comes in time for another reason.
 func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 	if wait == 0 {
@@ -214,6 +227,9 @@ func (n *Node) Commit() {
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.disk.payReceipts()
+	for ; len(d.waiting) > 0 && d.waiting[0].ref <= d.durable; d.waiting = d.waiting[1:] {
+		d.waiting[0].then()
+	}
 	if d.unindexed = n.cfg.Store.Unindexed(); d.unindexed || d.wantsAnchor(n.now) || n.archiver.wanted() {
 		n.wakeAt(n.now)
 	}

@@ -16,7 +16,7 @@ import (
 // An erasure cannot be undone, so holding a signed one is not enough. It comes into force when:
 //
 //  1. a live host reports that it has carried it out; or
-//  2. this node is a host, a majority of the hosts have given it their records since the erasure came,
+//  2. this node is a host that can sign that report, a majority of the hosts have given it their records since the erasure came,
 //     and it is still backed: by its signer, or by an admin who reports it carried out; or
 //  3. the space has no hosts, it is backed, and the owners' devices agree, as consent.go says.
 //
@@ -271,7 +271,7 @@ func (o *order) inForce() bool {
 	if voters.Len() == 0 { // 3
 		return o.agreedByOwners()
 	}
-	if !s.host || !s.fresh.Witness() || s.fresh.Paused() {
+	if !s.signsAsHost() || !s.fresh.Witness() || s.fresh.Paused() {
 		return false
 	}
 	heard := []identity.DeviceID{s.n.self}

@@ -25,8 +25,6 @@ type evidence struct {
 	added int
 	// before has what this node has judged to be so.
 	before map[precedence]bool
-	// named has, for each lost scope, the hand-over for which this node has said what it held.
-	named map[*scope]*handOver
 	// askedAt is set while there is something to show or to judge. A host judges under a lease that began later,
 	// so that it knows of every cut that matters, and has just compared its clock.
 	askedAt time.Time
@@ -88,6 +86,7 @@ func (ev *evidence) take(m *protocol.Evidence) {
 		ev.list[i].at, ev.list[i].claimed = r.at, r.claimed
 	} else if r.IDs = ev.worthKeeping(r); len(r.IDs) > 0 {
 		ev.keep(r)
+		n.disk.lastRepair = max(n.disk.lastRepair, r.ref) // The sender may erase its copy once its items are confirmed.
 		n.disk.wantSync()
 	}
 	ev.reconsider()
@@ -109,13 +108,14 @@ func (e *entry) leavesWithHolder() bool {
 
 // nameWhatIsHandedOver makes receipts with no date for the versions that counted here in the scopes that are lost.
 // This node may never hear that their authors have been cut, and they would otherwise look like work that nobody had saved.
-func (ev *evidence) nameWhatIsHandedOver() {
+// It reports whether a hand-over has begun since the last call.
+func (ev *evidence) nameWhatIsHandedOver() (begun bool) {
 	s := ev.space
 	for _, sc := range s.scopes {
-		if sc.handOver == nil || ev.named[sc] == sc.handOver {
+		if sc.handOver == nil || sc.handOver.named {
 			continue
 		}
-		put(&ev.named, sc, sc.handOver)
+		sc.handOver.named, begun = true, true
 		var list []item.ID
 		for _, e := range sc.entries {
 			if e.kind == item.Version && (e.supported && (e.direct || !e.builtOn) || e.awaitsVerdict()) && e.leavesWithHolder() {
@@ -126,6 +126,7 @@ func (ev *evidence) nameWhatIsHandedOver() {
 			ev.list = append(ev.list, &datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock(), due: true})
 		}
 	}
+	return begun
 }
 
 // addOwn takes the date at which this node got an item whose signer has been cut. The store has it already.
@@ -208,7 +209,9 @@ func (ev *evidence) resume() {
 // nameWhatMayBeSaved makes receipts with no date for this device's versions whose real receipts a crash may have taken.
 func (ev *evidence) nameWhatMayBeSaved() {
 	s := ev.space
-	unsure := slices.DeleteFunc(slices.Clone(s.outbox.list), func(e *entry) bool { return !e.own() || !e.counted || e.saved() || !e.signer.live })
+	unsure := slices.DeleteFunc(slices.Clone(s.outbox.list), func(e *entry) bool {
+		return e.kind != item.Version || !e.own() || !s.outbox.offered(e) || e.saved() || !e.signer.live
+	})
 	for batch := range slices.Chunk(ids(unsure), protocol.MaxIDs) {
 		r := &datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock()}
 		if !slices.ContainsFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }) {
@@ -226,14 +229,13 @@ func (ev *evidence) afterCut() {
 			return e == nil && s.host || e != nil && !e.signer.live
 		})
 	}
-	ev.nameWhatIsHandedOver()
 	ev.reconsider()
 }
 
 // reconsider follows anything that may let a receipt be shown or judged.
 func (ev *evidence) reconsider() {
 	s := ev.space
-	if ev.askedAt.IsZero() && !slices.ContainsFunc(ev.list, func(r *datedReceipt) bool { return r.due && (!s.host || len(ev.undecided(r)) > 0) }) {
+	if ev.askedAt.IsZero() && !slices.ContainsFunc(ev.list, func(r *datedReceipt) bool { return r.due && (!s.signsAsHost() || len(ev.undecided(r)) > 0) }) {
 		return
 	}
 	if s.wakeIn(0); ev.askedAt.IsZero() {
@@ -246,11 +248,16 @@ func (ev *evidence) reconsider() {
 	}
 }
 
-// undecided returns a receipt's items that are here, and whose fate it may yet change.
-func (ev *evidence) undecided(r *datedReceipt) []*entry {
+// unsettled returns a receipt's items that are here, and whose fate it may yet change.
+func (ev *evidence) unsettled(r *datedReceipt) []*entry {
 	return slices.DeleteFunc(ev.space.entries(r.IDs), func(e *entry) bool {
-		return e.signer.live || !slices.ContainsFunc(e.unsupported(), r.mayChange) || e.scope.inTime()(e)
+		return e.signer.live || !slices.ContainsFunc(e.unsupported(), r.mayChange)
 	})
+}
+
+// undecided returns those of them that this node does not know to be in time.
+func (ev *evidence) undecided(r *datedReceipt) []*entry {
+	return slices.DeleteFunc(ev.unsettled(r), func(e *entry) bool { return e.scope.inTime()(e) })
 }
 
 func (ev *evidence) afterRenewal() {
@@ -259,13 +266,18 @@ func (ev *evidence) afterRenewal() {
 	}
 }
 
+// tick comes before the hand-overs', so a judge has the receipts before it is asked to confirm the items.
 func (ev *evidence) tick() {
 	s := ev.space
+	if ev.nameWhatIsHandedOver() {
+		s.arrivals.passOnCutOff()
+		ev.afterCut()
+	}
 	switch began, held := s.leaseBegan(); {
 	case ev.askedAt.IsZero():
 	case !s.host && s.judges():
 		ev.judge(nil)
-	case !s.host:
+	case !s.signsAsHost():
 		ev.askedAt = time.Time{}
 		ev.show()
 	case held && !began.Before(ev.askedAt):
@@ -281,7 +293,7 @@ func (ev *evidence) show() {
 	for _, c := range s.channels {
 		judges := c.host || s.hostless() && s.graph.IsOwner(c.link.peer)
 		for _, r := range ev.list {
-			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && len(ev.undecided(r)) == 0 {
+			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && len(ev.unsettled(r)) == 0 {
 				continue
 			} else if c.progress().crowded() {
 				ev.askedAt = s.wakeIn(retryEvery)
@@ -310,7 +322,7 @@ func (ev *evidence) toShow(r *datedReceipt) *protocol.Dated {
 func (s *space) ballotOn(cut authority.RecordID) clocks.Ballot {
 	g := s.graph
 	then := g.HostingAt(cut)
-	b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen)}
+	b := clocks.Ballot{Hosts: clocksOf(then.Hosts), Unseen: clocksOf(then.Unseen), Elected: then.Elected}
 	sure := s.voting.book.SurelyFirstWith(g, cut)
 	for _, v := range s.firstVotes(cut, then.Hosts) {
 		if !slices.Contains(sure, v) {

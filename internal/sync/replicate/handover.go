@@ -32,9 +32,9 @@ type handOver struct {
 	short map[*document][]identity.DeviceID
 	// inDoubtOn has those of them that have confirmed an item all the same.
 	inDoubtOn map[*entry][]identity.DeviceID
-	// asked is set once the tips have been offered.
-	asked bool
-	retry backoff
+	// named is set once this node has made receipts for what it held, and asked once the tips have been offered.
+	named, asked bool
+	retry        backoff
 }
 
 func (sc *scope) setHeld(held bool) {
@@ -155,6 +155,9 @@ func (sc *scope) besidesDocuments() []*entry {
 
 // dismissed reports whether this node was a host, and is none now.
 func (s *space) dismissed() bool { return slices.Contains(s.graph.FormerHosts(), s.n.self) }
+
+// signsAsHost reports whether this node is a host whose dismissal has not been asked for. Any other has no grant to sign a vouch, a verdict or a report by.
+func (s *space) signsAsHost() bool { return s.host && slices.Contains(s.graph.Appointed(), s.n.self) }
 
 // needed reports whether this dismissed host has yet to hand over what it holds, or to have its vote counted.
 func (s *space) needed() bool {

@@ -31,7 +31,7 @@ type outcome struct {
 func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	s := ev.space
 	ev.askedAt = time.Time{}
-	h := hearing{space: s, present: clocks.Present{Now: s.n.clock(), Offsets: offsets}, deadlinesOf: deadlines()}
+	h := hearing{space: s, present: clocks.Present{Now: s.n.clock(), Offsets: offsets, Parted: s.parted()}, deadlinesOf: deadlines()}
 	var dated, undated []outcome
 	for _, r := range ev.list {
 		for _, e := range ev.undecided(r) {

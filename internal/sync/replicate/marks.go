@@ -29,6 +29,23 @@ func (o *outbox) markState(tag metaTag, list []item.ID) {
 	}
 }
 
+// offered reports whether a start would know that one of this node's versions may have been saved:
+// a peer was in reach as it was written, or a mark on the disk is from later.
+func (o *outbox) offered(e *entry) bool {
+	n, refs := o.space.n, o.marks.refs
+	next, _ := slices.BinarySearch(refs, e.ref)
+	return e.counted || next < len(refs) && (n.opening || refs[next] <= n.disk.durable)
+}
+
+// markOffered stores an empty mark, which makes that so for every version until now, and goes on once it is on the disk.
+func (o *outbox) markOffered(then func()) {
+	d := &o.space.n.disk
+	if ref, err := d.append(stateMark(tagSaved, o.space.id, []item.ID{})); err == nil { // Otherwise the receipts are asked for again.
+		o.marks.refs = append(o.marks.refs, ref)
+		d.afterSync(ref, then)
+	}
+}
+
 // summariseMarks replaces the marks with one that lists the few writes which are not replicated.
 func (o *outbox) summariseMarks() {
 	s := o.space

@@ -215,7 +215,7 @@ func (rs *receipts) shown(claimed protocol.Copies) copies {
 func (rs *receipts) onReceipt(m *protocol.Receipt) {
 	c := rs.channel
 	s := c.space
-	var saved, replicated []item.ID
+	var saved, replicated, early []item.ID
 	for _, e := range c.remnants.orHeld(m.IDs) {
 		switch {
 		case !s.holds(c.link.peer, e.scope):
@@ -237,6 +237,10 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 		if !rs.saves(e) || e.mayBeSetAside() {
 			continue
 		}
+		if e.kind == item.Version && e.own() && !e.saved() && m.Copies&protocol.Twice == 0 && !s.outbox.offered(e) {
+			early = append(early, e.id)
+			continue
+		}
 		was := e.copies
 		if e.copies = max(was, rs.shown(m.Copies)); e.copies != was {
 			e.changed()
@@ -256,4 +260,11 @@ func (rs *receipts) onReceipt(m *protocol.Receipt) {
 	}
 	s.outbox.markState(tagSaved, saved)
 	s.outbox.markState(tagReplicated, replicated)
+	if len(early) > 0 { // They were written offline. After a crash here and the loss of that one copy, nothing would show that they had been saved.
+		s.outbox.markOffered(func() {
+			if !c.closed {
+				rs.onReceipt(&protocol.Receipt{Copies: m.Copies, IDs: early})
+			}
+		})
+	}
 }

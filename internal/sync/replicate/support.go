@@ -322,7 +322,6 @@ func (s *space) afterCut(revoker bool) {
 	for _, sc := range s.scopes {
 		switch retired := sc.retireSigners(); {
 		case len(retired) == 0 && !sc.heldOver:
-			some = some || sc.handOver != nil
 			continue
 		case sc.recountsAtOnce(revoker):
 			sc.recountAndTell(sc.inTime())
