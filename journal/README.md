@@ -32,6 +32,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [An alias for each source](aliases.md) | Hosts do not see the reporter's everyday key, for 450 KB an alias |
 | [A source's home is in memory](source-machine.md) | Nothing stays on their machine, however the process ends |
 | [A passphrase seals the whole home](sealed-home.md) | A copied home gives no names, graphs or IDs of spaces |
+| [Finding named hosts without being seen](detours.md) | A device that was away asks for rosters through its home peer |
 | [A device answers only to a knock](knocking.md) | A stranger cannot recognise a laptop by calling it |
 | [Four size classes in each doubling](size-classes.md) | A host singles out 29% of known files over 2 MiB, against 65%. Large files cost 9% more |
 | [A file is clean only if it is understood](metadata.md) | An unknown part gives a warning, where it passed in silence |

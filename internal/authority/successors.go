@@ -81,3 +81,26 @@ func (s *Successors) Follow(g *Graph, r *Record) {
 		s.last = own
 	}
 }
+
+// RostersAfter returns a record of each roster in force after one, the earliest first.
+// Only a recovery key leads on from a roster that is not in force.
+func (g *Graph) RostersAfter(id RosterID) []*Record {
+	records := g.RostersSince([]RecordID{g.At(0).ID()})
+	if i := slices.IndexFunc(records, func(r *Record) bool { return r.Roster().ID() == id }); i >= 0 || id == (RosterID{}) {
+		return records[i+1:]
+	}
+	for i, r := range slices.Backward(records) {
+		if r.Warrant() == Recovered {
+			return records[i:]
+		}
+	}
+	return nil
+}
+
+// Latest returns the last roster that has been followed, or else the graph's own.
+func (s *Successors) Latest(g *Graph) Roster {
+	if s.last.Number == 0 {
+		return g.Roster()
+	}
+	return s.last
+}

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,4 +80,40 @@ func TestARemovedDeviceFindsANamedHostThatItDealsWithAnyway(t *testing.T) {
 	ana.Stop()
 	ben.Start()
 	until(t, "his copy to be erased", func() bool { return len(must(ben.Blobs(ctx))(t)) == 0 })
+}
+
+func TestDevicesFindANamedHostThatTheyHaveNeverDealtWith(t *testing.T) {
+	t.Parallel()
+	for name, removed := range map[string]bool{"a member": false, "a removed one": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, hosts := t.Context(), eagerCommunity(t, 5, time.Hour)
+			ana, ben := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Ben", hosts...)
+			space := newSpace(t, ana, "desk", hosts[0])
+			must(ana.Grant(ctx, client.GrantRequest{Who: ben.Self.Card, Scope: "desk", Level: client.Read}))(t)
+			must(ben.Join(ctx, space.Link))(t)
+			ana.Write("desk:a", "text", client.Replicated)
+			ben.AwaitText("desk:a", "text")
+			ben.AwaitStatus("to know every community peer", func(s client.Status) bool { return s.Directory == len(hosts) })
+			homes := ben.Running.Following.Mesh.Homes(ben.Running.Guests.Device.Person())
+			next := hosts[1+slices.IndexFunc(hosts[1:], func(p *testnet.Peer) bool { return !slices.Contains(homes, p.Running.Guests.Device.ID()) })]
+			ben.Stop()
+			patient := client.Waiting{Timeout: client.Duration(testnet.Patience)}
+			if removed {
+				must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk", Waiting: patient}))(t)
+			}
+			must(ana.AddHost(ctx, "desk", next.Self.Card))(t)
+			next.AwaitStatus("to catch up", func(s client.Status) bool { return len(s.Spaces) == 1 && s.Spaces[0].State == client.InSync })
+			must(ana.RemoveHostWith(ctx, client.HostRequest{Space: "desk", Host: hosts[0].Self.Card, Waiting: patient}))(t)
+			ana.Write("desk:a", "later", client.Replicated)
+			hosts[0].Stop()
+			ana.Stop()
+			ben.Start()
+			if removed {
+				until(t, "his copy to be erased", func() bool { return len(must(ben.Blobs(ctx))(t)) == 0 })
+			} else {
+				ben.AwaitText("desk:a", "later")
+			}
+		})
+	}
 }

@@ -281,6 +281,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	config.MembersOnly = func() bool { return p.home.Settings.Get().MembersOnly }
 	config.Health = p.Monitor.Answer
 	config.AnswerInquiries = func(inquiries [][]byte) []gate.Fingerprint { return p.node.Window().Answer(inquiries, p.device.ID()) }
+	config.ShowRosters = func(queries [][]byte) [][]byte { return p.node.Window().Rosters(queries, p.device.ID()) }
 	config.PublicUnder = func(prefix gate.Prefix) []gate.Fingerprint { return p.node.Window().Under(prefix, p.device.ID()) }
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person

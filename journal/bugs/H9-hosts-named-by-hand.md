@@ -73,3 +73,5 @@ Neither is shown to be impossible. Two fixes were worked through, and not built.
 
 [Rosters](../rosters.md) replaced the votes in a lineage, and all that is said above about crossed dismissals. They close the second open case: the last hosts sign that there are none, and only then does an owner's signature count alone.
 The test is `TestAHostThatWasDownWhileTheSpaceHadNoneHandsOver`, and `playMove` has lost its override.
+
+[Detours](../detours.md) close the first, within one network. The test is `TestDevicesFindANamedHostThatTheyHaveNeverDealtWith`.

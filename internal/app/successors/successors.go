@@ -54,6 +54,10 @@ type search struct {
 	askedAt time.Duration
 	// rounds counts the times that peers have answered.
 	rounds int
+	// found are the peers that the last round has called.
+	found []identity.DeviceID
+	// rosters follows those that peers have shown.
+	rosters authority.Successors
 }
 
 // Run looks until ctx ends.
@@ -79,7 +83,7 @@ func (f *Finder) look(ctx context.Context) {
 			s.since = now
 		}
 		if age := now.Sub(s.since); age >= wait && age >= s.askedAt+min(s.askedAt, longestPause) {
-			s.askedAt, due = age, append(due, space)
+			s.askedAt, s.found, due = age, nil, append(due, space)
 			for _, e := range f.likelyHosts(space, known[space], s.rounds) {
 				likely[e.Key] = e
 			}
@@ -87,9 +91,16 @@ func (f *Finder) look(ctx context.Context) {
 		}
 		f.lost[space] = s
 	}
-	if len(likely) == 0 {
-		return
+	if len(likely) > 0 {
+		f.inquire(ctx, due, known, likely)
 	}
+	if len(due) > 0 {
+		f.followRosters(ctx, due, known)
+	}
+}
+
+// inquire asks some peers whether they host some spaces, and calls those that do.
+func (f *Finder) inquire(ctx context.Context, due []authority.SpaceID, known map[authority.SpaceID]links.Link, likely map[identity.DeviceID]mesh.Entry) {
 	for _, key := range f.Shunned() {
 		delete(likely, key)
 	}
@@ -103,8 +114,8 @@ func (f *Finder) look(ctx context.Context) {
 		return inquiries
 	})
 	for _, space := range due {
-		if len(answers) == 0 { // This peer is offline, and should not be slow to ask once it is back.
-			f.lost[space] = search{since: now}
+		if len(answers) == 0 && !f.Mesh.Status().Attached { // This peer is offline, and should not be slow to ask once it is back.
+			f.lost[space] = search{since: time.Now()}
 		}
 		var hosts []identity.DeviceID
 		for key, shown := range answers {
@@ -112,10 +123,19 @@ func (f *Finder) look(ctx context.Context) {
 				hosts = append(hosts, key)
 			}
 		}
-		if len(hosts) > 0 {
-			f.Life.LogFailure("calling a space's new hosts", f.Node.Join(space, withLink(known[space], hosts)))
-		}
+		f.call(space, known[space], hosts)
 	}
+}
+
+// call adds to the hosts that this round has found.
+func (f *Finder) call(space authority.SpaceID, link links.Link, hosts []identity.DeviceID) {
+	if len(hosts) == 0 {
+		return
+	}
+	s := f.lost[space]
+	s.found = withLink(link, slices.Concat(s.found, hosts))
+	f.lost[space] = s
+	f.Life.LogFailure("calling a space's new hosts", f.Node.Join(space, s.found))
 }
 
 // waitFor reports whether a space is in want of its hosts, and how long that should last before they are sought.

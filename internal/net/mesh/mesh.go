@@ -72,6 +72,8 @@ type Config struct {
 	// AnswerInquiries and PublicUnder, if set, answer [Mesh.AskForSpaces] and [Mesh.AskForPublic].
 	AnswerInquiries func(inquiries [][]byte) [][16]byte
 	PublicUnder     func(prefix [2]byte) [][16]byte
+	// ShowRosters, if set, answers [Mesh.AskForRosters].
+	ShowRosters func(queries [][]byte) (pages [][]byte)
 	// OnShown, if set, is told of each community peer that has been shown this device's key.
 	OnShown func(identity.DeviceID)
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.

@@ -9,7 +9,7 @@ import (
 )
 
 // request asks a community peer for one thing; exactly one field is set. Each request gets one
-// reply, in order, except that after Answer the connection carries a splice.
+// reply, in order, except that after Answer or Detoured the connection carries a splice.
 type request struct {
 	// Ping asks for the digest of the directory.
 	Ping *detail `cbor:"1,keyasint,omitempty"`
@@ -43,6 +43,11 @@ type request struct {
 	// Spaces has inquiries, each of which asks for the fingerprint of one space. Public asks for those of the public documents whose IDs start so.
 	Spaces [][]byte `cbor:"15,keyasint,omitempty"`
 	Public *[2]byte `cbor:"14,keyasint,omitempty"`
+	// Detour asks to be joined to a community peer, and Detoured tells that peer so.
+	Detour   *identity.DeviceID `cbor:"20,keyasint,omitempty"`
+	Detoured bool               `cbor:"21,keyasint,omitempty"`
+	// Rosters has queries, each for a page of one space's rosters. It is the only request that a detour carries.
+	Rosters [][]byte `cbor:"22,keyasint,omitempty"`
 }
 
 type comparison struct {
@@ -83,6 +88,8 @@ type reply struct {
 	Leaving bool `cbor:"13,keyasint,omitempty"`
 	// Reached is set in the reply to a CallBack that got through.
 	Reached bool `cbor:"14,keyasint,omitempty"`
+	// Pages answers Rosters, in the same order.
+	Pages [][]byte `cbor:"15,keyasint,omitempty"`
 }
 
 // push is what a home peer tells an attached device unasked.

@@ -44,6 +44,12 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 		case q.Answer != nil && attached == nil:
 			m.relay.answer(ctx, c, *q.Answer)
 			return
+		case q.Detour != nil && attached == nil:
+			m.relay.detour(ctx, c, *q.Detour)
+			return
+		case q.Detoured && attached == nil && m.config.ShowRosters != nil:
+			m.serveDetour(ctx, c)
+			return
 		case q.Attach != nil && attached == nil:
 			attached, err = m.office.attach(c, q.Attach)
 		case q.CallBack != "" && attached == nil:

@@ -97,7 +97,7 @@ func (m *Mesh) takeCall(ctx context.Context, home Seed, token callToken) {
 	if send(carrier, &request{Answer: &token}) != nil {
 		return
 	}
-	if c, err := m.config.Endpoint.AcceptThrough(ctx, carrier); err == nil {
+	if c, err := m.config.Endpoint.AcceptThrough(ctx, carrier, wire.Sync); err == nil {
 		m.config.OnSync(c)
 	}
 }
@@ -136,22 +136,31 @@ func (r *relay) connect(ctx context.Context, caller *wire.Conn, target *spliceTa
 		_ = send(caller, &reply{Refusal: errAbsent}) // the connection ends either way
 		return
 	}
+	c := &call{caller: caller, answered: make(chan *wire.Conn, 1)}
+	r.admit(c, target.Device, func(token callToken) {
+		if send(callee, &reply{Push: &push{Call: &token}}) != nil {
+			return
+		}
+		select {
+		case other := <-c.answered:
+			r.pump(ctx, other, caller)
+		case <-time.After(2 * r.mesh.attempt()):
+		case <-ctx.Done():
+		}
+	})
+}
+
+// admit tells the caller whether there is room for another splice, and if so counts it while join runs.
+func (r *relay) admit(c *call, callee identity.DeviceID, join func(callToken)) {
 	var token callToken
 	rand.Read(token[:])
-	c := &call{caller: caller, answered: make(chan *wire.Conn, 1)}
-	if !r.open(token, c, target.Device) {
-		_ = send(caller, &reply{Refusal: errFull}) // likewise
+	if !r.open(token, c, callee) {
+		_ = send(c.caller, &reply{Refusal: errFull}) // the connection ends either way
 		return
 	}
-	defer r.close(token, target.Device)
-	if send(caller, &reply{}) != nil || send(callee, &reply{Push: &push{Call: &token}}) != nil {
-		return
-	}
-	select {
-	case other := <-c.answered:
-		r.pump(ctx, other, caller)
-	case <-time.After(2 * r.mesh.attempt()):
-	case <-ctx.Done():
+	defer r.close(token, callee)
+	if send(c.caller, &reply{}) == nil {
+		join(token)
 	}
 }
 

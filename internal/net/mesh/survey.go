@@ -13,9 +13,9 @@ import (
 const surveyWidth = 32
 
 // survey asks all of some peers, and returns the replies of those that gave one.
-func survey(peers []Entry, ask func(Seed) (*reply, error)) map[identity.DeviceID]*reply {
+func survey[T any](peers []Entry, ask func(Seed) (T, error)) map[identity.DeviceID]T {
 	var mu sync.Mutex
-	replies := map[identity.DeviceID]*reply{}
+	replies := map[identity.DeviceID]T{}
 	_ = await.Each(context.Background(), peers, surveyWidth, func(_ context.Context, e Entry) error { // No peer's failure ends it.
 		if e.Down {
 			return nil
@@ -35,32 +35,27 @@ type Fingerprints map[identity.DeviceID][][16]byte
 
 // AskForSpaces puts to each of some peers the inquiries that are made for it. It does so under a throwaway key.
 func (m *Mesh) AskForSpaces(ctx context.Context, peers []Entry, inquiries func(to identity.DeviceID) [][]byte) Fingerprints {
-	return fingerprintsIn(survey(peers, func(peer Seed) (*reply, error) {
-		all := new(reply)
+	return survey(peers, func(peer Seed) ([][16]byte, error) {
+		var all [][16]byte
 		for some := range slices.Chunk(inquiries(peer.Key), maxInquiries) {
 			r, _, err := m.ask(ctx, peer, &request{Spaces: some})
 			if err != nil {
 				return nil, err
 			}
-			all.Fingerprints = append(all.Fingerprints, r.Fingerprints...)
+			all = append(all, r.Fingerprints...)
 		}
 		return all, nil
-	}))
+	})
 }
 
 // AskForPublic asks every community peer which public documents it serves whose IDs start so. They do not learn who asked.
 func (m *Mesh) AskForPublic(ctx context.Context, prefix [2]byte) Fingerprints {
 	m.awaitDirectory(ctx)
-	return fingerprintsIn(survey(m.Directory(), func(peer Seed) (*reply, error) {
+	return survey(m.Directory(), func(peer Seed) ([][16]byte, error) {
 		r, _, err := m.ask(ctx, peer, &request{Public: &prefix})
-		return r, err
-	}))
-}
-
-func fingerprintsIn(replies map[identity.DeviceID]*reply) Fingerprints {
-	all := Fingerprints{}
-	for key, r := range replies {
-		all[key] = r.Fingerprints
-	}
-	return all
+		if err != nil {
+			return nil, err
+		}
+		return r.Fingerprints, nil
+	})
 }

@@ -101,6 +101,14 @@ func (e *Endpoint) DialAsOutsider(ctx context.Context, addr string, expect ident
 }
 
 func (e *Endpoint) dialWithNewKey(ctx context.Context, addr string, protocol Protocol, expect identity.DeviceID) (*Conn, error) {
+	config, err := throwawayConfig(protocol, expect)
+	if err != nil {
+		return nil, err
+	}
+	return e.dial(ctx, addr, config)
+}
+
+func throwawayConfig(protocol Protocol, expect identity.DeviceID) (*tls.Config, error) {
 	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
@@ -113,7 +121,7 @@ func (e *Endpoint) dialWithNewKey(ctx context.Context, addr string, protocol Pro
 	if expect != (identity.DeviceID{}) {
 		config.VerifyConnection = pin(expect)
 	}
-	return e.dial(ctx, addr, config)
+	return config, nil
 }
 
 func (e *Endpoint) clientConfig(protocol Protocol, expect identity.DeviceID) *tls.Config {

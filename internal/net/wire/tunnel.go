@@ -16,11 +16,22 @@ func (e *Endpoint) DialThrough(ctx context.Context, carrier *Conn, expect identi
 	return e.secure(ctx, newTunnel(carrier), "", tls.Client, e.clientConfig(Sync, expect))
 }
 
-// AcceptThrough is the other end of DialThrough.
-func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn) (*Conn, error) {
+// DialAnonymouslyThrough is DialThrough for a Mesh connection, with a key that is used for nothing else.
+func (e *Endpoint) DialAnonymouslyThrough(ctx context.Context, carrier *Conn, expect identity.DeviceID) (*Conn, error) {
+	config, err := throwawayConfig(Mesh, expect)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
 	defer cancel()
-	return e.secure(ctx, newTunnel(carrier), "", tls.Server, tlsConfig(e.cert, Sync))
+	return e.secure(ctx, newTunnel(carrier), "", tls.Client, config)
+}
+
+// AcceptThrough is the other end of either.
+func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn, protocol Protocol) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
+	defer cancel()
+	return e.secure(ctx, newTunnel(carrier), "", tls.Server, tlsConfig(e.cert, protocol))
 }
 
 // tunnel is a byte stream made of a connection's frames.

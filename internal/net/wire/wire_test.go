@@ -322,7 +322,7 @@ func proxyOnce(proxy net.Listener, target string, asked chan<- string) {
 func TestATunnelHidesFramesFromItsCarrier(t *testing.T) {
 	a, b := endpoint(t, Config{}), endpoint(t, Config{})
 	addr := serve(t, b, func(carrier *Conn) {
-		c, err := b.AcceptThrough(t.Context(), carrier)
+		c, err := b.AcceptThrough(t.Context(), carrier, Sync)
 		if err != nil || c.Peer() != a.id() {
 			t.Error("inner handshake:", err)
 			return

@@ -17,8 +17,8 @@ import (
 
 const inquiryDomain = "inquiry"
 
-func inquiryCipher(space authority.SpaceID, host identity.DeviceID) (cipher.AEAD, error) {
-	key, err := hkdf.Key(sha256.New, space[:], host[:], "harborline inquiry", 32)
+func inquiryCipher(secret [32]byte, host identity.DeviceID) (cipher.AEAD, error) {
+	key, err := hkdf.Key(sha256.New, secret[:], host[:], "harborline inquiry", 32)
 	if err != nil {
 		return nil, err
 	}
@@ -29,28 +29,40 @@ func inquiryCipher(space authority.SpaceID, host identity.DeviceID) (cipher.AEAD
 	return cipher.NewGCMWithRandomNonce(block)
 }
 
-// Inquire returns a device's inquiry about a space, for one peer.
-func Inquire(device *identity.Device, space authority.SpaceID, host identity.DeviceID) ([]byte, error) {
-	aead, err := inquiryCipher(space, host)
+// sealInquiry returns a secret's fingerprint, and then a text that only those who know the secret can open.
+func sealInquiry(secret [32]byte, host identity.DeviceID, plain []byte) ([]byte, error) {
+	aead, err := inquiryCipher(secret, host)
 	if err != nil {
 		return nil, err
 	}
-	fingerprint, signature := FingerprintOf(space, host), device.Sign(inquiryDomain, slices.Concat(space[:], host[:]))
-	return aead.Seal(fingerprint[:], nil, slices.Concat(signature[:], device.Chain().Marshal()), nil), nil
+	fingerprint := FingerprintOf(secret, host)
+	return aead.Seal(fingerprint[:], nil, plain, nil), nil
+}
+
+// openInquiry returns the text that follows the fingerprint, or nil if it was not sealed so.
+func openInquiry(secret [32]byte, self identity.DeviceID, sealed []byte) []byte {
+	aead, err := inquiryCipher(secret, self)
+	if err != nil {
+		return nil
+	}
+	plain, _ := aead.Open(nil, nil, sealed, nil) // it is nil on failure
+	return plain
+}
+
+// Inquire returns a device's inquiry about a space, for one peer.
+func Inquire(device *identity.Device, space authority.SpaceID, host identity.DeviceID) ([]byte, error) {
+	signature := device.Sign(inquiryDomain, slices.Concat(space[:], host[:]))
+	return sealInquiry(space, host, slices.Concat(signature[:], device.Chain().Marshal()))
 }
 
 // inquirer opens the sealed part of an inquiry, and returns the chain of the device that signed it.
 func inquirer(sealed []byte, space authority.SpaceID, self identity.DeviceID) (asker identity.Chain, ok bool) {
 	const signatureSize = 64
-	aead, err := inquiryCipher(space, self)
-	if err != nil {
+	plain := openInquiry(space, self, sealed)
+	if len(plain) < signatureSize {
 		return asker, false
 	}
-	plain, err := aead.Open(nil, nil, sealed, nil)
-	if err != nil || len(plain) < signatureSize {
-		return asker, false
-	}
-	asker, err = identity.ParseChain(plain[signatureSize:])
+	asker, err := identity.ParseChain(plain[signatureSize:])
 	return asker, err == nil && identity.Verify(asker.Device(), inquiryDomain, slices.Concat(space[:], self[:]), [signatureSize]byte(plain))
 }
 
