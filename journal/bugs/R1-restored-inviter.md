@@ -15,4 +15,4 @@
 **What that missed.** A withdrawal that was made offline was lost if the device was restored before it went online. No copy of it is left, so only the person can say.
 An invitation now names the store's incarnation, and is paused under any other until the person keeps it (`TestAnInvitationThatWasWithdrawnOfflineAdmitsNobodyAfterARestore`).
 Ending such invitations would have been simpler, but a source who has a dead link has nobody to ask. An acceptance waits instead.
-A snapshot of the whole disk leaves no trace, so an offline withdrawal exits 3 and says that.
+A snapshot of the whole disk [leaves no trace](offline-withdrawal-and-snapshot.md), so an offline withdrawal exits 3 and says that.

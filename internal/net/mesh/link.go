@@ -22,6 +22,7 @@ type link struct {
 	outline atomic.Uint64 // the digest that the home peer last gave
 	settled atomic.Bool   // the mailbox as it was at first has been handled
 	broken  atomic.Bool
+	unkept  atomic.Uint64 // the tag of the last list that the home peer did not take
 	// noticesOnly marks a second link, whose other parcels come by the first.
 	noticesOnly bool
 	doubted     atomic.Bool               // a ping is wanted now

@@ -183,3 +183,21 @@ func TestAStalledDiskTurnsParcelsAwayAndRecovers(t *testing.T) {
 		ok(t, <-results)
 	}
 }
+
+func TestAListThatTheHomePeerRefusedIsNotCalledPublished(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, steady)
+	h := w.host(func(c *Config) { c.MailQuota = 20 << 10 })
+	d := w.device(newDevice())
+	ok(t, d.Set("too long", make([]byte, 40<<10)))
+	eventually(t, "the list is offered", func() bool {
+		l := d.resident.current()
+		d.profile.mu.Lock()
+		offered := d.profile.state.Published
+		d.profile.mu.Unlock()
+		return l != nil && offered != 0 && l.holding(offered)
+	})
+	if kept := h.holds(d.person(), listParcel); kept > 0 || d.Published() {
+		t.Errorf("the home peer has %d lists, and the device calls it published: %t", kept, d.Published())
+	}
+}

@@ -174,22 +174,26 @@ func (r *resident) publish(ctx context.Context, l *link) (size int, err error) {
 	if err != nil || len(parcels) == 0 {
 		return 0, err
 	}
-	if _, err = l.call(ctx, &request{Put: parcels}); refused(err) {
-		m.log.Warn("a home peer did not keep this person's card or list", "error", err)
-		err = nil
-	}
+	_, err = l.call(ctx, &request{Put: parcels})
 	for _, p := range parcels {
+		if err != nil && p.Kind == listParcel {
+			l.unkept.Store(uint64(p.tag()))
+		}
 		l.noteHeld(p.tag())
 		size += len(p.Body)
+	}
+	if refused(err) {
+		m.log.Warn("a home peer did not keep this person's card or list", "error", err)
+		err = nil
 	}
 	return size, err
 }
 
-// Published reports whether a home peer has been given the list as it stands.
+// Published reports whether a home peer has stored the list as it stands.
 func (m *Mesh) Published() bool {
 	l := m.resident.current()
 	m.profile.mu.Lock()
 	published := m.profile.state.Published
 	m.profile.mu.Unlock()
-	return l != nil && published != 0 && l.holding(published)
+	return l != nil && published != 0 && l.holding(published) && tag(l.unkept.Load()) != published
 }
