@@ -130,8 +130,9 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 func (s *Service) restoreAnew(ctx context.Context, old vault.Entry, consent schema.Consent) (vault.Entry, error) {
 	if _, err := s.Vault.Lookup(old.Scope, old.Path); !errors.Is(err, vault.ErrNotFound) {
 		return vault.Entry{}, cmp.Or(err, vault.ErrExists)
-	} else if err := s.Disclosure.PassBack(ctx, old, consent); err != nil {
-		return vault.Entry{}, err
+	} else if held, asks := errors.AsType[*schema.Error](s.Disclosure.PassBack(ctx, old, consent)); asks {
+		held.Code, held.Message = schema.CodeMoved, held.Message+", since it has been moved elsewhere"
+		return vault.Entry{}, held
 	}
 	content, err := s.Vault.Open(old.Scope, old.Resource, old.Version)
 	if err != nil {
