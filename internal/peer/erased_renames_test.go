@@ -38,6 +38,97 @@ func TestARenameThatDoesNotSaySoBringsNoErasedTextBack(t *testing.T) {
 	}
 }
 
+// mergedApart returns the version that merges Ana's edit with Ben's, once it is the only one that either has.
+func (c *colleagues) mergedApart() string {
+	c.ana.Stop()
+	c.ben.Write("news:story.md", bensEdit, client.Saved)
+	c.anaAlone(func() { c.ana.Write("news:story.md", anasEdit, client.Local) })
+	c.ana.AwaitText("news:story.md", bothEdit)
+	merge := c.stat(c.ana, "news:story.md").Version
+	must(c.ana.Await(c.Context(), "news", merge, client.WriteOptions{}))(c.T)
+	c.ben.Start().AwaitText("news:story.md", bothEdit)
+	return merge
+}
+
+// anaAlone starts her device with no other peer running. Only the host comes back afterwards.
+func (c *colleagues) anaAlone(act func()) {
+	for _, p := range []*testnet.Peer{c.ben, c.cat, c.host} {
+		p.Stop()
+	}
+	c.ana.Start()
+	act()
+	c.ana.Stop()
+	c.host.Start().ReleaseAll()
+	c.ana.Start()
+}
+
+func TestWorkThatCrossedAnErasureHidesNoEditFromBeforeIt(t *testing.T) {
+	dockers := strings.NewReplacer("Workers", "Dockers").Replace
+	for doc, unseen := range map[string]func(*colleagues){
+		"news:final.md": func(c *colleagues) {
+			must(c.ben.Move(c.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:final.md"), client.WriteOptions{}))(c.T)
+		},
+		"news:story.md": func(c *colleagues) { c.ben.Write("news:story.md", bothEdit+"\nMore soon.\n", client.Saved) },
+	} {
+		for _, goesOn := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, the eraser edits one side: %t", doc, goesOn), func(t *testing.T) {
+				c, want := newColleagues(t), bothEdit
+				erase := eraseOf("news:story.md", c.mergedApart())
+				erase.NoWait = true
+				c.ana.Stop()
+				unseen(c)
+				c.anaAlone(func() {
+					if must(c.ana.Erase(t.Context(), erase))(t); goesOn {
+						side := must(c.ana.ReadAll(t.Context(), erase.Doc, c.stat(c.ana, "news:story.md").Version))(t)
+						c.ana.Write("news:story.md", dockers(string(side)), client.Local)
+						want = dockers(want)
+					}
+				})
+				c.ana.AwaitText(doc, want)
+			})
+		}
+	}
+}
+
+func TestAnUnseenRenameOfAnErasedDeclineLetsNoDeclinedEditIn(t *testing.T) {
+	c, ctx, doc := newColleagues(t), t.Context(), testnet.Doc("news:story.md")
+	c.cat.Stop()
+	must(c.ana.Revoke(ctx, client.RevokeRequest{Who: c.cat.Self.Card, Scope: "news"}))(t)
+	c.ana.Write(doc.String(), anasEdit, client.Saved)
+	for _, p := range []*testnet.Peer{c.ana, c.ben, c.host} {
+		p.Stop()
+	}
+	late := c.cat.Start().Write(doc.String(), bensEdit, client.Local)
+	c.host.Start().ReleaseAll()
+	c.ana.Start()
+	testnet.Eventually(t, "the late edit", func() error { return errorOf(c.ana.Decline(ctx, doc, late.Version, client.WriteOptions{})) })
+	c.renameCrossesErasure(c.stat(c.ana, doc.String()).Version)
+	c.ana.AwaitText("news:final.md", anasEdit)
+}
+
+func TestADepartedWritersSideOfAnErasedMergeOutlastsAnUnseenRename(t *testing.T) {
+	c := newColleagues(t)
+	merge := c.mergedApart()
+	must(c.ana.Revoke(t.Context(), client.RevokeRequest{Who: c.ben.Self.Card, Scope: "news"}))(t)
+	c.ben, c.cat = c.cat, c.ben
+	c.renameCrossesErasure(merge)
+	c.ana.AwaitText("news:final.md", bothEdit)
+}
+
+// renameCrossesErasure starts Ben's device and has him rename the current version, which Ana erases unaware of that.
+func (c *colleagues) renameCrossesErasure(version string) {
+	erase := eraseOf("news:story.md", version)
+	erase.NoWait = true
+	c.ben.Start()
+	until(c.T, "the version to reach Ben", func() bool {
+		now, err := c.ben.Stat(c.Context(), erase.Doc)
+		return err == nil && now.Version == version
+	})
+	c.ana.Stop()
+	must(c.ben.Move(c.Context(), erase.Doc, testnet.Doc("news:final.md"), client.WriteOptions{}))(c.T)
+	c.anaAlone(func() { must(c.ana.Erase(c.Context(), erase))(c.T) })
+}
+
 func TestBothSidesOfAnErasedMergeOutlastAnUnseenRename(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	c.apart(func() { c.ana.Write("news:story.md", anasEdit, client.Saved) }, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })

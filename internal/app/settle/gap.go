@@ -107,6 +107,24 @@ func (j *joiner) renames(side, other []item.ID) (some, only bool) {
 	return some, some && only
 }
 
+// unseenLast moves the versions that missed an erasure to the end. A join that has taken one counts as having all of its past,
+// though it may have taken only its name. So the changes in that past must be in by then.
+func (j *joiner) unseenLast(live []*draft) []*draft {
+	if len(live) < 3 || !j.Node.Eraser.Any(j.scope.Space, j.scope.ID) {
+		return live
+	}
+	var seen, unseen []*draft
+	for i, d := range live {
+		own := j.branch([]item.ID{d.Version}, slices.Delete(versionsOf(live), i, i+1))
+		if slices.Contains(j.crossed(), d.Version) || j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, own.afterGaps...) {
+			unseen = append(unseen, d)
+		} else {
+			seen = append(seen, d)
+		}
+	}
+	return append(seen, unseen...)
+}
+
 // removerFirst lets the side that overrules the others keep the name.
 func (j *joiner) removerFirst(live []*draft) {
 	for i := 1; i < len(live); i++ {

@@ -85,6 +85,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 	}
 	live = append(live, undone...)
 	slices.SortFunc(live, byRecency)
+	live = j.unseenLast(live)
 	j.removerFirst(live)
 	joined, taken := new(*live[0]), []*draft{live[0]}
 	for _, next := range live[1:] {

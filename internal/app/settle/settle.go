@@ -33,7 +33,7 @@ type Settler struct {
 // Heads returns the concurrent versions of a document that one [Settler.Join] takes.
 func (s Settler) Heads(in vault.Scope, resource item.ResourceID) []item.ID {
 	found, _ := s.Node.Reader.Document(in.Space, resource)
-	if len(found.Heads) == 1 && s.crossesErasure(in, resource) { // An earlier version is current.
+	if s.crossesErasure(in, resource) { // Earlier versions count as heads too.
 		if shown, err := s.Vault.Stat(in, resource, item.ID{}); err == nil {
 			found.Heads = shown.Heads
 		}
@@ -90,7 +90,7 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 		return err
 	case shown.Locked:
 		return vault.ErrNoKey
-	case len(shown.Crossed) > 0 && !slices.Contains(heads, shown.Version):
+	case len(shown.Crossed) > 0:
 		heads = shown.Heads[:min(len(shown.Heads), MaxHeads)]
 	}
 	joined, losers, err := j.join(heads, 0)

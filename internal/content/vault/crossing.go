@@ -63,7 +63,7 @@ func (s *scope) unseen(doc replicate.Document, heads []*version) ([]item.ID, err
 	return unseen, nil
 }
 
-// crossings returns the heads that have crossed an erasure, and the latest versions behind them that have not.
+// crossings returns the heads that have crossed an erasure, and the versions that would be heads but for them.
 // A version has if it is unseen, or all its parents have. One that an eraser has spared has not.
 func (s *scope) crossings(doc replicate.Document, open []*version) (heads, before []item.ID, _ error) {
 	unseen, err := s.unseen(doc, open)
@@ -82,15 +82,27 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 		crossed[r.ID] = !errors.Is(err, ErrWithheld) && (err != nil || s.mayHaveErasedWords(ver, crossed))
 	}
 	heads = slices.DeleteFunc(slices.Clone(doc.Heads), func(id item.ID) bool { return !crossed[id] })
+	if len(heads) == 0 {
+		return nil, nil, nil
+	}
 	reached := slices.Clone(heads)
 	for _, r := range slices.Backward(history) {
-		if is := slices.Contains(reached, r.ID); is && crossed[r.ID] {
+		if !slices.Contains(reached, r.ID) {
+			continue
+		}
+		ver, err := s.version(doc.Resource, r.ID)
+		switch {
+		case isPassing(err):
+			return nil, nil, err
+		case crossed[r.ID], err == nil && ver.Marks.Has(document.Unbased),
+			s.v.node.Reader.OnlyBuiltOn(s.Space, r.ID): // a late edit that the erased version declined or accepted
 			reached = append(without(reached, []item.ID{r.ID}), r.Parents...)
-		} else if is {
+		default:
 			before = append(before, r.ID)
 		}
 	}
-	return heads, before, nil
+	past, _ := s.pastOf(doc.Resource, slices.Concat(before, without(doc.Heads, heads)))
+	return heads, slices.DeleteFunc(before, func(id item.ID) bool { return past[id] }), nil
 }
 
 // mayHaveErasedWords reports whether a version has taken them over unasked, given which earlier ones have.

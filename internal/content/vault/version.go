@@ -123,7 +123,7 @@ type view struct {
 	belated []item.ID
 	// crossed and leftBehind are the heads that had not seen an erasure, or the document's end (crossing.go).
 	crossed, leftBehind []item.ID
-	// uncovered are the versions that stand for the heads, if all of those have crossed an erasure.
+	// uncovered are the versions that stand for the heads which have crossed an erasure.
 	uncovered []item.ID
 	// unread is why a version that might be the one to show could not be read from the store.
 	unread error
@@ -201,11 +201,11 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 	crossed, before, err := s.crossings(doc, open)
 	if err != nil {
 		shown.unread = err
-	} else if shown.crossed = crossed; len(crossed) == len(doc.Heads) {
-		for _, id := range before[:min(len(before), maxVersionsTried)] {
-			if ver := try(id); ver != nil {
-				open, shown.uncovered = append(open, ver), append(shown.uncovered, id)
-			}
+	}
+	shown.crossed = crossed
+	for _, id := range before[:min(len(before), maxVersionsTried)] {
+		if ver := try(id); ver != nil {
+			open, shown.uncovered = append(open, ver), append(shown.uncovered, id)
 		}
 	}
 	s.pick(&shown, open, hidden.deletions)

@@ -68,6 +68,20 @@ func (rd *Reader) Revisions(space authority.SpaceID, resource item.ResourceID, v
 	return []Revision{found}
 }
 
+// OnlyBuiltOn reports whether a version has no support of its own, neither from its author nor from a vouch.
+func (rd *Reader) OnlyBuiltOn(space authority.SpaceID, version item.ID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	var e *entry
+	if s := n.spaces[space]; s != nil {
+		e = s.items[version]
+	}
+	return e != nil && !e.speaks() && !slices.ContainsFunc(e.scope.entries, func(vouch *entry) bool {
+		return vouch.kind == item.Vouch && vouch.speaks() && slices.Contains(vouch.links, e)
+	})
+}
+
 // HistoryBefore is the part of History that ends before one version, or with the zero ID at the newest,
 // and has at most limit versions. It reads only those from the archive, and without the lock.
 func (rd *Reader) HistoryBefore(space authority.SpaceID, resource item.ResourceID, before item.ID, limit int) ([]Revision, error) {
