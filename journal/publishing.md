@@ -105,6 +105,12 @@ A writer without the scope took each copy for one in another space, so a move wo
 An update of a copy that is up is signed at once, since the story would otherwise vanish for a while. So is a publication by a device that has not yet noticed that it is cut off.
 A withdrawal by the public name, which is what the web app sends, left no recall. It now does, if that was the original's last copy.
 
+A test that failed now and then cut a name while the second copy was still provisional, so that copy was rightly withdrawn. It now waits until both are up. Tracing it showed two faults:
+
+- The withdrawal erased a colleague's update, and her request waited its whole 30 s for a receipt, and then said that the peer kept trying. Every wait for a write now ends when the write is erased.
+  A publication goes on with its other copies, since undoing them would put the old text back (`TestAnUpdateThatIsWithdrawnBeforeItIsSavedSaysSo`, `TestAnUpdateStandsThoughOneOfItsCopiesIsWithdrawnBeforeItIsSaved`).
+- Signing a copy again gave it a new serial, which could tie with or beat that of a correction made just then. It keeps the serial (`TestSigningACopyForEveryoneDoesNotOvertakeACorrectionOfIt`).
+
 ## A removed admin's signing keys
 
 A link commits to one key, and whatever that key can sign the removed admin can sign too, including a hand-over to a new key. A chain up to the owners would name the space, and a hostile host would leave out the revocation.

@@ -2,11 +2,15 @@ package peer_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/publication"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/tools/testnet"
 )
@@ -164,6 +168,77 @@ func (n paper) publishedApart(story string) (links []string) {
 	return append(links, n.publish(story).Link)
 }
 
+// awaitBoth waits until those copies are up, and the editor knows it. Before that, a cut in the story would take the reporter's down.
+func (n paper) awaitBoth(links []string) {
+	n.Helper()
+	for _, link := range links {
+		n.serves(link, "Ines told us.")
+	}
+	until(n.T, "word of both copies", func() bool {
+		public := must(n.editor.Publications(n.Context(), ""))(n.T)
+		return len(public) == 3 && !slices.ContainsFunc(public, func(p client.Publication) bool { return !p.State.Reached(client.Saved) })
+	})
+}
+
+// updateIsWithdrawn has the editor publish a story again while the host is down, and withdraws the copy that has its name while she waits.
+func (n paper) updateIsWithdrawn(name string) (update client.Published, err error) {
+	n.editor.Write("paper:"+name, "A clerk told us.", client.Saved)
+	for _, p := range []*testnet.Peer{n.reporter, n.intern, n.host} {
+		p.Stop()
+	}
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		update, err = n.editor.Publish(n.Context(), client.PublishRequest{Doc: testnet.Doc("paper:" + name)})
+	})
+	original := located(n.T, n.editor, "paper:"+name).Doc()
+	n.editor.AwaitText("paper/@public:"+name, "A clerk told us.")
+	until(n.T, "the update's links", func() bool {
+		return !slices.ContainsFunc(n.editor.Running.Publishing.Publications().Copies(original), func(c publication.Copy) bool { return c.Link.Version != c.Public.Version })
+	})
+	must(n.editor.Withdraw(n.Context(), client.WithdrawRequest{Doc: testnet.Doc("paper/@public:" + name), Wait: client.Local}))(n.T)
+	n.host.Start().ReleaseAll()
+	n.intern.Start()
+	waiting.Wait()
+	return update, err
+}
+
+func TestAnUpdateThatIsWithdrawnBeforeItIsSavedSaysSo(t *testing.T) {
+	n := newPaper(t)
+	n.editor.Write("paper:story.md", "Ines told us.", client.Saved)
+	link := n.publish("paper:story.md").Link
+	wantCode(t, errorOf(n.updateIsWithdrawn("story.md")), client.CodeNotFound)
+	n.serves(link, "")
+}
+
+func TestAnUpdateStandsThoughOneOfItsCopiesIsWithdrawnBeforeItIsSaved(t *testing.T) {
+	n := twoPublishers(t)
+	links := n.publishedApart("paper:story.md")
+	n.reporterReturns()
+	n.awaitBoth(links)
+	n.serves(must(n.updateIsWithdrawn("story.md"))(t).Link, "A clerk told us.")
+}
+
+// A colleague can correct a provisional copy just as its device signs it for everyone. The higher serial is then shown.
+func TestSigningACopyForEveryoneDoesNotOvertakeACorrectionOfIt(t *testing.T) {
+	n := twoPublishers(t)
+	n.editor.Write("paper:hello.md", "Hello.", client.Replicated)
+	n.reporter.AwaitText("paper:hello.md", "Hello.")
+	serial := func() document.Serial {
+		at := located(t, n.reporter, "paper/@public:story.md")
+		return must(n.reporter.Running.Publishing.Vault.Stat(at.Scope, at.Resource, [32]byte{}))(t).Serial
+	}
+	var link string
+	var correction document.Serial
+	n.whileAlone(func() {
+		link = n.publishUnseen("paper:story.md", "Ines told us.").Link
+		correction = serial().Next(time.Now(), false)
+	})
+	n.reporterReturns()
+	if n.serves(link, "Ines told us."); serial() >= correction {
+		t.Errorf("the old text has the serial %d, and a correction would have %d", serial(), correction)
+	}
+}
+
 func TestBothCopiesOfAStoryThatWasPublishedApartAreUpdatedAndWithdrawn(t *testing.T) {
 	for name, end := range map[string]func(n paper, doc client.Doc){
 		"withdrawn": func(n paper, doc client.Doc) {
@@ -176,7 +251,7 @@ func TestBothCopiesOfAStoryThatWasPublishedApartAreUpdatedAndWithdrawn(t *testin
 			n, story := twoPublishers(t), "paper:story.md"
 			links := n.publishedApart(story)
 			n.reporterReturns()
-			until(t, "word of both copies", func() bool { return len(n.public()) == 3 })
+			n.awaitBoth(links)
 			n.editor.Write(story, "A clerk told us.", client.Saved)
 			testnet.Eventually(t, "the key of the second", func() error {
 				_, err := n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(story)})

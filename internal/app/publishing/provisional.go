@@ -62,7 +62,7 @@ func (s *Service) release(ctx context.Context, held publication.Standing) error 
 		return err
 	}
 	// It follows no other head, so that a withdrawal among those still wins.
-	w := vault.Write{Resource: public.Resource, Parents: []item.ID{public.Version}, Signing: vault.Final}
+	w := vault.Write{Resource: public.Resource, Parents: []item.ID{public.Version}, Signing: vault.Released}
 	final, err := s.Vault.Put(ctx, public.Scope, w, content)
 	if err != nil {
 		return err

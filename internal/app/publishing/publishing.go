@@ -74,8 +74,8 @@ func (s *Service) lockPublic(ctx context.Context, public vault.Scope) (unlock fu
 // that it was held back. A wait that runs out, or a disk that has filled, shows only in its State.
 // If ctx ends first, or it fails with another code than [schema.CodeInDoubt], the public sees what it saw before.
 func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out schema.Published, err error) {
-	wait, err := progress.NewWait(schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)})
-	if err != nil {
+	wait := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
+	if _, err := progress.NewWait(wait); err != nil {
 		return out, err
 	}
 	from, version, err := s.Finder.FindVersion(req.Doc, req.Version)
@@ -108,23 +108,8 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	}
 	s.resumed.Do(s.undoUnanswered)
 	var made []edition
+	var first vault.Entry
 	var intent string
-	awaitAll := func(made []edition) error {
-		out.Publication = s.describePublication(made[0].Entry)
-		var versions []item.ID
-		for _, e := range made {
-			versions = append(versions, e.Version)
-		}
-		err := s.Progress.AwaitAll(ctx, public.Space, wait, versions, func(i int, s schema.State) {
-			if i == 0 || !s.Reached(out.State) {
-				out.State = s
-			}
-		})
-		if ctx.Err() == nil && err != nil && out.State == schema.Pending { // It waits for the disk, as its undoing would.
-			out.Trouble, err = describe.Error(err).Message, nil
-		}
-		return err
-	}
 	err = func() error {
 		unlock, err := s.lockPublic(ctx, public)
 		if err != nil {
@@ -147,7 +132,8 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		return err
 	}()
 	if err == nil && !out.Held {
-		err = cmp.Or(awaitAll(made), ctx.Err())
+		first, err = s.awaitCopies(ctx, wait, made, &out)
+		err = cmp.Or(err, ctx.Err())
 	}
 	if err == nil && !out.Held && out.State != schema.Pending {
 		err = s.Node.Sync(ctx) // Without its link, a copy would outlast its original.
@@ -159,18 +145,48 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		return out, schema.Errorf(schema.CodeInDoubt, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
 			WithHint("free some disk space if that is short, and withdraw it if `harborline publish list` then shows it")
 	}
-	if err == nil && out.State.Reached(schema.Saved) && s.Vault.IsProvisional(made[0].Entry) {
-		switch now := s.awaitRelease(ctx, made[0].Entry, time.Duration(req.Timeout)); {
+	if err == nil && out.State.Reached(schema.Saved) && s.Vault.IsProvisional(first) {
+		switch now := s.awaitRelease(ctx, first, wait.Timeout); {
 		case now.Deleted:
 			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or cut while this device was away", input.Clip(req.Doc.String())).
 				WithHint("look at it as it is now, and publish it again if it should be public")
 		case s.Vault.IsProvisional(now):
 			out.State = schema.Local
 		default:
-			s.Life.LogFailure("waiting for a publication", awaitAll([]edition{{Entry: now}})) // It stands, and its state tells how far it has come.
+			_, failure := s.awaitCopies(ctx, wait, []edition{{Entry: now}}, &out)
+			s.Life.LogFailure("waiting for a publication", failure) // It stands, and its state tells how far it has come.
 		}
 	}
 	return out, locate.About(req.Doc, err)
+}
+
+// awaitCopies waits for what a publication wrote, but not for a version that a withdrawal has erased meanwhile.
+// It returns the first of the others, which it describes in out with the weakest of their states.
+func (s *Service) awaitCopies(ctx context.Context, opts schema.WriteOptions, made []edition, out *schema.Published) (first vault.Entry, _ error) {
+	batch, found := progress.NewBatch(opts), false
+	for _, e := range made {
+		var state schema.State
+		wait, err := progress.NewWait(batch.Options())
+		if err == nil {
+			err = s.Progress.AwaitAll(ctx, e.Scope.Space, wait, []item.ID{e.Version}, func(_ int, reached schema.State) { state = reached })
+		}
+		if errors.Is(err, replicate.ErrNotFound) {
+			continue
+		} else if !found {
+			first, found, out.Publication = e.Entry, true, s.describePublication(e.Entry)
+			out.State = state
+		}
+		if out.State = progress.Weaker(out.State, state); ctx.Err() == nil && err != nil && out.State == schema.Pending {
+			out.Trouble = describe.Error(err).Message // It waits for the disk, as its undoing would.
+		} else if err != nil {
+			return first, err
+		}
+	}
+	if !found {
+		return first, schema.Errorf(schema.CodeNotFound, "%q was not published: it was withdrawn or erased before it was saved", input.Clip(made[0].Path)).
+			WithHint("publish it again if it should be public")
+	}
+	return first, nil
 }
 
 // edition is a public version that a publication wrote.

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/base/osfile"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // A publication stands only once its request has succeeded. Until then a file, its intent, says what it is about to write,
@@ -141,7 +142,7 @@ func (s *Service) unpublish(ctx context.Context, written edition) error {
 			err = inherit(register, written.Parents[0], written.before, current)
 		}
 	}
-	if err == nil {
+	if fate, _ := s.Node.Eraser.Fate(written.Scope.Space, written.Scope.ID, written.Resource, written.Version); err == nil && fate != replicate.Erased {
 		_, err = s.Vault.EraseVersions(ctx, written.Scope, written.Resource, []item.ID{written.Version})
 	}
 	return cmp.Or(err, s.Node.Sync(ctx))

@@ -230,6 +230,8 @@ const (
 	Provisional
 	// Final is for everyone.
 	Final
+	// Released is Final for a version that only repeats a provisional one. It keeps the serial, so any update of that one prevails.
+	Released
 )
 
 func (e *edit) isProvisional() bool {

@@ -418,8 +418,11 @@ func (e *edit) hadPath() (since int64, had bool) {
 	return 0, false
 }
 
-// serial follows every parent's.
+// serial follows every parent's, unless the version is [Released].
 func (e *edit) serial() (latest document.Serial) {
+	if e.signing == Released {
+		return e.base.serial
+	}
 	for i, id := range e.parents {
 		if i == 0 && id == e.base.item.ID {
 			latest = e.base.serial

@@ -74,7 +74,7 @@ func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
 }
 
 // Await waits until an item has reached a state, and returns the state that it is
-// in. If the context ends first, the error wraps the context's.
+// in. If the context ends first, the error wraps the context's. If the item is erased first, it wraps [ErrNotFound].
 func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
 	n := ws.node
 	var e *entry
@@ -92,6 +92,9 @@ func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID
 		s := e.scope.s
 		if state = e.state(); state >= want {
 			return nil, nil
+		}
+		if e.erased { // No receipt will come.
+			return nil, fmt.Errorf("item %w, since it has been erased meanwhile", ErrNotFound)
 		}
 		if state == Pending {
 			n.disk.wantSyncTo(e.ref)
