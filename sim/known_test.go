@@ -12,7 +12,6 @@ import (
 var knownFailures = map[string]string{
 	"866 with previews":          "lacks the blobs",
 	"2126 with a removed signer": "has other void records",
-	"2310 with previews":         "lacks the blobs",
 	"2789 with a removed signer": "a remove needs a via",
 }
 
