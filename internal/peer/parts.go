@@ -253,7 +253,7 @@ func (p *Peer) wireParts(kept tables) {
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },
 	}
 	*p.Publishing = publishing.Service{
-		Home: p.home, Node: p.node, Vault: p.vault,
+		Home: p.home, Unreleased: kept.unreleased, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure,
 		Holder:     func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
@@ -304,6 +304,6 @@ func (p *Peer) wireParts(kept tables) {
 		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,
 		Settling: p.settling, Store: p.store, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
-		Names: p.Names, Access: p.Access, Devices: p.Devices, Invitations: p.Invitations, Monitor: p.Monitor, FolderProblems: p.folderProblems, Free: p.freeBytes,
+		Names: p.Names, Access: p.Access, Devices: p.Devices, Invitations: p.Invitations, Monitor: p.Monitor, FolderProblems: p.folderProblems, NeverPublic: p.Publishing.NeverPublic, Free: p.freeBytes,
 	}
 }

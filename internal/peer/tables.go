@@ -7,6 +7,7 @@ import (
 	"harborline/internal/app/joining"
 	"harborline/internal/app/links"
 	"harborline/internal/app/moves"
+	"harborline/internal/app/publishing"
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -23,6 +24,7 @@ type tables struct {
 	moves       *moves.Open
 	departures  home.Table[item.ResourceID, moves.Departure]
 	invitations home.Table[invitations.ID, invitations.Invitation]
+	unreleased  home.Table[item.ResourceID, publishing.Unreleased]
 	handouts    *handoutFiles
 }
 
@@ -34,6 +36,9 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.departures, err = home.LoadTable[item.ResourceID, moves.Departure](h, "departures.json"); err != nil {
+		return t, err
+	}
+	if t.unreleased, err = home.LoadTable[item.ResourceID, publishing.Unreleased](h, "unreleased.json"); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

@@ -2,6 +2,8 @@ package peer_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -76,6 +78,12 @@ func (n paper) outsidersTake(p client.Published) bool {
 	return err == nil
 }
 
+func (n paper) isToldItIsNotPublic() bool {
+	return slices.ContainsFunc(must(n.reporter.Status(n.Context()))(n.T).Spaces, func(s client.SpaceStatus) bool {
+		return strings.Contains(strings.Join(s.Problems, "\n"), `"story.md", which you published`)
+	})
+}
+
 func TestAnOfflinePublicationOfAStoryThatHasEndedIsNeverPublic(t *testing.T) {
 	story := testnet.Doc("paper:story.md")
 	withdrawn := func(doc string) func(paper) {
@@ -108,6 +116,15 @@ func TestAnOfflinePublicationOfAStoryThatHasEndedIsNeverPublic(t *testing.T) {
 				return errorOf(n.reporter.Stat(t.Context(), testnet.Doc("paper/@public:back.md"))) == nil && len(must(n.reporter.Publications(t.Context(), ""))(t)) == 1
 			})
 			n.serves(unseen.Link, "")
+			n.reporter.Stop()
+			n.reporter.Start()
+			until(t, "the reporter to be told", n.isToldItIsNotPublic)
+			if name != "deleted" {
+				must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: story}))(t)
+				if n.isToldItIsNotPublic() {
+					t.Error("the notice outlasts a new publication")
+				}
+			}
 		})
 	}
 }
@@ -123,6 +140,9 @@ func TestAnOfflinePublicationGoesUpOnceItsDeviceHasCaughtUp(t *testing.T) {
 	must(n.reporter.Remove(t.Context(), testnet.Doc("paper:story.md"), client.WriteOptions{}))(t)
 	n.serves(link, "")
 	n.awaitPublicHistory("story.md")
+	if n.isToldItIsNotPublic() {
+		t.Error("it is said never to have been public")
+	}
 }
 
 func TestACopyComesDownOnceNobodyWatchesItsOriginalInAnotherSpace(t *testing.T) {

@@ -4,3 +4,6 @@ import "time"
 
 // adminWait is how long a writer's request to withdraw a copy waits for an admin's device, in case one is online.
 const adminWait = 5 * time.Second
+
+// tellFor is how long the status says that a publication never went up.
+const tellFor = 7 * 24 * time.Hour

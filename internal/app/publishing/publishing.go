@@ -46,6 +46,8 @@ type Service struct {
 	Finder     *locate.Finder
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
+	// Unreleased is by the ID of the public document.
+	Unreleased home.Table[item.ResourceID, Unreleased]
 
 	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
 	Holder func(space authority.SpaceID) *Service
@@ -137,6 +139,9 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	}
 	if err == nil && !out.Held && out.State != schema.Pending {
 		err = s.Node.Sync(ctx) // Without its link, a copy would outlast its original.
+	}
+	if err == nil && !out.Held {
+		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), made))
 	}
 	if err == nil {
 		err = s.answer(intent, made)

@@ -78,6 +78,7 @@ func (s *Service) AfterTakeDown(doc vault.Doc, err error) error {
 
 // withdrawAll withdraws some copies, and recalls any that this device has not heard of.
 func (s *Service) withdrawAll(ctx context.Context, at locate.Document, copies []publication.Copy) error {
+	s.Life.LogFailure("noting a withdrawal", s.expectNoMore(at.Doc()))
 	err := s.Names.Require(copies[0].Public.Scope, authority.Write)
 	if original, ok := s.originalToRecall(at, copies[0]); err == nil && ok {
 		err = s.Publications().Recall(original)
@@ -224,6 +225,7 @@ func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema
 
 // takeDownCopies recalls a document, and withdraws those of some copies that this device may. It returns nil if none was up.
 func (s *Service) takeDownCopies(ctx context.Context, doc vault.Doc, copies []publication.Copy) (*schema.Takedown, error) {
+	s.Life.LogFailure("noting a withdrawal", s.expectNoMore(doc))
 	if copies = slices.DeleteFunc(slices.Clone(copies), func(c publication.Copy) bool { return !c.Up() }); len(copies) == 0 {
 		return nil, nil
 	} else if copies[0].Public.Scope == doc.Scope { // the deletion is the withdrawal

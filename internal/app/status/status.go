@@ -66,6 +66,8 @@ type Reporter struct {
 	Free func() (bytes int64, known bool)
 	// FolderProblems has a line for each synced folder that needs the user.
 	FolderProblems func() (lines []string)
+	// NeverPublic has a line for each publication that came down before it went up.
+	NeverPublic func(authority.SpaceID) (lines []string)
 }
 
 // Report reports on the peer and on every space.
@@ -191,6 +193,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		problem("the space has no host, so it syncs only between devices that are online together")
 	}
 	out.Problems = append(out.Problems, r.waitsForProof(status)...)
+	out.Problems = append(out.Problems, r.NeverPublic(space)...)
 	if n := r.Invitations.Paused(space); n > 0 {
 		problem("%d invitations are paused, since this device was put back from a backup and you may have withdrawn them; see `harborline invite list`, and `invite keep` or `invite withdraw` each", n)
 	}

@@ -1,0 +1,90 @@
+package publishing
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"harborline/internal/app/input"
+	"harborline/internal/app/publication"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// Unreleased is a provisional copy that its author expects to go up. If it comes down instead, they must be told,
+// and by then its versions may have been erased.
+type Unreleased struct {
+	Public   vault.Scope `json:"public"`
+	Original vault.Doc   `json:"original"`
+	// Down is when this device found it withdrawn.
+	Down time.Time `json:"down,omitzero"`
+}
+
+// expect notes which of some new public versions are provisional. They take the place of what was noted for their original.
+func (s *Service) expect(original vault.Doc, made []edition) error {
+	err := s.expectNoMore(original)
+	for _, e := range made {
+		if err == nil && s.Vault.IsProvisional(e.Entry) {
+			err = s.Unreleased.Put(e.Resource, Unreleased{Public: e.Scope, Original: original})
+		}
+	}
+	return err
+}
+
+// expectNoMore forgets a public document, or the copies of a private one.
+func (s *Service) expectNoMore(doc vault.Doc) (failed error) {
+	for resource, u := range s.Unreleased.Get() {
+		if resource == doc.Resource || s.Vault.Trail(u.Original).Last() == doc {
+			failed = errors.Join(failed, s.Unreleased.Delete(resource))
+		}
+	}
+	return failed
+}
+
+// fateOf reports whether a copy has gone up, or come down.
+func (s *Service) fateOf(resource item.ResourceID, in vault.Scope) (up, down bool) {
+	now, err := s.Vault.Stat(in, resource, item.ID{})
+	return err == nil && !now.Deleted && !s.Vault.IsProvisional(now), now.Deleted || s.Node.Eraser.WasErased(in.Space, in.ID, resource)
+}
+
+// reviewUnreleased forgets the copies that have gone up, and those that their author has had time to hear of.
+func (s *Service) reviewUnreleased() (failed error) {
+	for resource, u := range s.Unreleased.Get() {
+		if up, down := s.fateOf(resource, u.Public); up || u.isOld() {
+			failed = errors.Join(failed, s.Unreleased.Delete(resource))
+		} else if down && u.Down.IsZero() {
+			failed = errors.Join(failed, s.Unreleased.Edit(func(all map[item.ResourceID]Unreleased) error {
+				if u, expected := all[resource]; expected {
+					u.Down = time.Now()
+					all[resource] = u
+				}
+				return nil
+			}))
+		}
+	}
+	return failed
+}
+
+func (u Unreleased) isOld() bool { return !u.Down.IsZero() && time.Since(u.Down) > tellFor }
+
+// NeverPublic has a line for each publication in a space that this device made while it was away, and that came down before it went up.
+func (s *Service) NeverPublic(space authority.SpaceID) []string {
+	lines := map[string]bool{}
+	for resource, u := range s.Unreleased.Get() {
+		if _, down := s.fateOf(resource, u.Public); u.Public.Space != space || !down || u.isOld() {
+			continue
+		}
+		story, trail := "a document", s.Vault.Trail(u.Original)
+		if now, err := s.Vault.Stat(trail.Last().Scope, trail.Last().Resource, item.ID{}); err == nil {
+			story = fmt.Sprintf("%q", input.Clip(now.Path))
+		}
+		if !slices.ContainsFunc(s.Publications().Copies(trail.Last()), publication.Copy.Up) {
+			lines[story+", which you published while this device was away, did not become public: meanwhile someone cut words from it, withdrew it or deleted it; "+
+				"look at it, and publish it again if it should be public"] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(lines))
+}
