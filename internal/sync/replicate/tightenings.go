@@ -26,6 +26,8 @@ type tightening struct {
 	by identity.DeviceID
 	// before is how long a device may serve that has not heard.
 	before authority.LeaseSeconds
+	// firstHosts is set if the space had none before it.
+	firstHosts bool
 }
 
 // note follows the addition of a record to a graph.
@@ -33,15 +35,28 @@ func (ts *tightenings) note(g *authority.Graph, r *authority.Record) {
 	if ts.hosted && !r.NeedsConfirming() && r.Kind() != authority.KindRoster {
 		return
 	}
-	before := ts.lease
-	if !ts.hosted {
+	before, firstHosts := ts.lease, !ts.hosted
+	if firstHosts {
 		before = authority.NoLease
 	}
 	ts.hosted, ts.lease = len(g.Hosts()) > 0, g.Lease()
 	if !ts.hosted || ts.lease >= before {
 		return
 	}
-	ts.list = append(ts.list, tightening{id: r.ID(), by: makerOf(g, r), before: before})
+	ts.list = append(ts.list, tightening{id: r.ID(), by: makerOf(g, r), before: before, firstHosts: firstHosts})
+}
+
+// inForce returns those of which a device must have heard. Of rival first hosts each peer
+// has noted the ones that it had first, so the roster that has won stands for them all.
+func (ts *tightenings) inForce() []tightening {
+	g := ts.space.graph
+	founds := func(t tightening) bool { return t.firstHosts && g.Record(t.id).Warrant() != authority.Recovered }
+	for _, r := range slices.Backward(g.RostersSince(nil)) {
+		if r.Warrant() == authority.Founded && slices.ContainsFunc(ts.list, founds) {
+			return append(slices.DeleteFunc(slices.Clone(ts.list), founds), tightening{id: r.ID(), by: r.Signer(), before: authority.NoLease})
+		}
+	}
+	return ts.list
 }
 
 func (ts *tightenings) heard(t tightening, device identity.DeviceID, vote *votes.Vote) bool {
@@ -51,7 +66,7 @@ func (ts *tightenings) heard(t tightening, device identity.DeviceID, vote *votes
 // owesWord reports whether this node has yet to say that it has heard of one. own is its latest vote, or nil.
 func (ts *tightenings) owesWord(own *votes.Vote) bool {
 	s := ts.space
-	return slices.ContainsFunc(ts.list, func(t tightening) bool {
+	return slices.ContainsFunc(ts.inForce(), func(t tightening) bool {
 		return !ts.heard(t, s.n.self, own) && s.graph.MayBeUnaware(s.n.self, t.id)
 	})
 }
@@ -60,7 +75,7 @@ func (ts *tightenings) owesWord(own *votes.Vote) bool {
 func (ts *tightenings) unheard(cut authority.RecordID) (devices []identity.DeviceID) {
 	s := ts.space
 	g, book := s.graph, &s.voting.book
-	for _, t := range ts.list {
+	for _, t := range ts.inForce() {
 		if !g.EndsOlder(cut, t.id) {
 			continue
 		}
