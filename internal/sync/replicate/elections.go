@@ -136,13 +136,23 @@ func (el *elections) yield() {
 	}
 }
 
+// strayed returns what to revise if this node's first copy may have been a thief's. That is nothing once its own hosts have upheld the line.
+func (el *elections) strayed() []authority.RecordID {
+	s := el.space
+	flips := s.graph.Strayed(s.n.cfg.Device.Person())
+	if slices.ContainsFunc(flips, func(id authority.RecordID) bool { return !s.graph.IsVoid(id) && slices.Contains(s.late.overruled, id) }) {
+		return nil
+	}
+	return flips
+}
+
 func (el *elections) tick() {
 	s := el.space
 	if s.graph == nil {
 		return
 	}
-	if thiefs := s.graph.FalseStart(s.n.cfg.Device.Person()); len(thiefs) > 0 && s.late.revise(thiefs) { // So was its first copy.
-		s.pending.takeRosters()
+	if flips := el.strayed(); len(flips) > 0 {
+		s.late.revise(flips)
 	}
 	el.yield()
 	if !el.asked && !el.current.Choosing() {

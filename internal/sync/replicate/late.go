@@ -57,7 +57,7 @@ func (lr *lateRecords) restore(id authority.RecordID, status recordStatus) {
 func (lr *lateRecords) resume() {
 	g := lr.space.graph
 	lr.void, lr.withheld = nil, slices.DeleteFunc(lr.withheld, func(id authority.RecordID) bool { return !g.Has(id) })
-	lr.list = slices.Concat(g.Void(), g.LateSince(0))
+	lr.list = slices.Concat(g.Void(), g.LateSince(0), g.LapsedStarts())
 	lr.judge()
 }
 
@@ -114,10 +114,13 @@ func (lr *lateRecords) mustTake(from *channel) bool {
 }
 
 // excuses reports whether a record that could not be added may only have to wait for a verdict. It may build on
-// one that was kept out, or be an owner's whose rival is void on the sender and in force here.
+// one that was kept out, or be an owner's by the changes of owners that count on the sender, which are not those that count here.
 func (lr *lateRecords) excuses(r *authority.Record, refusal error, from *channel) bool {
 	g, flow := lr.space.graph, &from.records
-	if flow.keptOut == nil && g != nil && errors.Is(refusal, authority.ErrMalformed) && len(g.Charters()) > 1 {
+	onlyVoidHere := func(id authority.RecordID) bool {
+		return g.Record(id).Kind() == authority.KindSuccession && !slices.Contains(from.votes.marked, id)
+	}
+	if flow.keptOut == nil && g != nil && errors.Is(refusal, authority.ErrMalformed) && (len(g.Charters()) > 1 || slices.ContainsFunc(g.Void(), onlyVoidHere)) {
 		flow.keptOut = r
 		lr.space.wakeIn(0)
 	}
@@ -141,7 +144,7 @@ func (lr *lateRecords) added(id authority.RecordID, status recordStatus) {
 func (lr *lateRecords) follow(from int) {
 	s := lr.space
 	late := s.graph.LateSince(from)
-	lr.reopen(late)
+	lr.reopen(slices.Concat(late, s.graph.LapsedStarts()))
 	lr.decide()
 	if dismissed := s.voting.past.dismissedBy(s.graph, late); len(dismissed) > 0 && !s.host {
 		s.unchecked.add(dismissed)
@@ -277,11 +280,12 @@ func (lr *lateRecords) count() (flips []authority.RecordID) {
 	var settled []authority.RecordID
 	lr.undecided, lr.holds = false, nil
 	lr.list = slices.DeleteFunc(lr.list, func(id authority.RecordID) bool {
-		if !g.IsVoid(id) && len(g.Enders(g.Record(id))) == 0 {
+		if !g.IsVoid(id) && len(g.Enders(g.Record(id))) == 0 && !g.Displaces(g.Record(id)) {
 			settled = append(settled, id)
 			return true
 		}
 		switch verdict := s.voting.book.Judge(g, g.Record(id), electorate); {
+		case len(electorate.Unconfirmed) > 0 && !g.IsVoid(id) && g.Displaces(g.Record(id)): // Its own hosts would be the judges.
 		case verdict == votes.Open:
 			if lr.undecided = true; !g.IsVoid(id) && g.Record(id).Level() == authority.Hold && g.Live(id) {
 				lr.holds = append(lr.holds, g.Record(id))
@@ -341,18 +345,22 @@ func (lr *lateRecords) revise(flips []authority.RecordID) bool {
 		lr.store(id, status)
 		s.n.audit(Audit{Kind: AuditRevised, Space: s.id, Record: revised.Record(id), Void: status == madeVoid})
 	}
-	lr.list = slices.Concat(revised.Void(), revised.LateSince(0))
+	lr.list = slices.Concat(revised.Void(), revised.LateSince(0), revised.LapsedStarts())
 	s.n.disk.wantSync()
 	lr.trackUncovered(old, changes)
 	s.pending.revise(changes)
 	s.voting.recheck()
 	s.afterRevision()
+	s.pending.takeRosters()
 	return true
 }
 
 // trackUncovered makes pending the records that change the hosts now, and did not in the graph before a revision.
 // Otherwise this node would tell others that they are confirmed, as it does of any change that it no longer waits for.
 func (lr *lateRecords) trackUncovered(old *authority.Graph, changes map[authority.RecordID]freshness.Change) {
+	if s, was := lr.space, old.Roster(); was.Number > 0 && was.ID() == s.graph.Roster().ID() && len(s.pending.voters().Changing) == 0 {
+		return // They only lead to a roster that is confirmed.
+	}
 	var past hostHistory
 	_, _ = old.Revised(old.IsVoid, func(g *authority.Graph, r *authority.Record) { // The same records, as they were accepted.
 		if change := changes[r.ID()]; past.note(g, r).IsZero() && !change.IsZero() {

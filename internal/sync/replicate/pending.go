@@ -281,9 +281,13 @@ func (ps *pendingRecords) countVotes() {
 // to the present hosts from those that this node knew, or from those that whoever let it in knew.
 func (ps *pendingRecords) takeRosters() {
 	s := ps.space
-	if slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.change.IsZero() }) &&
-		(s.graph.SignedOverBy(s.voting.confirmedHosts()) || s.graph.AdmittedUnderRosters(s.n.cfg.Device.Person())) {
-		ps.confirmChanges()
+	if slices.ContainsFunc(ps.list, func(p *pending) bool { return !p.change.IsZero() }) {
+		if s.graph.SignedOverBy(s.voting.confirmedHosts()) {
+			ps.confirmChanges()
+		} else if s.graph.AdmittedUnderRosters(s.n.cfg.Device.Person()) {
+			s.fresh.SetBack() // Those that it knew may have been a thief's, so their lease ends.
+			ps.confirmChanges()
+		}
 	}
 	for _, p := range slices.Clone(ps.list) {
 		if !p.followedByAll() && ps.metByRoster(p.id) && len(ps.voters().Changing) == 0 {

@@ -129,6 +129,9 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 			return b.opposed(owner, []Term{{}}, g, r, ender)
 		})
 	}
+	halfKnowVoid := func() bool {
+		return len(e.Hosts) > 0 && !most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) })
+	}
 	switch {
 	case slices.ContainsFunc(enders, func(ender authority.RecordID) bool { return b.opposedByMost(e, g, r, ender) }):
 		return Void
@@ -136,9 +139,10 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 		return Upheld
 	case most(e.Hosts, knowsVoid), slices.ContainsFunc(enders, ownerOpposed):
 		return Void
-	case (r.Kind() == authority.KindSuccession || e.awaits(g, id)) && len(enders) > 0 && len(e.Hosts) > 0 &&
-		!most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) }):
+	case (r.Kind() == authority.KindSuccession || e.awaits(g, id)) && len(enders) > 0 && halfKnowVoid():
 		return Void // Half will do, since while such a record is in force it hides who the hosts have been, and so whose votes count.
+	case !g.IsVoid(id) && g.Displaces(r) && halfKnowVoid():
+		return Void // It has lapsed, so nothing is lost, and a tie would last for ever.
 	}
 	return Open
 }
