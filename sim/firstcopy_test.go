@@ -178,6 +178,9 @@ func TestANewHostLeavesAThiefsLineOfRosters(t *testing.T) {
 				}
 				thiefs.settle()
 				w.within(10*time.Second, "they are found void", func() bool { return len(thiefs.graphs[n.id].Void()) == len(c.owner) })
+				if w.run(time.Second); n.status(joiner).Serving {
+					t.Error("it serves under the lease of the thief's host")
+				}
 				w.must(n.remove(n.owner, n.cam, n.root))
 			}
 			if w.run(time.Second); c.restarts {

@@ -1,23 +1,14 @@
 # Some fault schedules fail
 
-**Open.** They are in `knownFailures`, so CI expects each to fail. This is what their frames show. Two have been traced, below.
+**Open.** They are in `knownFailures`, so CI expects each to fail. This is what their frames show. One has been traced, below.
 
 **Found by** the simulation, after hosts became a line of rosters.
 
 | Schedule | What it shows |
 |---|---|
-| 2126 with a removed signer | A host and the owner have the same records, and a minute after the heal still differ on which are void |
-| 2789 with a removed signer | A new host, which had been cut off with the removed signer, refuses the owner's removal of a writer as malformed, since it does not take her for an owner. The removed signer had signed a change of owners. The schedule stops there, so whether the host recovers is unknown |
 | 563 with previews | A write that a host saved a minute before its author's removal is set aside as late |
 | 1799 with erasures | A second after a heal, a device calls a scope current without a version that most hosts have. The owner had erased that document just before the partition, but the device does not count it as erased |
 | 2935 with removals and a wrong clock | A host that is cut off saves a write 132 ms before its author's removal. It ends up set aside as late, where it should at least be disputed |
-
-## Schedule 2789
-
-The new host took its first copy from a thief's host, with a forged roster. It holds the owner's change of owners void and the thief's in force, so to it she is no owner. `lateRecords.excuses` wants two charters, and it has one.
-It does not recover: 80 s after the heal it still calls its records current without three confirmed cuts. It was not seen to send the thief anything.
-
-Excusing the refusal whenever a succession is void failed, since the host then refuses an item. The real hosts need a way to overturn a first copy.
 
 ## Schedule 563
 
