@@ -42,20 +42,6 @@ func (g *Graph) AdmittedUnderRosters(id identity.PersonID) bool {
 	return len(g.rosters.line) > 0 && g.admittedUnder(id, g.rosters.line[0])
 }
 
-// FalseStart returns the records of the first roster in force, if a retired device signed it and a person was let in under another.
-func (g *Graph) FalseStart(id identity.PersonID) (ids []RecordID) {
-	if len(g.rosters.firsts) < 2 || len(g.rosters.line) == 0 || g.AdmittedUnderRosters(id) ||
-		!slices.ContainsFunc(g.rosters.firsts, func(first *roster) bool { return g.admittedUnder(id, first) }) {
-		return nil
-	}
-	for _, rr := range g.rosters.line[0].records {
-		if !rr.idle && rr.record.Warrant() == Founded && g.Retired(rr.record.Chain()) {
-			ids = append(ids, rr.record.id)
-		}
-	}
-	return ids
-}
-
 // Successors follows the rosters that come after a graph's. The zero value has seen none.
 type Successors struct {
 	last Roster
