@@ -18,10 +18,11 @@ import (
 
 // ending is the state of a machine's connected peers at one moment.
 type ending struct {
-	run     *Run
-	machine *machine
-	peers   []*witness
-	found   tally
+	run      *Run
+	machine  *machine
+	peers    []*witness
+	byDevice map[identity.DeviceID]*witness
+	found    tally
 	// converged is when a peer last gained or lost a record or a document's item.
 	converged int64
 
@@ -29,6 +30,9 @@ type ending struct {
 	digests  []spaceDigest
 	reads    []readBack
 	disputes []dispute
+	failed   []failedRead
+	// truths are the records by which each space was judged.
+	truths map[*space]*model.View
 }
 
 // witness is a connected peer, and what it says that it holds.
@@ -68,12 +72,11 @@ type standing struct {
 // collect questions every connected peer and compares the answers with the
 // histories. Spaces made after the deadline are other machines' drills.
 func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*ending, error) {
-	e := &ending{run: run, machine: m}
-	byDevice := map[identity.DeviceID]*witness{}
+	e := &ending{run: run, machine: m, byDevice: map[identity.DeviceID]*witness{}, truths: map[*space]*model.View{}}
 	for _, p := range run.Peers {
 		if p.Client != nil {
 			w := &witness{Peer: p}
-			e.peers, byDevice[p.Device] = append(e.peers, w), w
+			e.peers, e.byDevice[p.Device] = append(e.peers, w), w
 		}
 	}
 	workers := 2 * runtime.GOMAXPROCS(0)
@@ -89,11 +92,11 @@ func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*en
 	e.found.add(inParallel(m.bySize(), workers, func(s *space, found tally) {
 		s.build()
 		if s.firstAt <= deadline.UnixNano() {
-			e.conclude(ctx, s, byDevice, found)
+			e.conclude(ctx, s, found)
 			return
 		}
 		for _, p := range s.peers() {
-			if w := byDevice[p.device]; w != nil {
+			if w := e.byDevice[p.device]; w != nil {
 				w.expect(blobsOf(s.items), false)
 			}
 		}
@@ -166,12 +169,12 @@ func erase[V any](held map[*content]V, scope key) {
 
 // conclude judges the end state of one space. The truth is the union of the
 // records of the connected peers that take themselves for members.
-func (e *ending) conclude(ctx context.Context, s *space, byDevice map[identity.DeviceID]*witness, found tally) {
+func (e *ending) conclude(ctx context.Context, s *space, found tally) {
 	truth := s.rules.NewView()
 	standings := map[identity.DeviceID]standing{}
 	var converged int64
 	for _, p := range s.peers() {
-		if w := byDevice[p.device]; w != nil {
+		if w := e.byDevice[p.device]; w != nil {
 			st, changed := e.machine.stand(s, p)
 			st.witness = w
 			standings[p.device], converged = st, max(converged, changed)
@@ -189,7 +192,7 @@ func (e *ending) conclude(ctx context.Context, s *space, byDevice map[identity.D
 		if e.run.linked(device, device, e.run.Healed.Add(Patience).UnixNano(), 0) {
 			digest.Members++
 		}
-		if w := byDevice[device]; w != nil {
+		if w := e.byDevice[device]; w != nil {
 			st, ok := standings[device]
 			if !ok {
 				st = standing{witness: w, view: s.rules.NewView()}
@@ -216,6 +219,7 @@ func (e *ending) conclude(ctx context.Context, s *space, byDevice map[identity.D
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.truths[s] = truth
 	e.converged, e.reads = max(e.converged, converged), append(e.reads, reads...)
 	if !e.run.alone() {
 		e.digests = append(e.digests, digest)

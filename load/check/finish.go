@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborline/internal/base/await"
@@ -25,7 +26,7 @@ func Finish(ctx context.Context, run Run) (Summary, error) {
 func finish(ctx context.Context, run *Run, summary *Summary) error {
 	m := newMachine(run.Dir)
 	run.say("waiting for the peers to converge")
-	end, err := settle(ctx, run, m)
+	end, err := settle(ctx, run, m, Patience)
 	if err != nil {
 		return err
 	}
@@ -35,6 +36,12 @@ func finish(ctx context.Context, run *Run, summary *Summary) error {
 	// Questioning takes time, and what changed meanwhile must not count as in time.
 	if summary.Converged > Patience {
 		summary.Checks.fail(ExactHoldings, "holdings still changed %v after healing", summary.Converged.Round(time.Second))
+	}
+	summary.Whereabouts = end.whereabouts()
+	if run.alone() && slices.ContainsFunc(findFates([]Summary{*summary}), func(u Unread) bool { return u.Fate == Late || u.Fate == AtRisk }) {
+		if summary.Sequel, err = awaitSequel(ctx, run, m); err != nil {
+			return err
+		}
 	}
 
 	if !run.alone() {
@@ -62,8 +69,8 @@ func finish(ctx context.Context, run *Run, summary *Summary) error {
 // settle questions the peers until they pass or their time is up. A machine
 // that sees only part of the network cannot tell that it has converged, so it
 // asks once, at the deadline.
-func settle(ctx context.Context, run *Run, m *machine) (*ending, error) {
-	deadline := run.Healed.Add(Patience)
+func settle(ctx context.Context, run *Run, m *machine, patience time.Duration) (*ending, error) {
+	deadline := run.Healed.Add(patience)
 	for next := time.Now(); ; {
 		if err := m.read(); err != nil {
 			return nil, err
@@ -82,6 +89,19 @@ func settle(ctx context.Context, run *Run, m *machine) (*ending, error) {
 			return nil, err
 		}
 	}
+}
+
+// awaitSequel goes on asking after the run has failed, and says how that ended. It changes no verdict.
+func awaitSequel(ctx context.Context, run *Run, m *machine) (string, error) {
+	run.say("waiting to see whether the unread versions arrive")
+	end, err := settle(ctx, run, m, overtime)
+	if err != nil {
+		return "", err
+	}
+	if lost, lacking := end.found.of(NothingLost).Violations, end.found.of(ExactHoldings).Violations; lost+lacking > 0 {
+		return fmt.Sprintf("%v after healing there were still %d violations, and %d of %s", overtime, lost, lacking, ExactHoldings), nil
+	}
+	return fmt.Sprintf("every saved version had reached every permitted peer %v after healing", time.Unix(0, end.converged).Sub(run.Healed).Round(time.Second)), nil
 }
 
 func (t tally) firstNote() string {

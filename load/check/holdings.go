@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -20,8 +21,6 @@ type readBack struct {
 	reader *witness
 	// first is set if another version of its document has been destroyed.
 	first bool
-	// disks is that of its space.
-	disks diskCounts
 }
 
 func blobsOf(items []*content) []key {
@@ -48,7 +47,6 @@ func (w *witness) expect(blobs []key, required bool) {
 // whatever a permitted peer has. It returns the saved writes to read back.
 func (e *ending) judgeItems(s *space, truth *model.View, members, former []standing, digest *spaceDigest, found tally) (reads []readBack) {
 	byScope, shaken := map[model.ID][]*content{}, map[item.ResourceID]bool{}
-	disks := e.machine.countDisks(s, truth)
 	for _, scope := range truth.Scopes() {
 		byScope[scope] = nil // holding nothing of a scope is something to compare too
 	}
@@ -83,10 +81,10 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 			if saved && held {
 				found.pass(NothingLost)
 			} else if saved && (e.run.alone() || len(holders) > 0) {
-				found.failUnread(disks()[c], "saved version %v by %v is on no connected permitted peer", short(c.ID), short(c.Author))
+				e.failUnread(found, failedRead{c, nil, fmt.Errorf("saved version %v by %v is on no connected permitted peer", short(c.ID), short(c.Author))})
 			}
 			if saved && len(readers) > 0 {
-				reads = append(reads, readBack{w, otherThanAuthor(readers, c), false, disks})
+				reads = append(reads, readBack{w, otherThanAuthor(readers, c), false})
 			}
 		}
 		digest.Scopes = append(digest.Scopes, sums)
@@ -202,7 +200,8 @@ func (e *ending) readBack(ctx context.Context) tally {
 		}
 		content, err := e.read(ctx, r)
 		if err != nil {
-			found.failUnread(r.disks()[e.machine.items[keyOf(r.Version)]], "peer %v cannot read saved version %v: %v", short(r.reader.Device), short(r.Version), err)
+			err = fmt.Errorf("peer %v cannot read saved version %v: %w", short(r.reader.Device), short(r.Version), err)
+			e.failUnread(found, failedRead{e.machine.items[keyOf(r.Version)], r.reader, err})
 		} else if r.Sum != [32]byte{} {
 			found.expect(sha256.Sum256(content) == r.Sum, IntactContent, "peer %v reads other content than was written as %v", short(r.reader.Device), short(r.Version))
 		}

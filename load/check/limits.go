@@ -12,9 +12,11 @@ const (
 	// Linger is the least time after healing that a machine keeps its peers up in a run
 	// on several machines, so that the others can finish their drills.
 	Linger = Patience + time.Minute
-	// MaxSummary bounds a Summary as JSON.
+	// MaxSummary bounds a Summary as JSON, without its Whereabouts.
 	MaxSummary = 100_000
 
+	// overtime is how long after healing a run that has failed goes on looking for late versions.
+	overtime = 5 * time.Minute
 	// stall is how long a save or a delivery between two linked peers may take
 	// before the network counts as stopped. Latency has its own targets.
 	stall = 10 * time.Second

@@ -55,6 +55,12 @@ func Merge(summaries []Summary) Report {
 	case len(summaries) > 1:
 		compareMachines(summaries, found)
 		judgeTraces(summaries, found)
+		fallthrough
+	default: // With a summary missing, what its hosts hold would seem lost.
+		lost := found.of(NothingLost)
+		if lost.noteFates(findFates(summaries)); summaries[0].Sequel != "" {
+			lost.Notes = append(lost.Notes, summaries[0].Sequel)
+		}
 	}
 	for _, id := range IDs() {
 		found.of(id).decide()

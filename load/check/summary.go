@@ -13,7 +13,7 @@ import (
 const digestShift = 24
 
 // Summary is one machine's contribution to the verdicts. As JSON it takes at
-// most MaxSummary bytes.
+// most MaxSummary bytes, and its Whereabouts more.
 type Summary struct {
 	Machine  int `json:"machine"`
 	Machines int `json:"machines"`
@@ -26,6 +26,10 @@ type Summary struct {
 	// Digests describe the spaces whose shortened key ends in Sample zero bits.
 	Digests []byte `json:"digests,omitempty"`
 	Sample  int    `json:"sample,omitempty"`
+	// Whereabouts are never sampled, since what is left out would seem lost.
+	Whereabouts Whereabouts `json:"whereabouts,omitzero"`
+	// Sequel says, on one machine, whether the versions that could not be read arrived after all.
+	Sequel string `json:"sequel,omitempty"`
 
 	spaces []spaceDigest
 }
@@ -72,6 +76,8 @@ func (d *spaceDigest) inSample(bits int) bool { return d.Space&(1<<bits-1) == 0 
 
 // fit packs the digests, and halves the sample of spaces until all fits.
 func (s *Summary) fit() {
+	defer func(kept Whereabouts) { s.Whereabouts = kept }(s.Whereabouts)
+	s.Whereabouts = Whereabouts{}
 	s.Exposures.keepLongest(maxExposures)
 	if traces := s.Exposures.traces; len(traces) > 0 {
 		if s.Traces = codec.Marshal(traces); len(s.Traces) > maxTraces {

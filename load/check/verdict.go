@@ -65,23 +65,23 @@ type Result struct {
 	// Examined counts the cases that could have broken the promise.
 	Examined   int64 `json:"examined"`
 	Violations int64 `json:"violations"`
-	// Late counts those violations of NothingLost in which the version is on the disks of two permitted peers.
-	Late int64 `json:"late,omitempty"`
+	// Unread lists those violations of NothingLost in which a saved version could not be read, and Late counts the ones of that fate.
+	Unread []Unread `json:"unread,omitempty"`
+	Late   int64    `json:"late,omitempty"`
 	// Gaps counts the times that data which the check needs was missing.
 	Gaps int64 `json:"gaps,omitempty"`
-	// Notes describe the first few violations, those that are only late behind the others, then the first few gaps.
+	// Notes describe the first few violations, then the first few gaps.
 	Notes []string `json:"notes,omitempty"`
 }
 
 func (r *Result) add(other Result) {
 	notes := slices.Concat(r.Notes, other.Notes)
-	if r.Violations == 0 && other.Violations > 0 || r.Violations == r.Late && other.Violations > other.Late {
+	if r.Violations == 0 && other.Violations > 0 {
 		notes = slices.Concat(other.Notes, r.Notes)
 	}
 	r.Notes = notes[:min(len(notes), maxNotes)]
 	r.Examined += other.Examined
 	r.Violations += other.Violations
-	r.Late += other.Late
 	r.Gaps += other.Gaps
 }
 
@@ -112,7 +112,7 @@ func (t tally) pass(id ID) { t.of(id).Examined++ }
 // fail counts a case in which it did not.
 func (t tally) fail(id ID, format string, args ...any) {
 	r := t.of(id)
-	if r.Violations-r.Late >= maxNotes {
+	if r.Violations >= maxNotes {
 		r.Examined++
 		r.Violations++
 		return

@@ -1,6 +1,6 @@
 package report
 
-// MaxSummary is the size limit of a machine's summary without its trace, in bytes.
+// MaxSummary is the size limit of a machine's summary without its trace and its whereabouts, in bytes.
 const MaxSummary = 150_000
 
 const (

@@ -79,11 +79,11 @@ func (s *Summary) Total() (total worker.Counts) {
 	return total
 }
 
-// Encode returns the summary as gzipped JSON of at most MaxSummary bytes, and its share of maxTraces more.
+// Encode returns the summary as gzipped JSON of at most MaxSummary bytes, and more for its whereabouts and its share of maxTraces.
 // To fit, it halves the sample of the trace, and of the longest series, as often as it takes.
 func (s Summary) Encode() ([]byte, error) {
 	s.Series = maps.Clone(s.Series)
-	trace := s.Trace
+	trace, whereabouts := s.Trace, s.Check.Whereabouts
 	for {
 		packed, err := pack(trace)
 		if err != nil {
@@ -94,13 +94,13 @@ func (s Summary) Encode() ([]byte, error) {
 		}
 		trace = trace.Halve()
 	}
-	for s.Trace = (measure.Trace{}); ; {
+	for s.Trace, s.Check.Whereabouts = (measure.Trace{}), (check.Whereabouts{}); ; {
 		packed, err := pack(s)
 		if err != nil {
 			return nil, err
 		}
 		if len(packed) <= MaxSummary {
-			s.Trace = trace
+			s.Trace, s.Check.Whereabouts = trace, whereabouts
 			return pack(s)
 		}
 		longest, most := measure.Name(""), 0

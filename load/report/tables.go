@@ -116,8 +116,14 @@ func (r *Report) tables() []table {
 		e := r.Evidence[id]
 		verdict := map[check.Verdict]string{check.Pass: string(check.Pass), check.Fail: failed, check.NotChecked: notChecked}[e.Verdict]
 		violations := fmt.Sprint(e.Violations)
-		if e.Late > 0 {
-			violations += fmt.Sprintf(" (%d only late)", e.Late)
+		fates := map[check.Fate]int{}
+		for _, u := range e.Unread {
+			fates[u.Fate]++
+		}
+		for _, fate := range check.Fates() {
+			if fates[fate] > 0 {
+				violations += fmt.Sprintf(" (%d %s)", fates[fate], fate)
+			}
 		}
 		checks = append(checks, []string{string(id), verdict, fmt.Sprint(e.Examined), violations})
 	}
