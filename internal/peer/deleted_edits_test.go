@@ -109,3 +109,23 @@ func TestAnEditThatWasMovedAcrossADeletionWaitsForReview(t *testing.T) {
 	must(n.ben.Accept(ctx, testnet.Doc("news:story.md"), n.awaitReview(n.ben, 1)[0].Version, agreed))(t)
 	n.ana.AwaitText("news:story.md", bensEdit)
 }
+
+func TestAnEditThatCrossedADeletionIsStillListedAfterAStartOffline(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.begin(namedStory)
+	var edit client.Written
+	n.apart(func() {
+		must(n.ana.Remove(ctx, testnet.Doc("news:story.md"), client.WriteOptions{}))(t)
+	}, func() { edit = n.ben.Write("news:story.md", namedStory+lastWords, client.Local) })
+	n.awaitReview(n.ana, 1)
+	for _, p := range []*testnet.Peer{n.ana, n.ben, n.cat, n.host} {
+		p.Stop()
+	}
+
+	if waiting := must(n.ana.Start().SetAside(ctx, ""))(t); len(waiting) != 1 || waiting[0].Version != edit.Version {
+		t.Errorf("Ana is shown %+v for review", waiting)
+	}
+	if problems := must(n.ana.Status(ctx))(t).Spaces[0].Problems; !strings.Contains(strings.Join(problems, "\n"), "set-aside") {
+		t.Errorf("her status says %q", problems)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -32,6 +31,8 @@ type Watcher struct {
 	searched map[vault.Scope]bool
 	// leftBehind are the documents whose deletion or move has left an edit behind.
 	leftBehind map[subject]bool
+	// surveyed are the scopes in which those from before the start have been found.
+	surveyed map[vault.Scope]bool
 }
 
 // subject is a document or, with no resource, all of a scope.
@@ -47,7 +48,8 @@ type watched struct {
 
 // NewWatcher returns a watcher. Pass it every event of the vault through Handle, and call Run.
 func NewWatcher(s Settler, current func(vault.Scope) bool, failed func(error)) *Watcher {
-	return &Watcher{Settler: s, current: current, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{}, leftBehind: map[subject]bool{}}
+	return &Watcher{Settler: s, current: current, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{},
+		leftBehind: map[subject]bool{}, surveyed: map[vault.Scope]bool{}}
 }
 
 // Handle takes one event of the vault. It never waits.
@@ -76,26 +78,6 @@ func (w *Watcher) add(about subject, state watched) {
 		w.wake.Ring()
 	}
 	w.waiting[about] = &state
-}
-
-// LeftBehindIn counts the documents of a space that have been seen to have an edit which a deletion or a move left behind.
-func (w *Watcher) LeftBehindIn(space authority.SpaceID) (n int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for about := range w.leftBehind {
-		if about.scope.Space == space {
-			n++
-		}
-	}
-	return n
-}
-
-func (w *Watcher) noteLeftBehind(about subject, some bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if delete(w.leftBehind, about); some {
-		w.leftBehind[about] = true
-	}
 }
 
 // Run works until ctx ends.
@@ -178,8 +160,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		w.noteLeftBehind(about, false)
 		return 0, nil
 	}
-	shown, err := w.Vault.Stat(in, resource, item.ID{})
-	w.noteLeftBehind(about, len(shown.LeftBehind) > 0 || crossed && errors.Is(err, vault.ErrSetAside))
+	shown, err := w.examine(about, crossed)
 	joins := crossed || len(shown.Crossed) > 0
 	if err != nil || shown.Deleted && shown.Action != document.MovedAway {
 		return 0, err
