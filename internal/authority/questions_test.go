@@ -22,7 +22,7 @@ var notAsked = map[string]string{
 }
 
 // unordered lists the questions whose answers are sets, in the order of arrival.
-var unordered = strings.Fields("Scopes Opened LatestHorizons Charters Enders Void")
+var unordered = strings.Fields("Scopes Opened LatestHorizons Charters Enactments Enders Void")
 
 // arguments returns some values of each type that a question takes.
 func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
@@ -39,7 +39,7 @@ func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
 	for _, name := range h.devices {
 		devices = append(devices, dev(name).ID())
 	}
-	all = append(all, g.Space().Root(), maxEndDate, true, false, devices, []*Record(nil))
+	all = append(all, g.Space().Root(), RosterID{}, g.Roster().Follows, maxEndDate, true, false, devices, []*Record(nil))
 	all = append(all, func(RecordID) bool { return false }, func(identity.DeviceID) bool { return true })
 	draft, signer := (&author{t: t, history: h, g: g}).draft()
 	if r, err := draft.Sign(signer); err == nil && h.n.wellFormed(r) {
