@@ -96,3 +96,26 @@ func TestAWriteSavedOnOneOfTwoHostsCountsThoughTheOthersVoteIsLostAndAHostIsAdde
 		})
 	}
 }
+
+// Ben gets the write before he has asked any host the time, and can date it only afterwards.
+func TestADateThatWasWorkedOutLaterOutlastsARestart(t *testing.T) {
+	w, n := newBureauWithNoLease(t)
+	w.net.split(n.ada, n.ben)
+	n.ben.resetClock(0)
+	w.run(time.Minute)
+	work := n.edit()
+	n.ada.crash()
+	w.run(30 * time.Second)
+	n.cut(n.ada)
+	shown := false
+	w.net.withhold = func(_ *end, frame []byte) bool {
+		m, ok := decoded[*protocol.Evidence](frame)
+		shown = shown || ok && !m.Dated.Date.IsZero()
+		return ok
+	}
+	w.net.heal()
+	w.within(time.Minute, "he has a date for it", func() bool { return shown })
+	w.net.withhold = nil
+	n.ben.resetClock(0)
+	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
+}

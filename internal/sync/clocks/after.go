@@ -13,7 +13,7 @@ func (p Present) After(held Held, b Ballot) bool {
 // follows takes two measures of how long after a vote the item was held, and both must put it later. The first is by a comparison of
 // clocks from before that moment, or by their faces. The second is by the comparisons of now, so no single reset misleads both.
 //
-// One of them must also be beyond any drift. Only if both set the signer's clock against the voter's need neither be:
+// One of them must also go by the run that voted, and be beyond any drift. No drift matters if both set the signer's clock against the voter's:
 // a voter's that runs slower misleads only the first, and one that runs faster only the second.
 func (p Present) follows(held Held, v Vote) bool {
 	first := held.Date.Readings[0]
@@ -23,11 +23,11 @@ func (p Present) follows(held Held, v Vote) bool {
 	}
 	voter, voterCompared := p.Offsets[v.Host]
 	heldAt, sameClocks := held.Claimed, false
-	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host && (held.Date.Witness || !heldAt.IsZero()) {
+	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host && (held.Date.Witness && signer.Run == first.Run || !heldAt.IsZero()) {
 		if signed := time.Unix(0, first.At).Add(-signer.Most); heldAt.IsZero() || signed.Before(heldAt) {
 			heldAt = signed
 		}
-		sameClocks = held.Date.Witness
+		sameClocks = held.Date.Witness && voter.Run == v.Run
 	}
 	var margin time.Duration
 	for _, o := range p.Offsets {
@@ -35,6 +35,7 @@ func (p Present) follows(held Held, v Vote) bool {
 	}
 	voted := v.At.Add(-voter.Least)
 	byReading, byOffsets := time.Unix(0, reading.At).Sub(v.At)-held.Date.Slack-margin, heldAt.Sub(voted.Add(margin))
-	readingSure := read && (sameClocks || byReading > held.Date.Doubt)
-	return voterCompared && byReading > 0 && byOffsets > 0 && (readingSure || byOffsets > p.Now.Sub(voted)/worstDrift)
+	readingSure := read && reading.Run == v.Run && (sameClocks || byReading > held.Date.Doubt)
+	offsetsSure := voter.Run == v.Run && byOffsets > p.Now.Sub(voted)/worstDrift
+	return voterCompared && byReading > 0 && byOffsets > 0 && (readingSure || offsetsSure)
 }

@@ -112,3 +112,36 @@ func TestTheVotesOfHostsThatHaveGoneAreOrderedByTheLastComparison(t *testing.T) 
 		}
 	}
 }
+
+// The faces put the write first only because the voters' clocks are ahead, and the offsets only because they have lost since.
+func TestClocksThatAreAheadAndSlowMakeNoLateWriteCount(t *testing.T) {
+	const saver, voter, other = 1, 2, 3
+	const voted, judged = 20 * time.Second, 200 * time.Second
+	theirs := drifting{30 * time.Second, -0.02}
+	offset := theirs.compared(0, judged).Offset()
+	present := Present{Now: drifting{}.at(judged), Offsets: map[Host]Offset{saver: {}, voter: offset, other: offset}}
+	ballot := Ballot{Hosts: []Host{saver, voter, other}, Votes: []Vote{{Host: voter, At: theirs.at(voted)}, {Host: other, At: theirs.at(voted)}}}
+	for saved, want := range map[time.Duration]bool{0: true, voted + 2*time.Second: false} {
+		at := drifting{}.at(saved)
+		if first := present.Judge(Held{Date{Readings: []Reading{{Host: saver, At: at.UnixNano()}}}, at}, ballot) == Before; first != want {
+			t.Errorf("saved %v after the votes, it is first: %t", saved-voted, first)
+		}
+	}
+}
+
+func TestAClockThatWasWrongForOneRunMakesNoWriteLate(t *testing.T) {
+	const saver, voter = 1, 2
+	saved := drifting{}.at(0)
+	present := Present{Now: saved.Add(time.Minute), Offsets: map[Host]Offset{saver: {Run: 3}, voter: {Run: 3}}}
+	for name, c := range map[string]struct {
+		held Held
+		vote Vote
+	}{
+		"the voter's": {Held{Date{Readings: []Reading{{voter, saved.UnixNano(), 1}}}, saved}, Vote{voter, saved.Add(time.Second - time.Hour), 2}},
+		"the saver's": {Held{Date: Date{Witness: true, Readings: []Reading{{saver, saved.Add(time.Hour).UnixNano(), 2}}}}, Vote{voter, saved.Add(time.Second), 3}},
+	} {
+		if present.After(c.held, Ballot{Votes: []Vote{c.vote}}) {
+			t.Errorf("with %s, a write from a second before the vote is late", name)
+		}
+	}
+}

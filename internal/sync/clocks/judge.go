@@ -214,8 +214,8 @@ func (p Present) order(held Held, v Vote) order {
 		if own.Run == v.Run && signer.Run != held.Date.Readings[0].Run || lead <= 0 || lead-v.At.Sub(reading) <= drift {
 			return voteFirst
 		}
-	// The signer had not compared its clock with the voter's. They must agree by themselves, or the lead be beyond doubt.
-	case claimedFirst && claimStands && (agree && (measured && lead > 0 || !measured && (claimLead > drift || signerLead > p.disagreement())) || measured && lead > drift):
+	// The signer had not compared its clock with the voter's. The lead must exceed what the two differ by, or else any drift.
+	case claimedFirst && claimStands && (agree && (measured && lead > max(0, voter.Least-signer.Most) || !measured && (claimLead > drift || signerLead > p.disagreement())) || measured && lead > drift):
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		if lead+voter.width()+signer.width() > 0 { // An answer was held up, and the next may say more.

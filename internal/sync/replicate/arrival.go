@@ -43,6 +43,8 @@ type arrival struct {
 	date       clocks.Date
 	// restored is set if it is from before the start.
 	restored bool
+	// datedBack is set if its date was worked out later, and so is not in the store.
+	datedBack bool
 	// passedOn is set once it is evidence. One that has no date yet is passed on again when it gets one.
 	passedOn bool
 }
@@ -167,7 +169,7 @@ func (as *arrivals) dateBack() {
 	s, some := as.space, false
 	for i, a := range as.recent {
 		if a.id != (item.ID{}) && a.date.IsZero() && !a.restored {
-			as.recent[i].date, some = s.date(a.clock), true
+			as.recent[i].date, as.recent[i].datedBack, some = s.date(a.clock), true, true
 			as.recent[i].date.Witness = false // It was no host then.
 		}
 	}

@@ -129,7 +129,7 @@ func (ev *evidence) nameWhatIsHandedOver() (begun bool) {
 	return begun
 }
 
-// addOwn takes the date at which this node got an item whose signer has been cut. The store has it already.
+// addOwn takes the date at which this node got an item whose signer has been cut.
 func (ev *evidence) addOwn(a arrival, e *entry) {
 	s := ev.space
 	r := &datedReceipt{Dated: &protocol.Dated{Date: a.date, IDs: []item.ID{a.id}}, signer: s.n.self, at: a.clock, due: true, spare: !e.direct && e.scope.held}
@@ -138,7 +138,11 @@ func (ev *evidence) addOwn(a arrival, e *entry) {
 	} else if !a.restored {
 		r.claimed = a.now
 	}
-	ev.list = append(ev.list, r)
+	if a.datedBack {
+		ev.keep(r)
+	} else {
+		ev.list = append(ev.list, r)
+	}
 }
 
 func (ev *evidence) keep(r *datedReceipt) {
