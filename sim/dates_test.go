@@ -119,3 +119,23 @@ func TestADateThatWasWorkedOutLaterOutlastsARestart(t *testing.T) {
 	n.ben.resetClock(0)
 	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
 }
+
+func TestADisputeForWantOfVotesEndsWhenTheyComeThoughItsJudgesHaveRestarted(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ada, n.ben)
+	work := n.edit()
+	w.run(10 * time.Second)
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, ok := decoded[*protocol.Votes](frame)
+		return ok && from.other.owner.community
+	}
+	n.cut(n.ada)
+	w.net.heal()
+	w.within(time.Minute, "it is disputed", func() bool { return work.disputedOn(n.owner) })
+	w.run(10 * time.Second)
+	for _, host := range n.hosts {
+		host.resetClock(0)
+	}
+	w.net.withhold = nil
+	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
+}

@@ -141,19 +141,6 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 	})
 }
 
-// disputeBecameFinal reports whether a host has restarted since it signed a verdict on a write. It then hears no later vote.
-func (r *schedule) disputeBecameFinal(wr *write) bool {
-	for _, it := range r.w.items {
-		if it.Kind == item.Verdict && slices.Contains(it.Needs, wr.entry.Version) {
-			judge := r.w.byID[it.Author]
-			if signed, known := judge.past.took[it.ID]; known && judge.community && judge.startedBetween(signed.at, r.w.now) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // leaseFollowed reports whether a host that has forgotten nothing heard from all the others, well after it had a write and before it had the cut.
 func (r *schedule) leaseFollowed(s saver, cut authority.RecordID, hosts []identity.DeviceID) bool {
 	return s.hosting && s.disks == 0 && !s.everFilled && slices.Contains(hosts, s.id) && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool {

@@ -383,7 +383,7 @@ func (r *schedule) checkOrder() {
 			w.t.Errorf("%.6s of %s is set aside, though its author could write all along", it.ID, wr.author)
 		case len(cuts) == 0 && newTerms && !r.underVoid(it) && wr.setAsideOn(r.owner):
 			w.t.Errorf("%.6s of %s is set aside, though its author only got new terms", it.ID, wr.author)
-		case wr.saved && wr.savedAt.Before(made) && (slices.ContainsFunc(cuts, inDoubt) || r.disputeBecameFinal(wr)):
+		case wr.saved && wr.savedAt.Before(made) && slices.ContainsFunc(cuts, inDoubt):
 			if unknowable++; wr.lateOn(r.owner) {
 				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is neither current nor disputed", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
 			} else if wr.setAsideOn(r.owner) {

@@ -25,6 +25,8 @@ type evidence struct {
 	added int
 	// before has what this node has judged to be so.
 	before map[precedence]bool
+	// votesAtStart has the serial up to which the store had each voter's votes.
+	votesAtStart map[identity.DeviceID]uint64
 	// askedAt is set while there is something to show or to judge. A host judges under a lease that began later,
 	// so that it knows of every cut that matters, and has just compared its clock.
 	askedAt time.Time
@@ -205,6 +207,10 @@ func (ev *evidence) drop(unwanted func(*datedReceipt) bool) {
 
 // resume follows a start.
 func (ev *evidence) resume() {
+	book := &ev.space.voting.book
+	for _, voter := range book.Voters() {
+		put(&ev.votesAtStart, voter, book.Through(voter))
+	}
 	ev.nameWhatMayBeSaved()
 	ev.afterCut()
 	ev.prune()

@@ -7,6 +7,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/votes"
 )
 
 // hearing sets the dated receipts that a judge holds against the hosts' votes, at one moment.
@@ -110,6 +111,15 @@ func (r *datedReceipt) verdictsOn(version *entry) []verdict {
 }
 
 // mayChange reports whether the receipt has yet to have a final verdict for a version.
+// A restart alone changes nothing, so a dispute from before it is heard again only on a new vote.
 func (r *datedReceipt) mayChange(version *entry) bool {
-	return !slices.ContainsFunc(r.verdictsOn(version), func(v verdict) bool { return !v.Disputed || v.restored })
+	return !slices.ContainsFunc(r.verdictsOn(version), func(v verdict) bool { return !v.Disputed || v.restored && !version.hasNewVote() })
+}
+
+// hasNewVote reports whether a host's first vote for a cut of an item's signer has come since the start.
+func (e *entry) hasNewVote() bool {
+	s := e.scope.s
+	return slices.ContainsFunc(e.scope.firstCuts(e.signer), func(cut authority.RecordID) bool {
+		return slices.ContainsFunc(s.voting.book.FirstWith(s.graph, cut), func(v *votes.Vote) bool { return v.Serial > s.evidence.votesAtStart[v.Voter] })
+	})
 }
