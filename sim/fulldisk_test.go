@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
 )
 
 func TestALoneHostServesNoRemovedPersonAfterARestart(t *testing.T) {
@@ -58,5 +59,23 @@ func TestALoneHostServesNoRemovedPersonAfterARestart(t *testing.T) {
 				t.Error("the removed person was sent a document in the end")
 			}
 		})
+	}
+}
+
+// The host has no word that the write has arrived, so it takes it to be still on its way when the device compares.
+func TestAWriteThatWasRefusedForWantOfRoomIsSentAgainAtOnce(t *testing.T) {
+	w, n := newBureau(t, 1)
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, ok := decoded[*protocol.Pong](frame)
+		return ok && from.owner == n.ben
+	}
+	n.ben.node.SetQuota(1, 0)
+	work, err := n.tryWrite(n.owner, n.root, "story", 30_000)
+	w.must(err)
+	current := func() bool { return n.ben.node.Freshness(n.id, n.root).State.Current() }
+	w.within(time.Second, "he refuses it", func() bool { return !current() })
+	n.ben.node.SetQuota(0, 0)
+	if w.within(time.Minute, "he is current again", current); !n.ben.has(n.id, work.entry.Version) {
+		t.Error("he lacks it")
 	}
 }

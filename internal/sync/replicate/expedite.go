@@ -110,6 +110,12 @@ func sameScope(list []*entry) func(*entry) bool {
 	return func(e *entry) bool { return e != nil && e.scope == list[0].scope }
 }
 
+// forgetFlying follows the other end's word that it has no room. What seems to be on its way may have been refused, and must be sent again.
+func (b *backlog) forgetFlying() {
+	wr := &b.channel.link.writer
+	wr.flying = slices.DeleteFunc(wr.flying, func(f flown) bool { return f.entry.scope.s == b.channel.space })
+}
+
 // aheadOf returns the items that should arrive before anything in a lane, or at least those concerned.
 func (b *backlog) aheadOf(lane laneID, concerned func(*entry) bool) map[*entry]bool {
 	c := b.channel
