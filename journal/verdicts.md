@@ -22,7 +22,7 @@ A verdict is an item that names the receipt, so no host hears that receipt again
 | Drop the clocks, and dispute all that no lease covers | In a trial of 300 schedules, 272 of about 1,490 saved writes then needed a person, against 23 |
 | One verdict for each version, whoever's receipt it was | One peer can have got it late and another in time, and the first to be heard would win |
 | Keep verdicts in each host's store | Devices must know too, and a new host would hear old cases |
-| Make a dispute final at once | A vote that is a moment late would cost a person's time. It can turn to "in time" until its judge restarts |
+| Make a dispute final at once | A vote that is a moment late would cost a person's time. It can turn to "in time" until its judge restarts, and after that on a new vote |
 | **A signed item for each receipt** | Chosen |
 
 A store's position still says what a lease covered. The position at which a cut first came now has an entry of its own, as soon as a version has missed that cut.
@@ -55,4 +55,4 @@ The order cannot be known, so such a write is now disputed. The check had though
 - Without hosts, all of a leaver's work that the remover's device lacked is disputed. After a recovery that can be every document, so one command accepts them all.
 - A write that only a replaced host had saved used to stay current in one case, and is now disputed.
 - A removed person with a changed program can have documents disputed again and again. Nothing tells that from an honest claim.
-- If a write's saver loses its disk, and its author loses the receipt in a crash, nobody knows that it was saved. The author disputes it if a peer was in reach as she wrote it (seed 1563). One that she wrote offline is late.
+- If a write's saver loses its disk, and its author loses the receipt in a crash, nobody knows that it was saved. The author disputes it if her disk shows that it may have been sent (seed 1563). [It always does](bugs/wrong-verdicts.md) by the time that she is told it is saved.

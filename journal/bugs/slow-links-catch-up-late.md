@@ -1,6 +1,6 @@
 # Devices on slow links catch up late
 
-**Partly fixed.** Schedules 866 and 2310 with previews are known failures. Nothing is lost in any of these: the device only finishes late.
+**Partly fixed.** Schedule 866 with previews is a known failure, and 2310 passes only by chance. Nothing is lost in any of these: the device only finishes late.
 
 **Found by** the simulation, once its fault schedules had been drawn anew.
 
