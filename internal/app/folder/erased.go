@@ -107,6 +107,7 @@ func (f *folder) scrub() error {
 	if f.scrubbed || len(f.queued) > 0 {
 		return nil
 	}
+	f.histories.Forget()
 	erased := f.node().Eraser.ErasedIn(f.scope.Space, f.scope.ID)
 	for _, r := range slices.Concat(f.index.all(departed), f.index.all(held)) {
 		of := r.Resource

@@ -61,6 +61,8 @@ type folder struct {
 	// replaced are the documents whose files it has lately replaced or removed, and erased is what it knows of those that were erased.
 	replaced []item.ResourceID
 	erased   []erasedText
+	// histories is what it remembers of the versions that saves have been compared with.
+	histories revival.Memory
 	// copied are the documents that another folder has just made copies of.
 	copied []item.ResourceID
 	// scrubbed is set while the index is known to have no name or sum of an erased document.

@@ -70,6 +70,7 @@ func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
 		edit.Saver = f.device()
 	}
 	own := was.Saved && !suspect
+	scope.Memory, edit.Unseen = &f.histories, !own
 	if own {
 		edit.Cut = was.Given
 		if fate, ancestor := f.node().Eraser.Fate(f.scope.Space, f.scope.ID, was.Resource, was.Given); fate != replicate.Untouched {

@@ -3,11 +3,16 @@ package revival
 const (
 	// MaxCompared is the size of the largest file whose words are compared. A larger one is known by its bytes alone.
 	MaxCompared = 8 << 20
-	// maxVersions is how far back a document's history is followed.
-	maxVersions = 4096
-	// The words of maxRead versions are compared with a file's, or of about maxReadBytes of them.
-	// For a format that takes a parser, it is maxParsed versions.
-	maxRead, maxReadBytes, maxParsed = 64, 32 << 20, 8
+	// maxReadBytes is how much of a history one question reads. If that does not settle it, the user is asked.
+	maxReadBytes = 256 << 20
+	// Versions are read up to batchVersions or batchBytes at a time, so that they share a parser.
+	batchVersions, batchBytes = 64, 8 << 20
+	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document.
+	maxRemembered = 1 << 20
+	// maxStock is the most words in a row that two passages may share by chance.
+	maxStock = 5
+	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.
+	maxRepeats, maxPassage = 64, 1 << 14
 	// maxQuoted is how many words a question quotes.
 	maxQuoted = 6
 	// workers is how many histories are read at once.

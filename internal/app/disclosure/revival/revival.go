@@ -5,7 +5,7 @@
 //
 //  1. It has words that were taken out of its document.
 //  2. It is like another document, and has words that were taken out of that, or that has been deleted.
-//  3. It adds something, and the past that it would have to be compared with is erased or out of reach.
+//  3. It adds something, and the past that it would have to be compared with is erased, out of reach or not made of words.
 package revival
 
 import (
@@ -30,6 +30,8 @@ const (
 	MayBeErased = "it may bring back what has been erased, of which nothing is left to compare it with"
 	MayBeMoved  = "it may bring back what was taken out before a move, which cannot be compared with it here"
 	Unreadable  = "it may bring back what has been taken out, and not all earlier versions are here to compare it with"
+	TooLong     = "it may bring back what has been taken out, and its history is too long to compare it with"
+	MayBeStale  = "it may have been made before someone else's change and undo that, since not all of it can be compared"
 	GoesBack    = "it is an earlier version, and would undo what has been done since"
 	Replaces    = "it is from before someone else's change, and lacks some of the current text"
 )
@@ -76,6 +78,8 @@ type Scope struct {
 	In    vault.Scope
 	Vault *vault.Vault
 	Node  *replicate.Node
+	// Memory may be nil.
+	Memory *Memory
 }
 
 // Edit says what a file is about to replace.
@@ -87,6 +91,8 @@ type Edit struct {
 	Cut item.ID
 	// Saver is a device that may put back what it took out by saving a file, or zero.
 	Saver identity.DeviceID
+	// Unseen is set if the file may have been made from a version before Over. What cannot be compared is then asked about.
+	Unseen bool
 }
 
 // Ask applies rule 1. It returns nil if there is nothing to ask.
@@ -114,6 +120,10 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 	if file.Size == 0 || len(earlier) == 0 || s.Equals(file, e.Resource, e.Cut) {
 		return nil
 	}
+	var doubt *Question
+	if e.Unseen {
+		doubt = &Question{Reason: MayBeStale, Resource: e.Resource}
+	}
 	mine := file.text(ctx)
 	over, err := s.textOf(ctx, e.Resource, e.Over)
 	cut := over
@@ -126,37 +136,59 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 		} else if err != nil {
 			return &Question{Reason: Unreadable, Resource: e.Resource}
 		}
-		return nil
+		return doubt
 	}
-	added := mine.addedTo(over, cut)
-	if len(added.words) == 0 {
-		return nil
+	q, whole := s.findReturned(ctx, mine.addedTo(over, cut), e, earlier, counts)
+	if q == nil && (!whole || mine.partial) {
+		return doubt
 	}
-	picked := s.worthReading(file, e.Resource, earlier, mine.parsed)
-	for _, version := range picked {
-		old, err := s.textOf(ctx, e.Resource, version)
-		if err != nil && !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, vault.ErrNotFound) {
-			return &Question{Reason: Unreadable, Resource: e.Resource}
-		}
-		switch words := added.returnedFrom(old); {
-		case words == "" || !counts(old):
-		case s.savedOver(e, version, picked):
-			added.excuse(old)
-		default:
-			return &Question{TakenOut, e.Resource, words}
-		}
-	}
-	return nil
+	return q
 }
 
-// savedOver reports whether all that was made from a version has been read, and is a file that the edit's saver saved.
-func (s Scope) savedOver(e Edit, version item.ID, read []item.ID) (own bool) {
+// findReturned looks for added words in all the earlier versions. It also reports whether all of their words could be read.
+func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier []item.ID, counts func(old text) bool) (_ *Question, whole bool) {
+	if len(added.words) == 0 {
+		return nil, true
+	}
+	remember := func(item.ID, text) {}
+	if s.Memory != nil {
+		known := s.Memory.borrow(e.Resource)
+		defer s.Memory.giveBack(e.Resource, known)
+		if remember = known.add; known.clears(added) {
+			earlier = slices.DeleteFunc(earlier, func(version item.ID) bool { return known.versions[version] })
+		}
+	}
+	whole = true
+	for old, err := range readAll(ctx, earlier, maxReadBytes, func(version item.ID) ([]byte, error) { return s.contentOf(e.Resource, version) }) {
+		switch {
+		case errors.Is(err, errTooLong):
+			return &Question{Reason: TooLong, Resource: e.Resource}, false
+		case err != nil:
+			return &Question{Reason: Unreadable, Resource: e.Resource}, false
+		case old.known:
+			remember(old.version, old.text)
+		default:
+			whole = false
+		}
+		switch words := added.returnedFrom(old.text); {
+		case words == "" || !counts(old.text):
+		case s.savedOver(e, old.version):
+			added.excuse(old.text)
+		default:
+			return &Question{TakenOut, e.Resource, words}, whole
+		}
+	}
+	return nil, whole
+}
+
+// savedOver reports whether all that was made from a version is a file that the edit's saver saved.
+func (s Scope) savedOver(e Edit, version item.ID) (own bool) {
 	ancestry.Of(&s.Node.Reader, s.In.Space, e.Resource).Walk([]item.ID{e.Cut}, []item.ID{version}, func(r replicate.Revision) ancestry.Next {
 		if !slices.Contains(r.Parents, version) {
 			return ancestry.Follow
 		}
 		child, err := s.Vault.Stat(s.In, e.Resource, r.ID)
-		if own = err == nil && isFile(child) && r.Author == e.Saver && len(r.Parents) == 1 && !r.AfterGap && (r.ID == e.Cut || slices.Contains(read, r.ID)); !own {
+		if own = err == nil && isFile(child) && r.Author == e.Saver && len(r.Parents) == 1 && !r.AfterGap; !own {
 			return ancestry.Stop
 		}
 		return ancestry.Follow
@@ -175,12 +207,13 @@ func (s Scope) AskErased(ctx context.Context, file *File, e Edit) *Question {
 // AskUnrelated applies rules 1 and 3 to a file that is not known to have been made from the text that it would replace.
 // The user is also asked if it is an earlier version, or lacks words and is dated before someone else's change.
 func (s Scope) AskUnrelated(ctx context.Context, file *File, now vault.Entry, device identity.DeviceID) *Question {
-	if q := s.Ask(ctx, file, Edit{Resource: now.Resource, Over: now.Version, Cut: now.Version}); q != nil {
+	own := now.Author == device && isFile(now)
+	if q := s.Ask(ctx, file, Edit{Resource: now.Resource, Over: now.Version, Cut: now.Version, Unseen: !own}); q != nil {
 		return q
 	}
 	log, err := s.Vault.Log(s.In, now.Resource)
 	lacking := s.whyLacking(now.Resource, log, err)
-	if lacking != MayBeErased && now.Author == device && isFile(now) && file.Dated.After(now.Time) {
+	if lacking != MayBeErased && own && file.Dated.After(now.Time) {
 		lacking = "" // The user has answered for the file that this one follows.
 	}
 	overtaken := !file.Dated.IsZero() && slices.ContainsFunc(log, func(r vault.Revision) bool {
@@ -252,43 +285,6 @@ func (s Scope) compare(ctx context.Context, file *File, resource item.ResourceID
 	return mine.exceeds(other), other.exceeds(mine)
 }
 
-// before returns the ancestors of a version, the newest first.
-func (s Scope) before(resource item.ResourceID, version item.ID) (earlier []item.ID) {
-	if version == (item.ID{}) {
-		return nil
-	}
-	ancestry.Of(&s.Node.Reader, s.In.Space, resource).Walk([]item.ID{version}, nil, func(r replicate.Revision) ancestry.Next {
-		if r.ID != version {
-			earlier = append(earlier, r.ID)
-		}
-		if len(earlier) == maxVersions {
-			return ancestry.Stop
-		}
-		return ancestry.Follow
-	})
-	return earlier
-}
-
-// worthReading picks from a long history: the newest versions, others at even steps back to the oldest, and one that the file equals.
-func (s Scope) worthReading(file *File, resource item.ResourceID, earlier []item.ID, parsed bool) []item.ID {
-	most := int(min(maxRead, maxReadBytes/file.Size))
-	if parsed {
-		most = min(most, maxParsed)
-	}
-	if len(earlier) <= most {
-		return earlier
-	}
-	half := most / 2
-	picked, rest := slices.Clone(earlier[:half]), earlier[half:]
-	for i := range half {
-		picked = append(picked, rest[(i+1)*len(rest)/half-1])
-	}
-	if i := slices.IndexFunc(rest, func(version item.ID) bool { return s.Equals(file, resource, version) }); i >= 0 {
-		picked = append(picked, rest[i])
-	}
-	return picked
-}
-
 func (s Scope) isAmong(file *File, resource item.ResourceID, versions []item.ID) bool {
 	return slices.ContainsFunc(versions, func(version item.ID) bool { return s.Equals(file, resource, version) })
 }
@@ -307,16 +303,4 @@ func (s Scope) IsLike(ctx context.Context, version, other vault.Entry) bool {
 	mine, _ := s.textOf(ctx, version.Resource, version.Version) // What cannot be read has no words.
 	theirs, _ := s.textOf(ctx, other.Resource, other.Version)
 	return len(theirs.words) > 0 && mine.hasMostOf(theirs)
-}
-
-func (s Scope) textOf(ctx context.Context, resource item.ResourceID, version item.ID) (text, error) {
-	if entry, err := s.Vault.Stat(s.In, resource, version); err != nil || entry.Deleted || entry.Size > MaxCompared {
-		return text{known: entry.Deleted}, err
-	}
-	content, err := s.Vault.Open(s.In, resource, version)
-	if err != nil {
-		return text{}, err
-	}
-	data, err := io.ReadAll(content)
-	return textOf(ctx, data), err
 }

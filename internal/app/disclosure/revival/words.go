@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -13,28 +14,43 @@ import (
 
 // text is the words of a file, in order.
 type text struct {
-	// known is false if the file has none that can be read, and parsed is set if reading them took a parser.
-	known, parsed bool
-	words         []string
+	// known is false if the file has none that can be read, and partial is set if some of it could not be, such as a scanned page.
+	known, partial bool
+	words          []string
 	// names are the words that have a capital within a sentence.
 	names map[string]bool
 }
 
-func textOf(ctx context.Context, content []byte) text {
-	if content == nil {
-		return text{}
-	} else if bytes.IndexByte(content, 0) < 0 {
-		return split(string(content))
-	} else if _, gap, err := filetext.Load(bytes.NewReader(content), int64(len(content))); gap != "" || err != nil {
-		return text{}
+func textOf(ctx context.Context, content []byte) text { return textsOf(ctx, [][]byte{content})[0] }
+
+// textsOf returns the text of each file. That of nil is not known.
+func textsOf(ctx context.Context, files [][]byte) []text {
+	texts := make([]text, len(files))
+	var toParse [][]byte
+	var into []*text
+	for i, content := range files {
+		if content == nil {
+			continue
+		} else if bytes.IndexByte(content, 0) < 0 {
+			texts[i] = split(string(content))
+		} else if _, gap, err := filetext.Load(bytes.NewReader(content), int64(len(content))); gap == "" && err == nil {
+			toParse, into = append(toParse, content), append(into, &texts[i])
+		}
 	}
-	read, err := filetext.Extract(ctx, content)
-	if err != nil || read[0].Words == "" {
-		return text{}
+	for len(toParse) > 0 {
+		read, err := filetext.Extract(ctx, toParse...)
+		if err != nil {
+			break
+		}
+		for i, one := range read {
+			if one.Words != "" {
+				*into[i] = split(one.Words)
+				into[i].partial = one.Gap != ""
+			}
+		}
+		toParse, into = toParse[len(read):], into[len(read):]
 	}
-	t := split(read[0].Words)
-	t.parsed = true
-	return t
+	return texts
 }
 
 // standsAlone reports whether a letter is of a script that has no spaces. Each then counts as a word.
@@ -145,36 +161,47 @@ type addition struct {
 	// words are those that the file has more often. The tallies count only them.
 	words           map[string]bool
 	mine, over, cut tally
+	// align returns an alignment that still lacks its older text.
+	align func() alignment
 }
 
 // addedTo compares a file with the text that it replaces. What cut lacks of an older text has been taken out.
 func (t text) addedTo(over, cut text) addition {
 	a := addition{file: t, words: t.surplus(over)}
 	a.mine, a.over, a.cut = t.count(a.has), over.count(a.has), cut.count(a.has)
+	a.align = sync.OnceValue(func() alignment { return alignment{file: t, over: over, inFile: t.places(), inOver: over.places()} })
 	return a
 }
 
 func (a addition) has(word string) bool { return a.words[word] }
 
+// returns reports whether the file's word at i was taken out of a text with some tally and names. Common words come and go by chance.
+// So a word counts only in a phrase that went with it, or if it is a name that is gone altogether.
+func (a addition) returns(i int, old tally, names map[string]bool, byChance func(middle int) bool) bool {
+	word := a.file.words[i]
+	if old.words[word] <= a.cut.words[word] {
+		return false
+	}
+	for middle := i - 1; middle <= i+1; middle++ {
+		if p := a.file.around(middle); old.phrases[p] > a.cut.phrases[p] && a.mine.phrases[p] > a.over.phrases[p] && !byChance(middle) {
+			return true
+		}
+	}
+	return (a.file.names[word] || names[word]) && a.cut.words[word]+a.over.words[word] == 0
+}
+
 // returnedFrom quotes the first words that were taken out of an older text and that the file has again, or returns "".
-// Common words come and go by chance. So a word counts only in a phrase that went with it, or if it is a name that is gone altogether.
 func (a addition) returnedFrom(older text) string {
 	old := older.count(a.has)
-	returned := func(i int) bool {
-		word := a.file.words[i]
-		if old.words[word] <= a.cut.words[word] {
-			return false
-		}
-		for middle := i - 1; middle <= i+1; middle++ {
-			if p := a.file.around(middle); old.phrases[p] > a.cut.phrases[p] && a.mine.phrases[p] > a.over.phrases[p] {
-				return true
-			}
-		}
-		return (a.file.names[word] || older.names[word]) && a.cut.words[word]+a.over.words[word] == 0
-	}
+	aligned := sync.OnceValue(func() alignment {
+		all := a.align()
+		all.old, all.inOld = older, older.places()
+		return all
+	})
+	byChance := func(middle int) bool { return aligned().byChance(middle) }
 	var quoted []string
 	for i := 0; i < len(a.file.words) && len(quoted) < maxQuoted; i++ {
-		if returned(i) {
+		if a.returns(i, old, older.names, byChance) {
 			quoted = append(quoted, a.file.words[i])
 		} else if len(quoted) > 0 {
 			break
