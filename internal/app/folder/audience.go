@@ -42,12 +42,12 @@ func (e heldError) Error() string { return e.reason }
 
 // holdBack asks the guard about each upload, with the scopes that its content is known to come from.
 func (f *folder) holdBack(batch []*upload) {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool {
-		return u.err != nil || !u.needsContent() || f.allowed.has(u.key)
-	})
-	if len(batch) == 0 {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool { return u.err != nil || !u.needsContent() })
+	f.noteAllowed(slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool { return !f.allowed.has(u.key) }))
+	if batch = slices.DeleteFunc(batch, func(u *upload) bool { return f.allowed.has(u.key) }); len(batch) == 0 {
 		return
 	}
+	f.traceOutlines(batch)
 	f.traceHolds(batch)
 	f.traceFolders(batch)
 	wider := map[vault.Scope]bool{}
@@ -161,7 +161,7 @@ func (f *folder) holdMoved(u *upload) {
 // departRemoved forgets a file that went with its document. If that has moved
 // to another scope, an editor that still shows the file must not save it back.
 func (f *folder) departRemoved(r *record) {
-	f.noteReplaced(r.Resource)
+	f.replaced.add(r.Resource)
 	if now, err := f.vault().Stat(f.scope, r.Resource, item.ID{}); err != nil || now.Action != document.MovedAway {
 		f.index.depart(r)
 		return
@@ -287,7 +287,7 @@ func (x *index) eachForeign(own, to vault.Scope, visit func(r *record, from vaul
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for k, records := range x.records {
-		if kind(k) == earlier || kind(k) == adding || kind(k) == arrived || kind(k) == tracked && own == to {
+		if kind(k) == earlier || kind(k) == adding || kind(k) == arrived || kind(k) == outlined || kind(k) == tracked && own == to {
 			continue
 		}
 		for _, r := range records {

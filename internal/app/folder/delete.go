@@ -109,6 +109,7 @@ func (f *folder) pushDeletion(r *record) error {
 			return err
 		}
 	}
+	f.toOutline = append(f.toOutline, r)
 	f.index.depart(r)
 	f.unsynced.entry(r.Name)
 	f.queue(r.Resource)

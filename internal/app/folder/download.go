@@ -9,6 +9,7 @@ import (
 	"path"
 	"time"
 
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/base/await"
 	"harborline/internal/base/osfile"
 )
@@ -20,6 +21,8 @@ type download struct {
 	// was is the record of the file that is there, and over that file as last seen.
 	was  *record
 	over stamp
+	// shape is that file's.
+	shape revival.Shape
 	// temp is the name that it is written under, and staged is set once it is there.
 	temp   string
 	staged bool
@@ -40,7 +43,9 @@ func (f *folder) commit(batch []*download) (err error) {
 	for _, d := range batch {
 		if d.staged && d.err == nil {
 			staged[path.Join(path.Dir(d.name), d.temp)] = d.name
-			f.intendToPlace(d)
+			if f.intendToPlace(d); d.was != nil {
+				f.index.keepOutline(d.was.Resource, d.shape)
+			}
 			intended.add(d)
 		}
 	}
@@ -76,7 +81,7 @@ func (f *folder) commit(batch []*download) (err error) {
 			r.Anchor = r.Version // the Node cannot say so, if the scope has just been lost
 		}
 		if f.inherit(&r, d.was, false); d.was != nil {
-			f.noteReplaced(r.Resource)
+			f.replaced.add(r.Resource)
 		}
 		f.release(f.Naming.key(d.name), false)
 		f.track(r)
@@ -109,6 +114,8 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		}
 		perm = info.Mode().Perm() &^ 0o111
 		if d.over, err = in.untouched(base, d.was); err != nil {
+			return err
+		} else if d.shape, err = in.shape(base, d.over, false); err != nil {
 			return err
 		}
 	} else if database, beside := databaseOf(base); beside && in.isDatabase(database) {

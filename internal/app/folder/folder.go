@@ -59,10 +59,10 @@ type folder struct {
 	// restore is set while a backup is being put back.
 	restore *restore
 	// replaced are the documents whose files it has lately replaced or removed, and erased is what it knows of those that were erased.
-	replaced []item.ResourceID
+	replaced latest
 	erased   []erasedText
-	// histories is what it remembers of the versions that saves have been compared with.
-	histories revival.Memory
+	// toOutline are the records of files that went in this pass, before their outlines could be taken.
+	toOutline []*record
 	// copied are the documents that another folder has just made copies of.
 	copied []item.ResourceID
 	// scrubbed is set while the index is known to have no name or sum of an erased document.
@@ -260,6 +260,7 @@ func (f *folder) sync(m mail) error {
 	if err := f.pull(); err != nil {
 		return err
 	}
+	f.outlineVersions()
 	f.planRetry()
 	if f.more && len(f.index.pending) <= maxBatch && len(f.queued) > 0 {
 		return f.ctx.Err() // the next batch of downloads syncs anyway

@@ -91,7 +91,7 @@ func (x *index) slot(r *record) slot {
 	switch r.Kind {
 	case departed:
 		return slot{departed, key(r.Sum[:])}
-	case earlier, leaving, arrived:
+	case earlier, leaving, arrived, outlined:
 		return slot{r.Kind, key(r.Resource[:])}
 	default:
 		return slot{r.Kind, x.naming.key(r.Name)}

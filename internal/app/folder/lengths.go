@@ -49,13 +49,18 @@ func (x *index) addLength(doc vault.Doc, latest length) {
 	x.put(record{Kind: earlier, Resource: doc.Resource, From: doc.Scope, Lengths: &kept})
 }
 
-// copyLengths takes over what another index knows of the lengths of a scope's files, the present ones too.
+// copyLengths takes over what another index knows of the lengths and outlines of a scope's files, the present ones too.
 func (x *index) copyLengths(from *index, scope vault.Scope) {
 	from.mu.RLock()
 	defer from.mu.RUnlock()
 	for _, r := range from.records[earlier] {
 		for _, l := range slices.Backward(from.lengths(r.Resource)) {
 			x.addLength(vault.Doc{Scope: scope, Resource: r.Resource}, l)
+		}
+	}
+	for _, r := range from.records[outlined] {
+		if kept := x.outlinesOf(r.Resource); len(r.Outlines.All) > 0 {
+			x.put(record{Kind: outlined, Resource: r.Resource, From: scope, Outlines: &outlines{All: slices.Concat(kept.All, r.Outlines.All), At: max(kept.At, r.Outlines.At)}})
 		}
 	}
 	for _, r := range from.records[tracked] {
@@ -118,12 +123,14 @@ func (f *folder) erasedByLength(batch []*upload) map[int64][]vault.Doc {
 		if former := f.former.Load(); former != nil {
 			docs = append(docs, former.whoHad(u.stamp.Size, vault.Scope{})...)
 		}
-		found[u.stamp.Size] = slices.DeleteFunc(docs, func(doc vault.Doc) bool {
-			eraser := f.Holder(doc.Scope.Space).Node.Eraser
-			return eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource) == 0 && !eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource)
-		})
+		found[u.stamp.Size] = slices.DeleteFunc(docs, func(doc vault.Doc) bool { return !f.hasErasure(doc) })
 	}
 	return found
+}
+
+func (f *folder) hasErasure(doc vault.Doc) bool {
+	eraser := f.Holder(doc.Scope.Space).Node.Eraser
+	return eraser.CountFor(doc.Scope.Space, doc.Scope.ID, doc.Resource) > 0 || eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource)
 }
 
 // isLikeErased reports whether a file may be an erased version of one of the documents that had its length, or has the words of a

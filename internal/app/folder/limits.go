@@ -31,7 +31,7 @@ const (
 	maxBaseSearch = 32 << 20
 	// maxOldVersions is how many versions such a file is compared with.
 	maxOldVersions = 4096
-	// maxReplaced is how many of the documents that have lately changed under their files a new file is compared with.
+	// maxReplaced is how many of the documents that have lately changed under their files a new file is compared with, whatever its outline.
 	maxReplaced = 8
 	// A held text is known by sketchSize of its phrases, of phraseWords words each.
 	sketchSize, phraseWords = 32, 3
@@ -41,6 +41,8 @@ const (
 	maxDeparted = 50_000
 	// maxLengths is how many of a file's earlier lengths are kept.
 	maxLengths = 64
+	// maxOutlines is how many unlike texts of one document are told from other files.
+	maxOutlines = 128
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
 	spareRoom = 64 << 20
 	// diskBlock is the unit in which drives give out room, and maxTrailer how far from a file's end its format may close.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline/internal/app/audience"
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/home"
 	"harborline/internal/app/moves"
 	"harborline/internal/authority"
@@ -89,6 +90,8 @@ type Manager struct {
 	folders  atomic.Pointer[[]*folder]
 	// former is nil until a folder has been removed. It changes only while changing is held.
 	former atomic.Pointer[index]
+	// histories is what is remembered of the versions that saves have been compared with.
+	histories revival.Memory
 
 	// changing is held while folders are added, removed, started or stopped.
 	changing sync.Mutex

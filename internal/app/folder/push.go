@@ -51,6 +51,9 @@ type upload struct {
 	doubtful bool
 	// suspects are the documents that the held files which it was made from would bring something back from.
 	suspects []item.ResourceID
+	// forerunners are the documents whose former files have outlines that its shape matches.
+	forerunners []forerunner
+	shape       revival.Matcher
 	// asked is set if it would bring something back itself, and back is what its hold is to say of that.
 	asked *revival.Question
 	back  *reversal
@@ -366,6 +369,9 @@ func (f *folder) pushed(u *upload) {
 	f.inherit(&r, u.was, u.wrote != nil && (u.was == nil || u.was.Sum != u.sum))
 	if u.was != nil && u.was.Doubted && u.wrote == nil && u.was.Sum != u.sum && u.was.Placing != u.sum {
 		f.gaveWay[u.name] = time.Now()
+	}
+	if u.was != nil && u.was.Sum != u.sum {
+		f.toOutline = append(f.toOutline, u.was)
 	}
 	if u.growing {
 		f.hint(u.name)

@@ -5,9 +5,11 @@ import (
 	"io"
 	"path"
 	"slices"
+	"sync"
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -23,16 +25,32 @@ type reversal struct {
 	Version item.ID
 }
 
-func (f *folder) revival() revival.Scope {
-	return revival.Scope{In: f.scope, Vault: f.vault(), Node: f.node()}
+func (f *folder) revival() revival.Scope { return f.revivalIn(f.scope) }
+
+func (f *folder) revivalIn(scope vault.Scope) revival.Scope {
+	holder := f.Holder(scope.Space)
+	return revival.Scope{In: scope, Vault: holder.Vault, Node: holder.Node, Memory: &f.histories}
+}
+
+// scopeOf returns that of the folder which syncs a document, or else this one's.
+func (f *folder) scopeOf(resource item.ResourceID) vault.Scope {
+	for _, other := range f.siblings() {
+		if _, err := other.vault().Stat(other.scope, resource, item.ID{}); err == nil {
+			return other.scope
+		}
+	}
+	return f.scope
 }
 
 // question gives each upload that would bring something back its question.
 func (f *folder) question(batch []*upload) {
-	lately, erasedAt := f.replaced, f.erasedByLength(batch)
-	if len(batch) >= bulkFrom { // No editor saves so many.
-		lately = nil
+	var lately []item.ResourceID
+	if len(batch) < bulkFrom { // No editor saves more.
+		for _, other := range f.siblings() {
+			lately = append(lately, other.replaced.list()...)
+		}
 	}
+	erasedAt := f.erasedByLength(batch)
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
 		file := &revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum), Content: func() (data []byte) {
 			if data = u.data; data == nil {
@@ -57,6 +75,9 @@ func (f *folder) question(batch []*upload) {
 				u.asked.Resource = u.was.Resource
 			}
 		}
+		if u.asked == nil {
+			u.asked = f.askOfForerunners(u, file)
+		}
 		return errors.Join(err, f.ctx.Err())
 	})
 }
@@ -70,7 +91,7 @@ func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
 		edit.Saver = f.device()
 	}
 	own := was.Saved && !suspect
-	scope.Memory, edit.Unseen = &f.histories, !own
+	edit.Unseen = !own
 	if own {
 		edit.Cut = was.Given
 		if fate, ancestor := f.node().Eraser.Fate(f.scope.Space, f.scope.ID, was.Resource, was.Given); fate != replicate.Untouched {
@@ -86,7 +107,7 @@ func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
 }
 
 // askOfOthers compares a file with the other documents that it may have been made from: those of the held files that it is like,
-// and for a new one those that had its name, or whose files this folder has lately replaced or removed.
+// and for a new one those that had its name, or whose files any folder has lately replaced or removed.
 func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.ResourceID) *revival.Question {
 	others := slices.Clone(u.suspects)
 	if u.was == nil {
@@ -104,7 +125,7 @@ func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.Resour
 		}
 		done.add(resource)
 		// A file that is in the folder as it is, such as a template, brings nothing back.
-		if q := f.revival().AskBeside(f.ctx, file, resource); q != nil && !f.index.hasSum(u.sum) {
+		if q := f.revivalIn(f.scopeOf(resource)).AskBeside(f.ctx, file, resource); q != nil && !f.index.hasSum(u.sum) {
 			return q
 		}
 	}
@@ -114,7 +135,7 @@ func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.Resour
 // askOfOriginal compares a file from another folder with the past of its document there, if another device has changed that since.
 func (f *folder) askOfOriginal(of original, file *revival.File) *revival.Question {
 	holder := f.Holder(of.scope.Space)
-	there := revival.Scope{In: of.scope, Vault: holder.Vault, Node: holder.Node}
+	there := f.revivalIn(of.scope)
 	if holder.Node.Eraser.WasErased(of.scope.Space, of.scope.ID, of.Resource) {
 		return &revival.Question{Reason: revival.MayBeErased}
 	}
@@ -152,10 +173,23 @@ func (f *folder) deletedHere(resource item.ResourceID) bool {
 	return err == nil && now.Deleted && now.Author == f.device() && now.Action != document.Mirrored
 }
 
-// noteReplaced remembers a document whose old text an editor may still have, and save under another name.
-func (f *folder) noteReplaced(resource item.ResourceID) {
-	f.replaced = slices.DeleteFunc(f.replaced, func(other item.ResourceID) bool { return other == resource })
-	f.replaced = append(f.replaced[max(0, len(f.replaced)+1-maxReplaced):], resource)
+// latest are the last few documents whose old text an editor may still have, and save under another name.
+type latest struct {
+	mu   sync.Mutex
+	docs []item.ResourceID
+}
+
+func (l *latest) add(resource item.ResourceID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.docs = slices.DeleteFunc(l.docs, func(other item.ResourceID) bool { return other == resource })
+	l.docs = append(l.docs[max(0, len(l.docs)+1-maxReplaced):], resource)
+}
+
+func (l *latest) list() []item.ResourceID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.docs)
 }
 
 // inherit gives a file's new record what the question needs of its old one, which may be nil. With saved, the user has written the file.

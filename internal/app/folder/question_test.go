@@ -92,15 +92,16 @@ func TestASaveUnderAnotherNameUndoesNoCut(t *testing.T) {
 	settle(files{"story.md": withoutName, "fresh.md": withoutName + oneMoreLine}, ann)
 }
 
+func wordFile(text string) string {
+	var file strings.Builder
+	archive := zip.NewWriter(&file)
+	fmt.Fprintf(must(archive.Create("word/document.xml")),
+		`<w:document xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"><w:body><w:p><w:r><w:t>%s</w:t></w:r></w:p></w:body></w:document>`, text)
+	return must(&file, archive.Close()).String()
+}
+
 func TestAnEditedCopyOfAWordFileUndoesNoCut(t *testing.T) {
-	word := func(text string) files {
-		var file strings.Builder
-		archive := zip.NewWriter(&file)
-		fmt.Fprintf(must(archive.Create("word/document.xml")),
-			`<w:document xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"><w:body><w:p><w:r><w:t>%s</w:t></w:r></w:p></w:body></w:document>`, text)
-		check(t, archive.Close())
-		return files{"story.docx": file.String()}
-	}
+	word := func(text string) files { return files{"story.docx": wordFile(text)} }
 	_, ann, bob := pair(t, word(withName))
 	ann.save(word(withoutName))
 	settle(word(withoutName), ann, bob)

@@ -59,6 +59,8 @@ type record struct {
 	Renaming string `cbor:"24,keyasint,omitzero"`
 	// Arrival is set in a record of that kind.
 	Arrival *arrival `cbor:"25,keyasint,omitzero"`
+	// Outlines is set in a record of the kind outlined.
+	Outlines *outlines `cbor:"31,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }
@@ -80,6 +82,8 @@ const (
 	leaving
 	// arrived is a document of another folder, whose file has come here. It has no name.
 	arrived
+	// outlined is the outlines of a document's former files. It has no name, and outlasts an erasure.
+	outlined
 	kinds
 )
 
@@ -114,7 +118,7 @@ func decodeRecord(entry []byte) (*record, error) {
 	}
 	if r.Kind == held && r.Hold == nil {
 		r.Hold = new(hold)
-	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Lengths == nil && r.Hashes == nil || r.Kind == arrived && r.Arrival == nil) {
+	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Lengths == nil && r.Hashes == nil || r.Kind == arrived && r.Arrival == nil || r.Kind == outlined && r.Outlines == nil) {
 		return nil, codec.ErrEncoding
 	}
 	return r, nil

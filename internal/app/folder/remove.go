@@ -1,6 +1,11 @@
 package folder
 
-import "path"
+import (
+	"path"
+	"slices"
+
+	"harborline/internal/app/disclosure/revival"
+)
 
 // removal is a file that leaves its name: for good, or for a new one.
 type removal struct {
@@ -9,6 +14,7 @@ type removal struct {
 	to  string
 	// moved is set if it has the new name, with this stamp.
 	moved *stamp
+	shape revival.Shape
 }
 
 // move renames a file to a free name, and returns its new stamp.
@@ -52,6 +58,12 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 	if !force {
 		each(f.disk, batch, false, func(_ *removal, in dir, base string) error { return in.unlessInUse(base) })
 	}
+	each(f.disk, slices.DeleteFunc(slices.Clone(batch), func(j *removal) bool { return j.to != "" }), false, func(j *removal, in dir, base string) error {
+		if info, err := in.stat(base); err == nil {
+			j.shape, _ = in.shape(base, stampOf(info), false) // A file that cannot be read is not removed either.
+		}
+		return nil
+	})
 	// If a crash comes before the records are dropped, the absences must not be read as the user's.
 	for _, j := range batch {
 		if j.err != nil && !absent(j.err) {
@@ -60,6 +72,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 			j.to = ""
 		}
 		f.intendToRemove(j)
+		f.index.keepOutline(j.was.Resource, j.shape)
 	}
 	if err := f.flush(nil); err != nil {
 		return err
@@ -98,6 +111,9 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		case force:
 			f.index.forget(j.was)
 		default:
+			if j.shape.Kind == "" { // It was to be renamed.
+				f.toOutline = append(f.toOutline, j.was)
+			}
 			f.departRemoved(j.was)
 		}
 		if dir := path.Dir(j.name); dir != pruned {

@@ -57,3 +57,75 @@ func TestAnImportAsksAboutAPictureThatAColleagueHasChanged(t *testing.T) {
 		t.Errorf("got %+v, %v", out, err)
 	}
 }
+
+func TestAnOldTextIsHeldInAnotherFolder(t *testing.T) {
+	const picture = "\x89PNG\r\n\x1a\n\x00"
+	_, ann, bob := pair(t, files{"story.md": withName, "photo.png": picture + "a face"})
+	must(ann.CreateSpace(t.Context(), client.SpaceRequest{Name: "other"}))
+	other, cut := ann.beside("other", "other"), files{"story.md": withoutName, "photo.png": picture + "a blur"}
+	bob.save(cut)
+	settle(cut, ann, bob)
+	ann.restart()
+	fresh := files{"fresh.md": withoutName + oneMoreLine, "photograph.png": picture + "a ship"}
+	other.save(fresh)
+	other.save(files{"mine.md": withName + oneMoreLine, "photo 2.png": picture + "a face, brighter"})
+	other.awaitHolds(holds{"mine.md": client.HoldUndoing, "photo 2.png": client.HoldUndoing})
+	other.save(files{"mine.md": withoutName + "Mine."})
+	other.awaitHolds(holds{"photo 2.png": client.HoldUndoing})
+	ann.AwaitText("other:mine.md", withoutName+"Mine.")
+}
+
+func TestAnEditedCopyOfWhatWasErasedIsHeldAfterARestart(t *testing.T) {
+	cutAndErase := func(who, ann, bob *desk, as func(string) string) files {
+		named, cut := ann.stat("story").Version, files{"story": as(withoutName)}
+		who.save(cut)
+		settle(cut, ann, bob)
+		ann.erase("story", named)
+		bob.awaitVersions("story", 1)
+		return cut
+	}
+	plain, erase := strings.Clone, func(ann, _ *desk) files { ann.erase("story", ""); return files{} }
+	for name, c := range map[string]struct {
+		as    func(string) string
+		erase func(ann, bob *desk) files
+	}{
+		"a text":      {plain, erase},
+		"a Word file": {wordFile, erase},
+		"a picture":   {func(s string) string { return "GIF89a\x00" + s }, erase},
+		"her cut":     {plain, func(ann, bob *desk) files { return cutAndErase(ann, ann, bob, plain) }},
+		"his own cut": {plain, func(ann, bob *desk) files { return cutAndErase(bob, ann, bob, plain) }},
+		"his own deletion": {plain, func(ann, bob *desk) files {
+			bob.remove("story")
+			settle(files{}, ann, bob)
+			return erase(ann, bob)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"story": c.as(withName)})
+			want := c.erase(ann, bob)
+			settle(want, ann, bob)
+			bob.restart()
+			want["new"] = "Ships wait.\n\nThe union meets soon.\n"
+			bob.save(files{"copy": c.as(withName + oneMoreLine), "new": want["new"]})
+			bob.awaitHolds(holds{"copy": client.HoldUndoing})
+			settle(want, ann)
+		})
+	}
+}
+
+func TestAFormThatAnErasedDocumentUsedIsAskedAboutOnce(t *testing.T) {
+	const form = "Tip sheet\nFill in every line.\nKeep it short, please.\nWho told us?\n"
+	_, ann, bob := pair(t, files{"first": form + "Robin Example"})
+	ann.erase("first", "")
+	settle(files{}, ann, bob)
+	bob.restart()
+	want := files{"second": form + "A pilot"}
+	bob.save(want)
+	bob.awaitHolds(holds{"second": client.HoldUndoing})
+	bob.allow("second")
+	settle(want, ann, bob)
+	want["third"] = form + "The harbour master"
+	bob.save(files{"third": want["third"], "copy": form + "Robin Example\nMore"})
+	bob.awaitHolds(holds{"copy": client.HoldUndoing})
+	settle(want, ann)
+}

@@ -13,6 +13,8 @@ const (
 	maxStock = 5
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.
 	maxRepeats, maxPassage = 64, 1 << 14
+	// maxRuns is how many an [Outline] has.
+	maxRuns = 32
 	// maxQuoted is how many words a question quotes.
 	maxQuoted = 6
 	// workers is how many histories are read at once.

@@ -108,11 +108,16 @@ func (s Scope) AskBeside(ctx context.Context, file *File, resource item.Resource
 	} else if err != nil {
 		return &Question{Reason: Unreadable, Resource: resource}
 	}
-	q := s.ask(ctx, file, Edit{Resource: resource, Over: now.Version, Cut: now.Version}, func(old text) bool { return file.text(ctx).hasMostOf(old) })
+	q := s.AskIfLike(ctx, file, Edit{Resource: resource, Over: now.Version, Cut: now.Version})
 	if q != nil && now.Deleted {
 		q.Reason, q.Words = Gone, ""
 	}
 	return q
+}
+
+// AskIfLike is [Scope.Ask], for those earlier versions that a file has most of.
+func (s Scope) AskIfLike(ctx context.Context, file *File, e Edit) *Question {
+	return s.ask(ctx, file, e, func(old text) bool { return file.text(ctx).hasMostOf(old) })
 }
 
 func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text) bool) *Question {
@@ -188,7 +193,7 @@ func (s Scope) savedOver(e Edit, version item.ID) (own bool) {
 			return ancestry.Follow
 		}
 		child, err := s.Vault.Stat(s.In, e.Resource, r.ID)
-		if own = err == nil && isFile(child) && r.Author == e.Saver && len(r.Parents) == 1 && !r.AfterGap; !own {
+		if own = err == nil && IsFile(child) && r.Author == e.Saver && len(r.Parents) == 1 && !r.AfterGap; !own {
 			return ancestry.Stop
 		}
 		return ancestry.Follow
@@ -207,7 +212,7 @@ func (s Scope) AskErased(ctx context.Context, file *File, e Edit) *Question {
 // AskUnrelated applies rules 1 and 3 to a file that is not known to have been made from the text that it would replace.
 // The user is also asked if it is an earlier version, or lacks words and is dated before someone else's change.
 func (s Scope) AskUnrelated(ctx context.Context, file *File, now vault.Entry, device identity.DeviceID) *Question {
-	own := now.Author == device && isFile(now)
+	own := now.Author == device && IsFile(now)
 	if q := s.Ask(ctx, file, Edit{Resource: now.Resource, Over: now.Version, Cut: now.Version, Unseen: !own}); q != nil {
 		return q
 	}
@@ -232,8 +237,8 @@ func (s Scope) AskUnrelated(ctx context.Context, file *File, now vault.Entry, de
 	return nil
 }
 
-// isFile reports whether a folder or an import wrote a version. Only a file brings a date of its own.
-func isFile(version vault.Entry) bool {
+// IsFile reports whether a folder or an import wrote a version. Only a file brings a date of its own.
+func IsFile(version vault.Entry) bool {
 	return version.Action == document.Saved && len(version.Edits) == 0 && !version.Time.Equal(version.Written)
 }
 

@@ -19,6 +19,8 @@ type text struct {
 	words          []string
 	// names are the words that have a capital within a sentence.
 	names map[string]bool
+	// sentences has the length of each sentence or line: its words in six bits, and their bytes in ten.
+	sentences []uint16
 }
 
 func textOf(ctx context.Context, content []byte) text { return textsOf(ctx, [][]byte{content})[0] }
@@ -60,16 +62,22 @@ func standsAlone(r rune) bool {
 
 func split(s string) text {
 	t := text{known: true, names: map[string]bool{}}
-	start, within := -1, false
+	start, within, letters := -1, 0, 0
+	stop := func() {
+		if within > 0 {
+			t.sentences = append(t.sentences, uint16(within<<10|letters%(1<<10)))
+		}
+		within, letters = 0, 0
+	}
 	end := func(at int) {
 		if start < 0 {
 			return
 		}
 		word := s[start:at]
-		if first, size := utf8.DecodeRuneInString(word); within && size < len(word) && unicode.IsUpper(first) {
+		if first, size := utf8.DecodeRuneInString(word); within > 0 && size < len(word) && unicode.IsUpper(first) {
 			t.names[word] = true
 		}
-		t.words, start, within = append(t.words, word), -1, true
+		t.words, start, within, letters = append(t.words, word), -1, within+1, letters+len(word)
 	}
 	for at, r := range s {
 		switch {
@@ -78,13 +86,15 @@ func split(s string) text {
 			start = at
 			end(at + utf8.RuneLen(r))
 		case !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r):
-			end(at)
-			within = within && !strings.ContainsRune(".!?\n", r)
+			if end(at); strings.ContainsRune(".!?\n。！？", r) {
+				stop()
+			}
 		case start < 0:
 			start = at
 		}
 	}
 	end(len(s))
+	stop()
 	return t
 }
 

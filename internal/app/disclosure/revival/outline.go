@@ -1,0 +1,108 @@
+package revival
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// Shape is all that is needed to match a file with an [Outline].
+type Shape struct {
+	// Kind is "words" for whatever has sentences, and otherwise such as "image" or "application/pdf".
+	Kind string
+	// sentences has the number of words and of bytes in each.
+	sentences []uint16
+}
+
+// ShapeOf returns that of a file, or with whole unset that of one which starts so. Only text and office files have sentences.
+func ShapeOf(ctx context.Context, content []byte, whole bool) Shape {
+	kind := http.DetectContentType(content)
+	if whole && (kind == "application/zip" || bytes.IndexByte(content, 0) < 0) {
+		if t := textOf(ctx, content); len(t.sentences) > 0 {
+			return Shape{"words", t.sentences}
+		}
+	}
+	if family, _, _ := strings.Cut(kind, "/"); family != "application" {
+		kind = family
+	}
+	return Shape{Kind: kind}
+}
+
+// HasWords reports whether any were found in the file.
+func (s Shape) HasWords() bool { return len(s.sentences) > 0 }
+
+// Run is the lengths of two or three sentences in a row. Beyond the ends of a text they are zero.
+type Run uint64
+
+func (s Shape) runsOf(length int) (runs []Run) {
+	padded := slices.Concat([]uint16{0}, s.sentences, []uint16{0})
+	for i := 0; len(s.sentences) > 0 && i+length <= len(padded); i++ {
+		run := Run(length)
+		for _, sentence := range padded[i : i+length] {
+			run = run<<16 | Run(sentence)
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// Outline is enough to know an edited copy of a file by. It has no letter of it and no hash, so it may outlast an erasure.
+// One without runs stands for every file of its kind.
+type Outline struct {
+	_         struct{} `cbor:",toarray"`
+	Kind      string
+	Sentences int
+	Runs      []Run
+}
+
+// Outline takes runs at even steps.
+func (s Shape) Outline() Outline {
+	all := s.runsOf(2)
+	if len(all) > maxRuns {
+		all = s.runsOf(3)
+	}
+	o, n := Outline{Kind: s.Kind, Sentences: len(s.sentences)}, min(len(all), maxRuns)
+	for i := range n {
+		if run := all[i*len(all)/n]; !slices.Contains(o.Runs, run) {
+			o.Runs = append(o.Runs, run)
+		}
+	}
+	return o
+}
+
+// Matcher matches one file with many outlines.
+type Matcher struct {
+	Shape
+	runs map[Run]bool
+}
+
+// Matcher returns one for the file.
+func (s Shape) Matcher() Matcher {
+	m := Matcher{s, map[Run]bool{}}
+	for _, run := range slices.Concat(s.runsOf(2), s.runsOf(3)) {
+		m.runs[run] = true
+	}
+	return m
+}
+
+// Shared returns the runs of an outline that the file has.
+func (m Matcher) Shared(o Outline) (shared []Run) {
+	for _, run := range o.Runs {
+		if m.runs[run] {
+			shared = append(shared, run)
+		}
+	}
+	return shared
+}
+
+// MayComeFrom reports whether the file has a third of an outline. A far longer one would by chance, and does not count.
+func (m Matcher) MayComeFrom(o Outline) bool {
+	return m.Kind == o.Kind && (len(o.Runs) == 0 || len(m.sentences) <= 8*o.Sentences+maxRuns && 3*len(m.Shared(o)) >= len(o.Runs))
+}
+
+// IsCloseTo reports whether an outline can stand for the file too.
+func (m Matcher) IsCloseTo(o Outline) bool {
+	return m.Kind == o.Kind && 2*len(m.sentences) <= 3*o.Sentences && 4*len(m.Shared(o)) >= 3*len(o.Runs)
+}
