@@ -21,8 +21,8 @@ type download struct {
 	// was is the record of the file that is there, and over that file as last seen.
 	was  *record
 	over stamp
-	// shape is that file's.
-	shape revival.Shape
+	// parting is that file's.
+	parting revival.Parting
 	// temp is the name that it is written under, and staged is set once it is there.
 	temp   string
 	staged bool
@@ -44,7 +44,7 @@ func (f *folder) commit(batch []*download) (err error) {
 		if d.staged && d.err == nil {
 			staged[path.Join(path.Dir(d.name), d.temp)] = d.name
 			if f.intendToPlace(d); d.was != nil {
-				f.index.keepOutline(d.was.Resource, d.shape)
+				f.keepOutline(d.was.Resource, d.parting)
 			}
 			intended.add(d)
 		}
@@ -115,9 +115,12 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		perm = info.Mode().Perm() &^ 0o111
 		if d.over, err = in.untouched(base, d.was); err != nil {
 			return err
-		} else if d.shape, err = in.shape(base, d.over, false); err != nil {
+		}
+		shape, err := in.shape(base, d.over, false)
+		if err != nil {
 			return err
 		}
+		d.parting = shape.GivingWayTo(f.shapeOf(&record{Resource: d.doc.resource, Version: d.doc.version}))
 	} else if database, beside := databaseOf(base); beside && in.isDatabase(database) {
 		return errSideFile
 	}

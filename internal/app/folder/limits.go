@@ -43,6 +43,8 @@ const (
 	maxLengths = 64
 	// maxOutlines is how many unlike texts of one document are told from other files.
 	maxOutlines = 128
+	// maxCuts is how many runs of sentences that lost words are kept for one document.
+	maxCuts = 2048
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.
 	spareRoom = 64 << 20
 	// diskBlock is the unit in which drives give out room, and maxTrailer how far from a file's end its format may close.

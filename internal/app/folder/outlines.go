@@ -29,6 +29,7 @@ type outlines struct {
 	// Allowed are the runs that the user has let into this folder all the same, such as a form's, and Answered is when.
 	Allowed  []revival.Run `cbor:"3,keyasint,omitempty"`
 	Answered int64         `cbor:"4,keyasint,omitzero"`
+	Cuts     cuts          `cbor:"5,keyasint"`
 }
 
 func (x *index) outlinesOf(resource item.ResourceID) outlines {
@@ -38,18 +39,20 @@ func (x *index) outlinesOf(resource item.ResourceID) outlines {
 	return outlines{}
 }
 
-// keepOutline notes the shape of a file that is going. One too many stands for every file of its kind.
-func (x *index) keepOutline(resource item.ResourceID, shape revival.Shape) {
-	kept, outline := x.outlinesOf(resource), shape.Outline()
-	if shape.Kind == "" || len(outline.Runs) > 0 && slices.ContainsFunc(kept.All, shape.Matcher().IsCloseTo) {
+// keepOutline notes a file that is going. One outline too many stands for every file of its kind.
+func (f *folder) keepOutline(resource item.ResourceID, file revival.Parting) {
+	kept, outline := f.index.outlinesOf(resource), file.Outline()
+	known := file.HasWords() && slices.ContainsFunc(kept.All, file.IsCloseTo)
+	if file.Kind == "" || known && len(file.Cut) == 0 {
 		return
-	} else if len(outline.Runs) == 0 || len(kept.All) >= maxOutlines {
-		outline, kept.At = revival.Outline{Kind: shape.Kind}, time.Now().Unix()
+	} else if !known && (!file.HasWords() || len(kept.All) >= maxOutlines) {
+		outline, kept.At = revival.Outline{Kind: file.Kind}, time.Now().Unix()
+		known = slices.ContainsFunc(kept.All, func(o revival.Outline) bool { return o.Kind == file.Kind && len(o.Runs) == 0 })
 	}
-	if !slices.ContainsFunc(kept.All, func(o revival.Outline) bool { return o.Kind == outline.Kind && len(o.Runs)+len(outline.Runs) == 0 }) {
+	if kept.Cuts = kept.Cuts.with(file.Cut, f.revival().Erasures(resource)); !known {
 		kept.All = append(slices.Clip(kept.All), outline)
 	}
-	x.put(record{Kind: outlined, Resource: resource, Outlines: &kept})
+	f.index.put(record{Kind: outlined, Resource: resource, Outlines: &kept})
 }
 
 // readShape returns that of some content. An empty file has none.
@@ -73,9 +76,11 @@ func (in dir) shape(base string, at stamp, growing bool) (shape revival.Shape, e
 	return shape, err
 }
 
-// shapeOf returns that of a record's version, or none if that cannot be read.
+// shapeOf returns that of a record's version, or none if there is none that can be read.
 func (f *folder) shapeOf(r *record) (shape revival.Shape) {
-	if content, err := f.vault().Open(f.scope, r.Resource, r.Version); err == nil {
+	if r == nil {
+		return shape
+	} else if content, err := f.vault().Open(f.scope, r.Resource, r.Version); err == nil {
 		shape, _ = readShape(f.ctx, content, content.Entry.Size)
 	}
 	return shape
@@ -85,10 +90,12 @@ func (f *folder) shapeOf(r *record) (shape revival.Shape) {
 func (f *folder) outlineVersions() {
 	gone := f.toOutline
 	f.toOutline = nil
-	shapes := make([]revival.Shape, len(gone))
-	await.Range(len(gone), workers, func(i int) { shapes[i] = f.shapeOf(gone[i]) })
+	files := make([]revival.Parting, len(gone))
+	await.Range(len(gone), workers, func(i int) {
+		files[i] = f.shapeOf(gone[i]).GivingWayTo(f.shapeOf(f.index.byResource[gone[i].Resource]))
+	})
 	for i, r := range gone {
-		f.index.keepOutline(r.Resource, shapes[i])
+		f.keepOutline(r.Resource, files[i])
 	}
 }
 
@@ -209,6 +216,10 @@ func isNamedAfter(name, other string) bool {
 func (f *folder) noteAllowed(batch []*upload) {
 	f.traceOutlines(batch)
 	for _, u := range batch {
+		if own := f.index.outlinesOf(u.target().Resource); own.Cuts.Dropped {
+			own.Cuts.Dropped = false
+			f.index.put(record{Kind: outlined, Resource: u.was.Resource, Outlines: &own})
+		}
 		for _, d := range u.forerunners {
 			answers := f.index.outlinesOf(d.Resource)
 			answers.Answered, answers.Allowed = time.Now().Unix(), slices.Clone(answers.Allowed)

@@ -103,7 +103,7 @@ func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
 	} else if erasures := scope.Erasures(was.Resource); !own && (erasures > was.Erasures || erasures > 0 && suspect) {
 		return scope.AskErased(f.ctx, file, edit)
 	}
-	return nil
+	return f.askOfCuts(u, file, edit, own)
 }
 
 // askOfOthers compares a file with the other documents that it may have been made from: those of the held files that it is like,

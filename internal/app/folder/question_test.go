@@ -92,11 +92,14 @@ func TestASaveUnderAnotherNameUndoesNoCut(t *testing.T) {
 	settle(files{"story.md": withoutName, "fresh.md": withoutName + oneMoreLine}, ann)
 }
 
-func wordFile(text string) string {
+func wordFile(text string, pictures ...string) string {
 	var file strings.Builder
 	archive := zip.NewWriter(&file)
 	fmt.Fprintf(must(archive.Create("word/document.xml")),
 		`<w:document xmlns:w="http://schemas.openxmlformats.org/wordprocessingml/2006/main"><w:body><w:p><w:r><w:t>%s</w:t></w:r></w:p></w:body></w:document>`, text)
+	for i, picture := range pictures {
+		fmt.Fprint(must(archive.Create(fmt.Sprintf("word/media/image%d.png", i))), picture)
+	}
 	return must(&file, archive.Close()).String()
 }
 

@@ -13,8 +13,8 @@ type removal struct {
 	was *record
 	to  string
 	// moved is set if it has the new name, with this stamp.
-	moved *stamp
-	shape revival.Shape
+	moved   *stamp
+	parting revival.Parting
 }
 
 // move renames a file to a free name, and returns its new stamp.
@@ -60,7 +60,8 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 	}
 	each(f.disk, slices.DeleteFunc(slices.Clone(batch), func(j *removal) bool { return j.to != "" }), false, func(j *removal, in dir, base string) error {
 		if info, err := in.stat(base); err == nil {
-			j.shape, _ = in.shape(base, stampOf(info), false) // A file that cannot be read is not removed either.
+			shape, _ := in.shape(base, stampOf(info), false) // A file that cannot be read is not removed either.
+			j.parting.Matcher = shape.Matcher()
 		}
 		return nil
 	})
@@ -72,7 +73,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 			j.to = ""
 		}
 		f.intendToRemove(j)
-		f.index.keepOutline(j.was.Resource, j.shape)
+		f.keepOutline(j.was.Resource, j.parting)
 	}
 	if err := f.flush(nil); err != nil {
 		return err
@@ -111,7 +112,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		case force:
 			f.index.forget(j.was)
 		default:
-			if j.shape.Kind == "" { // It was to be renamed.
+			if j.parting.Kind == "" { // It was to be renamed.
 				f.toOutline = append(f.toOutline, j.was)
 			}
 			f.departRemoved(j.was)

@@ -1,6 +1,7 @@
 package folder_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/content/vault"
+	"harborline/tools/testnet"
 )
 
 func TestANameThatOneVersionOfALongHistoryHadIsHeld(t *testing.T) {
@@ -90,7 +93,7 @@ func TestAnEditedCopyOfWhatWasErasedIsHeldAfterARestart(t *testing.T) {
 		erase func(ann, bob *desk) files
 	}{
 		"a text":      {plain, erase},
-		"a Word file": {wordFile, erase},
+		"a Word file": {func(s string) string { return wordFile(s) }, erase},
 		"a picture":   {func(s string) string { return "GIF89a\x00" + s }, erase},
 		"her cut":     {plain, func(ann, bob *desk) files { return cutAndErase(ann, ann, bob, plain) }},
 		"his own cut": {plain, func(ann, bob *desk) files { return cutAndErase(bob, ann, bob, plain) }},
@@ -125,7 +128,51 @@ func TestAFormThatAnErasedDocumentUsedIsAskedAboutOnce(t *testing.T) {
 	bob.allow("second")
 	settle(want, ann, bob)
 	want["third"] = form + "The harbour master"
-	bob.save(files{"third": want["third"], "copy": form + "Robin Example\nMore"})
+	bob.save(files{"third": want["third"]})
+	settle(want, ann, bob)
+	bob.save(files{"copy": form + "Robin Example\nMore"})
 	bob.awaitHolds(holds{"copy": client.HoldUndoing})
 	settle(want, ann)
+}
+
+func TestAnErasedSentenceIsHeldLongAfterItsCutterWentOnWriting(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": withName})
+	named := ann.stat("story.md").Version
+	bob.save(files{"story.md": withoutName})
+	settle(files{"story.md": withoutName}, ann, bob)
+	ann.erase("story.md", named)
+	bob.awaitVersions("story.md", 1)
+	bob.save(files{"story.md": withoutName + oneMoreLine})
+	settle(files{"story.md": withoutName + oneMoreLine}, ann, bob)
+	bob.restart()
+	bob.save(files{"story.md": withName + "From a backup."})
+	bob.awaitHolds(holds{"story.md": client.HoldUndoing})
+}
+
+func TestAWordFileBringsBackNoPictureThatWasReplaced(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.docx": wordFile(withoutName, "a face")})
+	blurred := files{"story.docx": wordFile(withoutName, "a blur")}
+	ann.save(blurred)
+	settle(blurred, ann, bob)
+	bob.save(files{"story.docx": wordFile(withoutName+oneMoreLine, "a face")})
+	bob.awaitHolds(holds{"story.docx": client.HoldUndoing})
+}
+
+func TestANameThatOnlyAThinnedVersionHadIsHeld(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": withName})
+	ann.save(files{"story.md": withoutName})
+	settle(files{"story.md": withoutName}, ann, bob)
+	story := must(ann.Running.Publishing.Finder.Find(testnet.Doc("news:story.md")))
+	testnet.Eventually(t, "the first version to expire", func() error {
+		n, _, err := ann.Running.Publishing.Vault.Thin(t.Context(), story.Scope, story.Resource, vault.Retention{Now: time.Now().Add(48 * time.Hour), KeepFor: time.Hour})
+		if n == 0 {
+			return errors.Join(errors.New("none was thinned"), err)
+		}
+		return err
+	})
+	bob.awaitVersions("story.md", 1)
+	bob.save(files{"story.md": withName + oneMoreLine})
+	bob.awaitHolds(holds{"story.md": client.HoldUndoing})
+	bob.save(files{"story.md": withoutName + oneMoreLine})
+	settle(files{"story.md": withoutName + oneMoreLine}, ann, bob)
 }

@@ -3,6 +3,7 @@ package revival
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ type Shape struct {
 	Kind string
 	// sentences has the number of words and of bytes in each.
 	sentences []uint16
+	words     []string
 }
 
 // ShapeOf returns that of a file, or with whole unset that of one which starts so. Only text and office files have sentences.
@@ -21,13 +23,43 @@ func ShapeOf(ctx context.Context, content []byte, whole bool) Shape {
 	kind := http.DetectContentType(content)
 	if whole && (kind == "application/zip" || bytes.IndexByte(content, 0) < 0) {
 		if t := textOf(ctx, content); len(t.sentences) > 0 {
-			return Shape{"words", t.sentences}
+			return Shape{"words", t.sentences, t.words}
 		}
 	}
 	if family, _, _ := strings.Cut(kind, "/"); family != "application" {
 		kind = family
 	}
 	return Shape{Kind: kind}
+}
+
+// HasAgain reports whether a file has one of some runs, which another lacks.
+func (f *File) HasAgain(ctx context.Context, runs []Run, other Shape) bool {
+	mine, theirs := Shape{sentences: f.text(ctx).sentences}.Matcher(), other.Matcher()
+	return slices.ContainsFunc(runs, func(run Run) bool { return mine.runs[run] && !theirs.runs[run] })
+}
+
+// Parting is what is noted of a file as it goes.
+type Parting struct {
+	Matcher
+	// Cut are the runs that its successor lacks, if that lacks a word too.
+	Cut []Run
+}
+
+// GivingWayTo returns the parting of a file whose successor, if any, has some shape. A word that is typed to its end is not lost.
+func (s Shape) GivingWayTo(next Shape) Parting {
+	p, old, now := Parting{Matcher: s.Matcher()}, text{words: s.words}, text{words: next.words}
+	if !next.HasWords() {
+		return p
+	}
+	added := slices.Sorted(maps.Keys(now.surplus(old)))
+	for lost := range old.surplus(now) {
+		if i, _ := slices.BinarySearch(added, lost); i == len(added) || !strings.HasPrefix(added[i], lost) {
+			kept := next.Matcher()
+			p.Cut = slices.DeleteFunc(s.runsOf(3), func(run Run) bool { return kept.runs[run] })
+			break
+		}
+	}
+	return p
 }
 
 // HasWords reports whether any were found in the file.
@@ -80,7 +112,7 @@ type Matcher struct {
 
 // Matcher returns one for the file.
 func (s Shape) Matcher() Matcher {
-	m := Matcher{s, map[Run]bool{}}
+	m := Matcher{Shape{Kind: s.Kind, sentences: s.sentences}, map[Run]bool{}}
 	for _, run := range slices.Concat(s.runsOf(2), s.runsOf(3)) {
 		m.runs[run] = true
 	}

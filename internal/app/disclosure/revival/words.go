@@ -1,8 +1,11 @@
 package revival
 
 import (
+	"archive/zip"
 	"bytes"
 	"context"
+	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -48,11 +51,26 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 			if one.Words != "" {
 				*into[i] = split(one.Words)
 				into[i].partial = one.Gap != ""
+				into[i].addPictures(toParse[i])
 			}
 		}
 		toParse, into = toParse[len(read):], into[len(read):]
 	}
 	return texts
+}
+
+// addPictures counts each picture of an office file as a name. Office programs save a picture's bytes as they found them.
+func (t *text) addPictures(file []byte) {
+	archive, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return
+	}
+	for _, member := range archive.File {
+		if folder := path.Base(path.Dir(member.Name)); member.UncompressedSize64 > 0 && (folder == "media" || folder == "Pictures") {
+			name := fmt.Sprintf("(picture %08x)", member.CRC32)
+			t.words, t.names[name] = append(t.words, name), true
+		}
+	}
 }
 
 // standsAlone reports whether a letter is of a script that has no spaces. Each then counts as a word.
