@@ -13,7 +13,7 @@ Git's log, the matching of rewritten files, `imported.json` and the note of eras
 
 ## What counts as a word that came back
 
-These were weighed on examples, which `TestWhichWordsCountAsBroughtBack` keeps. No rate of false questions was measured on real writing.
+These were weighed on examples, which `TestWhichWordsCountAsBroughtBack` keeps.
 
 | Option | Why not |
 |---|---|
@@ -26,6 +26,25 @@ These were weighed on examples, which `TestWhichWordsCountAsBroughtBack` keeps. 
 Holding the user's own cuts too would be simpler. But an editor that saves by itself would then stop at each cut and paste, and at each undo.
 The first try excused only the cuts since the folder last replaced the file. That held a user's undoing of her own edit, which had added a name, once a colleague had appended a line. So a cut is excused if this device made it by saving a file.
 
+## Stock phrases
+
+A model tester's six innocent edits gave three questions: "one of the", "said in a statement" and "Monday". A list of common words would serve one language, and a longer phrase would miss "the night nurse".
+So a short phrase is excused by its place: it is somewhere new, and where the cut was the file reads as the current text does, which a stale file cannot.
+
+To measure it, one line was cut from a page of this repository's docs or journal, and another of its lines was added, 3,053 times. Questions fell from 61 to 25, of which 7 were about capitalised words.
+The same edits made on the stale text were held 2,938 times, both before and after. The other 115 were not looked into. "Monday" still asks, [and must](bugs/what-a-folder-cannot-know.md).
+
+## Long histories
+
+A sample of 64 versions missed a name that one version of 141 had. Asking whenever a history is longer would ask at every save of a long story, and reading it all at every save would parse every version of a Word file each time.
+So all of it is read once, into a summary in memory: the most times that any version had each word and phrase. A save that the summary clears reads nothing more. Any other is compared with each version, as before.
+Past 256 MiB the user is asked, and the next save goes on from there.
+
+## Files without words
+
+An edit of the blurred photo and an edit of the old one both share no byte with either. The time of access is no evidence, since thumbnailers read files too, and neither is a common start, which may be only a header.
+So the first save after a fetched version asks. Two people who take turns at a picture answer once a turn, and one who works alone never does.
+
 ## Erased files
 
 A device that knows an erased file again can test guesses at it. With a redacted version in hand, a 4-byte hash confirms a guessed name.
@@ -35,6 +54,26 @@ A device that knows an erased file again can test guesses at it. With a redacted
 | Keep nothing, and send | An erased file that is copied back reaches everyone |
 | Keep nothing, and ask about every new file for ever | Chosen for imports and for directories that are added or restored. In a live folder people would stop reading the question |
 | **Keep the lengths** | Chosen for live folders. It holds each new file that the hash held, and gives away a name's length but no letter |
+
+## Outlines
+
+A folder compared a new file with its own last eight replaced files, and knew an erased text's words only in memory. Another folder, a ninth file or a restart got past that. Something had to be stored, which may outlast an erasure:
+
+| Option | Why not |
+|---|---|
+| Hashes of phrases, or a short hash of the name | They test guesses at a name |
+| Ask about any file of about the erased length | Most texts are of about one length |
+| The lengths of words | Much of a text can be guessed from them |
+| The lengths of clauses | All tables with like columns look the same |
+| **The lengths of up to 32 runs of two or three sentences** | Chosen, and the only one built |
+
+Among the 398 pages of docs and journal, 6 of 158,006 pairs matched by chance. With 10%, 20%, 30% and 50% of its sentences changed, a page matched its own outline 398, 383, 299 and 70 times.
+An outline only picks the documents to compare with, so a chance match asks nothing unless something was erased. Taking one costs 37 ms for each MB of text, and matching one 0.5 µs.
+The price is that whoever has the disk and the whole text can confirm that it was there. The file's length already made that likely.
+
+A wrong guess: when the user's own save made the cut, the text that was left was to stand for the erased one. In a short text the cut spoils too many runs. Every file that goes is outlined now.
+
+A sample of runs cannot show that one sentence is back in its own document. So the runs that went with a cut are kept too, which also covers versions that were thinned away.
 
 ## What could not go
 
@@ -48,4 +87,4 @@ Asking before any vanished directory is deleted was not built, since `rm -r` is 
 
 ## What is left
 
-A stale editor still drops a colleague's addition, which stays in the history. A picture that is edited from a stale copy is sent. So is a changed copy of an erased document that is put into a live folder after a restart.
+A stale editor still drops a colleague's addition, which stays in the history. [What a folder cannot know](bugs/what-a-folder-cannot-know.md) has the rest.

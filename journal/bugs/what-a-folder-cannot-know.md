@@ -1,0 +1,21 @@
+# What a folder cannot know
+
+[Bringing back](../bringing-back.md) has what was built, and the options that lost. Two limits stay.
+
+## A copy of something erased that has lost its outline
+
+An erased text is sent unasked if it comes back with many of its sentences changed or its lines wrapped anew, or into a live folder of a device whose folders never had it.
+So is an edited erased picture, once the user has allowed another picture a day or more after the erasure.
+
+Take two histories that differ only in the letters of the erased file, or in its pixels. Erasing promises that a device keeps nothing by which a guess at those can be tested, so afterwards the device is the same in both.
+Now one file is put into the folder. In the first history it is made from the erased one, and in the second it is new work. The device must do the same in both.
+If it did not, whoever seized it could try names, by saving files and seeing which are held.
+
+So the choice is to ask about all new work for ever, or to go by what a device may keep, which is lengths and the kind of file. Imports and newly added directories do the first, since one answer covers them.
+A live folder that asked about every save would no longer sync, and its question would tell the user nothing. Finer lengths, those of words, would catch more, and give much of the text away.
+
+## A capitalised word that is typed afresh
+
+A colleague changes "They met on Monday" to "They met on Tuesday". Someone then adds "The report is due next Monday", and is asked.
+Put "They called on Robin" and "The report is by Robin" in their places, and the same edit names a source whom a colleague has just cut.
+Only the meaning differs. A list of harmless words does not help: April and May are names, and the day of a meeting can give a source away. The question quotes the word, and takes one answer.
