@@ -162,6 +162,11 @@ func (op operation) crash(t *testing.T, step int, typesOn bool, crashed *bool) {
 		if op.stray != "" && got["story.md"] == storyText+added["story.md"] { // The backup's story has a word that Ann took out, so he may be asked.
 			_, _ = bob.AllowFile(t.Context(), bob.path("story.md"))
 		}
+		for name, text := range got { // So has a conflict copy that was made from the story before her edit.
+			if strings.Contains(name, " (conflict ") && strings.Contains(text, "rained") {
+				_, _ = bob.AllowFile(t.Context(), bob.path(name))
+			}
+		}
 		return op.hasAll(got, added) && op.hasNoMore(got, added)
 	}, bob, ann)
 }

@@ -2,16 +2,18 @@ package revival
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
+
+	"harborline/internal/content/filetext"
 )
 
 // Shape is all that is needed to match a file with an [Outline].
 type Shape struct {
-	// Kind is "words" for whatever has sentences, and otherwise such as "image" or "application/pdf".
+	// Kind is "words" for whatever has sentences, and otherwise tells pictures and recordings, unknown formats and the rest apart.
 	Kind string
 	// sentences has the number of words and of bytes in each.
 	sentences []uint16
@@ -20,16 +22,13 @@ type Shape struct {
 
 // ShapeOf returns that of a file, or with whole unset that of one which starts so. Only text and office files have sentences.
 func ShapeOf(ctx context.Context, content []byte, whole bool) Shape {
-	kind := http.DetectContentType(content)
-	if whole && (kind == "application/zip" || bytes.IndexByte(content, 0) < 0) {
+	if whole && (bytes.HasPrefix(content, []byte("PK")) || bytes.IndexByte(content, 0) < 0) {
 		if t := textOf(ctx, content); len(t.sentences) > 0 {
 			return Shape{"words", t.sentences, t.words}
 		}
 	}
-	if family, _, _ := strings.Cut(kind, "/"); family != "application" {
-		kind = family
-	}
-	return Shape{Kind: kind}
+	_, gap, _ := filetext.Load(bytes.NewReader(content), int64(len(content))) // Memory can always be read.
+	return Shape{Kind: cmp.Or(string(gap), "other")}
 }
 
 // HasAgain reports whether a file has one of some runs, which another lacks.
