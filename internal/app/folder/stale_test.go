@@ -149,6 +149,15 @@ func TestAnErasedSentenceIsHeldLongAfterItsCutterWentOnWriting(t *testing.T) {
 	bob.awaitHolds(holds{"story.md": client.HoldUndoing})
 }
 
+func TestTakingTurnsAtAWordFileAsksNothing(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.docx": wordFile("")})
+	for i, who := range []*desk{ann, bob, ann, bob} {
+		story := files{"story.docx": wordFile(withName+strings.Repeat(oneMoreLine, i), "\x89PNG\x00a ship")}
+		who.save(story)
+		settle(story, ann, bob)
+	}
+}
+
 func TestAWordFileBringsBackNoPictureThatWasReplaced(t *testing.T) {
 	_, ann, bob := pair(t, files{"story.docx": wordFile(withoutName, "a face")})
 	blurred := files{"story.docx": wordFile(withoutName, "a blur")}

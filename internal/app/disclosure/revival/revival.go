@@ -170,10 +170,10 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier
 			return &Question{Reason: TooLong, Resource: e.Resource}, false
 		case err != nil:
 			return &Question{Reason: Unreadable, Resource: e.Resource}, false
-		case old.known:
-			remember(old.version, old.text)
-		default:
+		case !old.known && !old.blank:
 			whole = false
+		case len(old.words) > 0 || old.blank: // Another may only be waiting for its key.
+			remember(old.version, old.text)
 		}
 		switch words := added.returnedFrom(old.text); {
 		case words == "" || !counts(old.text):

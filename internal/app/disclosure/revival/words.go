@@ -19,7 +19,9 @@ import (
 type text struct {
 	// known is false if the file has none that can be read, and partial is set if some of it could not be, such as a scanned page.
 	known, partial bool
-	words          []string
+	// blank is set if it was read whole and has none, like a new Word file or a drawing.
+	blank bool
+	words []string
 	// names are the words that have a capital within a sentence.
 	names map[string]bool
 	// sentences has the length of each sentence or line: its words in six bits, and their bytes in ten.
@@ -48,11 +50,10 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 			break
 		}
 		for i, one := range read {
-			if one.Words != "" {
-				*into[i] = split(one.Words)
-				into[i].partial = one.Gap != ""
-				into[i].addPictures(toParse[i])
-			}
+			t := split(one.Words)
+			t.known, t.partial, t.blank = one.Words != "", one.Gap != "", one.Words == "" && one.Gap == ""
+			t.addPictures(toParse[i])
+			*into[i] = t
 		}
 		toParse, into = toParse[len(read):], into[len(read):]
 	}
