@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -74,6 +75,17 @@ func (in dir) shape(base string, at stamp, growing bool) (shape revival.Shape, e
 		return err
 	})
 	return shape, err
+}
+
+// readShape goes to the disk only for what the snapshot lacks, so that a large file delays no save.
+func (u *upload) readShape(in dir, base string) (revival.Shape, error) {
+	switch {
+	case u.data != nil:
+		return readShape(in.disk.ctx, bytes.NewReader(u.data), u.stamp.Size)
+	case u.stamp.Size > revival.MaxCompared:
+		return readShape(in.disk.ctx, bytes.NewReader(u.first), u.stamp.Size)
+	}
+	return in.shape(base, u.stamp, u.growing)
 }
 
 // shapeOf returns that of a record's version, or none if there is none that can be read.
@@ -156,7 +168,7 @@ func (f *folder) traceOutlines(batch []*upload) {
 		if !slices.ContainsFunc(all, func(d forerunner) bool { return !isOwn(d) }) {
 			return nil
 		}
-		shape, err := in.shape(base, u.stamp, u.growing)
+		shape, err := u.readShape(in, base)
 		u.shape = shape.Matcher()
 		before := sync.OnceValue(func() revival.Matcher { return f.shapeOf(u.was).Matcher() })
 		for _, d := range all {
