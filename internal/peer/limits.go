@@ -21,3 +21,6 @@ const (
 
 // emptyWait is how long a device that has given up a space is waited for to delete its copy.
 const emptyWait = 30 * time.Second
+
+// partingWait is how long a host that stops waits for the one that it leaves its records with.
+const partingWait = 5 * time.Second

@@ -6,6 +6,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
@@ -130,6 +131,10 @@ func (p *Peer) Close() error { return p.closed() }
 func (p *Peer) shutDown() (err error) {
 	if p.mesh != nil { // while the connections are still open
 		p.Arrival.SaveSyncTimes()
+		ctx, cancel := context.WithTimeout(context.Background(), partingWait)
+		defer cancel()
+		p.node.Part()
+		p.node.AwaitExcused(ctx)
 	}
 	p.life.StopTasks()
 	for i := len(p.closers) - 1; i >= 0; i-- {

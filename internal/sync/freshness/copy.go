@@ -19,6 +19,8 @@ type Copy struct {
 
 	// alone is set on a host that could confirm a cut by itself.
 	hosting, alone bool
+	// parted is set once this host has given up its proof, ahead of a stop.
+	parted bool
 	// lostDisk is set if the store may once have had the space.
 	lostDisk bool
 	// settled is set once StartWait has passed. Until then a copy with no lease, or a resumed one, is hesitant while a host has yet to answer.
@@ -130,6 +132,7 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	c.proof.needed = s.Hosting || s.Voters.Has(s.Self)
 	c.Renew(s)
 	c.advance(s)
+	c.keepVigil(s)
 	state := Current
 	for _, part := range parts {
 		state = min(state, c.judge(part.Situation, part.Scope))
@@ -244,6 +247,9 @@ func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
 	ready := toHost || c.Serves(now)
 	if c.hosting {
 		ready = ready && c.phase > Rebuilding
+		add(protocol.Parting, toHost && c.parted)
+		add(protocol.Waiting, toHost && c.Waits())
+		add(protocol.Excusing, toHost && c.proof.vigil.sure)
 		add(protocol.Saving, ready || c.settled)
 		add(protocol.Current, ready && c.state >= Current)
 		add(protocol.Lagging, ready && c.state == Trailing && !toHost)

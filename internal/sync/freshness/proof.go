@@ -18,6 +18,8 @@ type proof struct {
 	done   bool
 	// heard has the hosts and admins' devices whose records have all come since then, with what each last claimed.
 	heard map[identity.DeviceID]protocol.Standing
+	// vigil rests on this process's memory, so it ends with the proof.
+	vigil vigil
 }
 
 // Awaited are the peers that a host has yet to hear from, and whose records would prove it.
@@ -34,11 +36,11 @@ type Awaited struct{ Hosts, Admins []identity.DeviceID }
 // chosen to do without a lease, any host or admin will do whose store is intact.
 func (c *Copy) prove(s Situation) {
 	pr := &c.proof
-	if !c.Proving() {
+	if !c.Proving() || c.parted {
 		return
 	}
-	// This host may have given its word in the same election, and forgotten it.
-	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing) })
+	// This host may have given its word in the same election, and forgotten it. And one that waits must know if it has proven anyone.
+	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing | protocol.Waiting) })
 	for _, p := range s.Peers {
 		if p.Progress >= Agreed && (p.Role >= Admin || s.Voters.Has(p.ID)) {
 			if pr.heard == nil {

@@ -76,6 +76,8 @@ type Peer struct {
 	Progress Progress
 	// Says is what it claims about its own copy.
 	Says protocol.Standing
+	// Answered is when this peer asked the last question that it has answered.
+	Answered time.Time
 	// Gave is when this peer last asked for all its records, and then got them.
 	Gave time.Time
 	// Leased is when the lease that it passed on with them began.

@@ -76,6 +76,12 @@ const (
 	Lapsed
 	// Choosing means that it is a host that has given its word in an election, and lacks the result.
 	Choosing
+	// Parting means that it is a host that is about to stop, and will be no witness until it has started again.
+	Parting
+	// Waiting means that it is a host that waits for one that has parted. Its records prove no host meanwhile.
+	Waiting
+	// Excusing means that it is Waiting, and has all that the other had.
+	Excusing
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

@@ -47,7 +47,7 @@ func (f *recordFlow) backed(st protocol.Standing) protocol.Standing {
 	if st&protocol.Ready != 0 && c.ours&(protocol.Ready|protocol.RecordsLate) != protocol.Ready {
 		st |= protocol.RecordsLate
 	}
-	return c.ours&protocol.Choosing | st&^(protocol.Witness&^c.ours)
+	return c.ours&protocol.Choosing | st&^((protocol.Witness|protocol.Parting)&^c.ours)
 }
 
 func (f *recordFlow) reassess(membership authority.Membership) {

@@ -142,6 +142,9 @@ func (cl *channelLease) answer() protocol.Renewal {
 	if c.membership != authority.Member && !leaving || c.greeting || !s.fresh.Witness() || s.elections.choosing() || !c.view().Agreed {
 		return protocol.NotRenewed
 	}
+	if s.fresh.Waits() {
+		return cl.answerWhileWaiting()
+	}
 	if age, held := s.fresh.Lends(s.n.now, leaving || c.host && (!s.n.cfg.Community || c.theirs&protocol.Witness == 0)); held {
 		return protocol.RenewalOf(age)
 	}

@@ -107,6 +107,11 @@ func (sg *standing) step() {
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
 		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.fresh.Resumed(), s.filledLearner()}
 	n.stepped.fire()
+	if sg.told.toHosts&^was.toHosts&protocol.Waiting != 0 { // The host that parts has to answer once more.
+		for _, c := range s.channels {
+			c.lease.renewSoon()
+		}
+	}
 	if was.serves && !sg.told.serves {
 		sg.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
 	}
