@@ -262,7 +262,7 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 	if slices.Sort(out.Pending); err == nil && len(out.Pending) > 0 && !req.NoWait {
 		hint := "the lost device can go on there until most hosts have heard; keep this one online, and `harborline status` shows it as pending until then"
 		if unarrived {
-			hint += ". A space that you were removed from never arrives, and stays pending though the lost device is out of it"
+			hint += ". A space that you were removed from stays pending too, while most of the hosts that you knew do not answer"
 		}
 		err = schema.Errorf(schema.CodeTimeout, "retired on this device, but not yet confirmed in: %s", input.Clip(strings.Join(out.Pending, ", "))).WithHint("%s", hint)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborline/internal/app/events"
+	"harborline/internal/app/following"
 	"harborline/internal/app/guests"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
@@ -133,6 +134,8 @@ func (p *Peer) learnListEntry(key string, value []byte) {
 		err = p.Joining.LearnSpace(value)
 	case ownlist.ContactEntry:
 		err = p.Contacts.LearnContact(id, value)
+	case following.ListEntry:
+		err = p.Following.Learn(id)
 	case aliasEntry, aliasKeyEntry:
 		p.pokeAliases()
 	}

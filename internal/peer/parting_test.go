@@ -1,9 +1,12 @@
 package peer_test
 
 import (
+	"slices"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/sync/replicate"
 	"harborline/tools/testnet"
 )
 
@@ -11,16 +14,21 @@ func TestAHostRestartsWhileAnotherOfThreeIsGone(t *testing.T) {
 	t.Parallel()
 	hosts := testnet.Community(t, 3)
 	ana := testnet.Device(t, "Ana", hosts...)
-	newSpace(t, ana, "desk", hosts...)
+	space := must(authority.ParseSpaceID(newSpace(t, ana, "desk", hosts...).Space))(t)
 	ana.Write("desk:a", "text", client.Replicated)
 	inSync := func(s client.Status) bool { return len(s.Spaces) == 1 && s.Spaces[0].State == client.InSync }
 	for _, host := range hosts {
 		host.AwaitStatus("to be in sync", inSync)
 	}
 	hosts[2].Stop()
-	ana.Write("desk:b", "text", client.Replicated)
 	ana.Stop()
 	for _, host := range hosts[:2] {
+		for _, other := range hosts[:2] {
+			other.AwaitStatus("to be in sync with one host", func(s client.Status) bool {
+				status, _ := other.Running.Guests.Node.SpaceStatus(space)
+				return inSync(s) && status.Serving && len(slices.DeleteFunc(status.Peers, func(p replicate.PeerStatus) bool { return !p.Host || !p.Connected || p.Unproven })) == 1
+			})
+		}
 		host.Stop()
 		host.Start().AwaitStatus("to be in sync again", inSync)
 	}

@@ -11,3 +11,6 @@ const (
 	recoveryWait = time.Minute
 	keyWait      = 3 * time.Second
 )
+
+// lostAtOnce is how many spaces a recovery asks about at a time, to learn whether the person has lost them.
+const lostAtOnce = 4

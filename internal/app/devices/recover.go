@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harborline/internal/app/catalog"
@@ -19,7 +20,9 @@ import (
 	"harborline/internal/app/ownlist"
 	"harborline/internal/app/reach"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -68,8 +71,13 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 	s.Vault.Recover(recovery)
 	var spaces []schema.RecoveredSpace
 	var keysDue time.Time
+	var lost sync.Map
+	s.Life.Go(func(context.Context) { s.findLost(bounded, &lost) })
 	s.Life.Poll(bounded, patience, func() bool {
-		spaces = s.recoveredSpaces(here)
+		spaces = slices.DeleteFunc(s.recoveredSpaces(here), func(s schema.RecoveredSpace) bool {
+			_, isLost := lost.Load(s.Space)
+			return isLost && !s.Arrived
+		})
 		if slices.ContainsFunc(spaces, func(s schema.RecoveredSpace) bool { return !s.Arrived }) {
 			keysDue = time.Now().Add(keyWait)
 			return false
@@ -87,6 +95,18 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 		Identity: s.Self.Identity(), Contacts: len(s.Contacts.Table.Get()), Spaces: spaces,
 		Others: slices.DeleteFunc(s.List(), func(d schema.Device) bool { return d.This || d.Retired }),
 	}, nil
+}
+
+// findLost collects the IDs of the awaited spaces that the person has been removed from, until ctx ends.
+func (s *Service) findLost(ctx context.Context, lost *sync.Map) {
+	for pause := time.Second; await.Sleep(ctx, pause) == nil; pause *= 2 {
+		_ = await.Each(ctx, s.Node.Status(), lostAtOnce, func(ctx context.Context, status replicate.SpaceStatus) error { // It fails only with ctx.
+			if status.Membership == authority.Stranger && s.Joining.IsLost(ctx, status.Space) {
+				lost.Store(status.Space.String(), true)
+			}
+			return nil
+		})
+	}
 }
 
 // RecoveryStopped returns what to report of an error that came after the person's list.

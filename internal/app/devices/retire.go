@@ -240,10 +240,11 @@ func (s *Service) HasRetired(device string) bool {
 	return slices.ContainsFunc(s.List(), func(d schema.Device) bool { return d.Device == device && d.Retired })
 }
 
-// ConfirmRetirements waits for the retirements that are pending in a space. One that has not arrived cannot have them yet.
+// ConfirmRetirements waits for the retirements that are pending in a space. One that has not arrived cannot have them yet,
+// and needs none if the person has been removed from it.
 func (s *Service) ConfirmRetirements(ctx context.Context, status replicate.SpaceStatus, w schema.Waiting) (_ schema.Confirmation, confirmed bool) {
 	if status.Membership == authority.Stranger {
-		return schema.Confirmation{HeldBy: []schema.Holder{}}, false
+		return schema.Confirmation{HeldBy: []schema.Holder{}}, !w.NoWait && s.Joining.IsLost(ctx, status.Space)
 	}
 	pending := slices.DeleteFunc(slices.Clone(status.Pending), func(r *authority.Record) bool { return r.Kind() != authority.KindRetire })
 	if status.Membership == authority.Former && len(pending) == 0 {

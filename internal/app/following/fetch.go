@@ -39,7 +39,7 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 	}
 	defer unlock()
 	old, known := s.kept.table.Lookup(link.Resource)
-	if !known && !add {
+	if _, wanted := s.wanted(link.Resource); !wanted && !add {
 		return old, errNotFollowed()
 	}
 	stored := old
@@ -58,7 +58,7 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 		now, err = s.fetchPublic(ctx, link, old)
 	}
 	if err != nil {
-		if !known || isOwnFailure(err) {
+		if !known && add || isOwnFailure(err) {
 			return old, explainFollow(err)
 		}
 		s.kept.stale.LoadOrStore(link.Resource, &staleness{since: time.Now()})

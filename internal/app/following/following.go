@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline/internal/app/home"
@@ -33,6 +34,8 @@ type Service struct {
 
 	Life *lifetime.Lifetime
 
+	// started is set once the table is loaded. The list may bring news before that.
+	started    atomic.Bool
 	kept       kept
 	refreshing await.Locks[item.ResourceID]
 }
@@ -58,6 +61,12 @@ type followed struct {
 	trust
 }
 
+// given returns the link without the hosts that a search has found, which another device must not take for the user's.
+func (f followed) given() links.Public {
+	hosts := slices.DeleteFunc(slices.Clone(f.Link.Hosts), func(h links.Host) bool { return len(f.Named) > 0 && !slices.Contains(f.Named, h.Key) })
+	return links.Public{Resource: f.Link.Resource, Hosts: hosts}
+}
+
 // Start loads what is followed, and keeps it current until the peer stops.
 func (s *Service) Start() (err error) {
 	if s.kept.table, err = home.LoadTable[item.ResourceID, followed](s.Home, "following.json"); err != nil {
@@ -71,6 +80,8 @@ func (s *Service) Start() (err error) {
 	for resource := range s.kept.table.Get() {
 		s.keepCurrent(resource)
 	}
+	s.reconcile()
+	s.started.Store(true)
 	return nil
 }
 
@@ -80,15 +91,17 @@ func (s *Service) Follow(ctx context.Context, req schema.FollowRequest) (schema.
 	if err != nil {
 		return schema.Followed{}, err
 	}
-	if _, known := s.kept.table.Lookup(link.Resource); !known && len(s.kept.table.Get()) >= maxFollowed {
-		return schema.Followed{}, schema.Errorf(schema.CodeTooLarge, "this peer follows %d documents already", maxFollowed).
-			WithHint("drop some with `harborline follow stop`")
+	if _, known := s.kept.table.Lookup(link.Resource); !known {
+		if err := s.checkRoom(); err != nil {
+			return schema.Followed{}, err
+		}
 	}
 	f, err := s.refresh(ctx, link, true)
 	if err != nil {
 		return schema.Followed{}, err
 	}
 	s.keepCurrent(link.Resource)
+	s.Life.LogFailure("listing a followed link", s.share(f.given()))
 	return s.describeFollowed(f), nil
 }
 
@@ -129,23 +142,32 @@ func errNotFollowed() error {
 	return schema.Errorf(schema.CodeNotFound, "this peer does not follow that document").WithHint("`harborline follow list` shows what it follows")
 }
 
-// Unfollow forgets a followed document and deletes its copy.
+// Unfollow forgets a followed document and deletes its copy, on all the person's devices.
 func (s *Service) Unfollow(ctx context.Context, req schema.FollowRequest) error {
 	link, err := s.resolvePublic(req.Link)
 	if err != nil {
 		return err
 	}
-	unlock, err := s.lockFollowed(ctx, link.Resource)
+	return s.drop(ctx, link.Resource)
+}
+
+func (s *Service) drop(ctx context.Context, resource item.ResourceID) error {
+	unlock, err := s.lockFollowed(ctx, resource)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	f, ok := s.kept.table.Lookup(link.Resource)
-	if !ok {
+	f, ok := s.kept.table.Lookup(resource)
+	_, listed := s.listed(resource)
+	s.Mesh.Delete(listKey(resource))
+	s.Mesh.SaveProfile() // Or after a crash the list would bring it back.
+	if !ok && listed {
+		return nil
+	} else if !ok {
 		return errNotFollowed()
 	}
-	s.kept.stale.Delete(link.Resource)
-	return errors.Join(s.kept.table.Delete(link.Resource), s.copies().Remove(f.copyName()))
+	s.kept.stale.Delete(resource)
+	return errors.Join(s.kept.table.Delete(resource), s.copies().Remove(f.copyName()))
 }
 
 func (s *Service) lockFollowed(ctx context.Context, resource item.ResourceID) (unlock func(), err error) {
@@ -197,10 +219,10 @@ func (s *Service) keepCurrent(resource item.ResourceID) {
 			if await.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
 				return
 			}
-			old, ok := s.kept.table.Lookup(resource)
+			old, ok := s.wanted(resource)
 			if !ok {
 				s.kept.watchers.Delete(resource)
-				if _, again := s.kept.table.Lookup(resource); again {
+				if _, again := s.wanted(resource); again {
 					s.keepCurrent(resource)
 				}
 				return

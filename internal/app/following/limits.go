@@ -6,6 +6,8 @@ import (
 
 const (
 	maxFollowed = 1000
+	// maxListedBytes is their share of the person's list, which is half.
+	maxListedBytes = 512 << 10
 	// maxFollowTries bounds the fresh starts when a document changes during its download.
 	maxFollowTries = 3
 	// A follower asks for news after minFollowPause, and then ever less often.

@@ -76,7 +76,19 @@ func (v View) mayFind(asker identity.Chain) bool {
 	return enrols
 }
 
+// OutOf is a host's answer to a device that the space does not know, and whose person has been removed from it.
+func OutOf(space authority.SpaceID, host identity.DeviceID) Fingerprint {
+	return FingerprintOf(sha256.Sum256(append([]byte("harborline\x00out\x00"), space[:]...)), host)
+}
+
+// hasRemoved reports whether a device's person once had a grant and now has no access. A host without a lease may be behind, and does not say.
+func (v View) hasRemoved(asker identity.Chain) bool {
+	g, person := v.Graph, authority.Audience{Person: asker.Person()}
+	return v.Lease.Held() && !g.Retired(asker) && len(g.GrantsTo(person)) > 0 && len(g.LiveGrantsTo(person)) == 0 && !slices.Contains(g.Owners(), person.Person)
+}
+
 // Answer returns the fingerprints of the spaces that some inquiries are about, if this peer hosts them and may name them to the asker.
+// For one that the asker's person has lost, it returns [OutOf].
 func (w Window) Answer(inquiries [][]byte, self identity.DeviceID) (list []Fingerprint) {
 	sealed := map[Fingerprint][]byte{}
 	for _, inquiry := range inquiries {
@@ -91,6 +103,8 @@ func (w Window) Answer(inquiries [][]byte, self identity.DeviceID) (list []Finge
 		}
 		if asker, ok := inquirer(sealed[fingerprint], v.Graph.Space(), self); ok && v.mayFind(asker) {
 			list = append(list, fingerprint)
+		} else if ok && v.hasRemoved(asker) {
+			list = append(list, OutOf(v.Graph.Space(), self))
 		}
 	})
 	return list

@@ -36,7 +36,7 @@ func (h holdings) WithHosted(look func(gate.View)) {
 	defer h.node.unlock()
 	for _, s := range h.node.order {
 		if s.host {
-			look(gate.View{Graph: s.graph})
+			look(gate.View{Graph: s.graph, Lease: lease{s}})
 		}
 	}
 }

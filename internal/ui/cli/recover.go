@@ -47,7 +47,7 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	if !allArrived(found) {
 		err = client.Errorf(client.CodeTimeout, "some spaces have not arrived").
-			WithHint("run this again before you put the recovery file away, unless you have been removed from them, since those never arrive")
+			WithHint("run this again before you put the recovery file away")
 	}
 	return cmp.Or(e.result(found, func() { describeRecovery(e, found) }), err)
 }
@@ -98,7 +98,7 @@ func (e *env) recoveryText(ctx context.Context, file string) (string, error) {
 }
 
 // staysBehind is what neither a recovery nor a link brings to a new device.
-const staysBehind = "Followed links, synced folders and open invitations are each device's own, and do not come along."
+const staysBehind = "Synced folders and open invitations are each device's own, and do not come along."
 
 func describeRecovery(e *env, found client.Recovered) {
 	e.say("This is a device of %s, with %s and %s.", cmp.Or(found.Name, short(found.Person)), count(len(found.Spaces), "space"), count(found.Contacts, "contact"))

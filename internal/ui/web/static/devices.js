@@ -60,7 +60,7 @@ reviewKinds.push({
     : reviewCard(['A new device acts as you: ', named(deviceName(d))], h('p', 'It was ', named(origin(d)), '. If you do not know it, retire it now.'), retireButton(d), confirm(d))),
 });
 
-const staysBehind = () => h('p.muted', 'Followed links, synced folders and open invitations are each device’s own, and do not come along.');
+const staysBehind = () => h('p.muted', 'Synced folders and open invitations are each device’s own, and do not come along.');
 
 async function linkDevice() {
   const asked = await dialog({
