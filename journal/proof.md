@@ -20,11 +20,11 @@ Both versions meet the same outages. It is one seed: `go test ./sim -run XXX -be
 These hosts restart 43 and 4 times a day, far more than real ones. By arithmetic, one restart of a lone host costs that admin's space 5.3 hours on average, which is 0.7% at one restart a month.
 Writes are saved throughout.
 
-The model lacks the worst case. If one of three hosts is dead and another restarts before the repair, or one of five is dead and two others restart together, the space waits until a person releases a host. Repair waits too, since it needs witnesses.
+The model lacks the worst case. If one of three hosts is dead and another crashes before the repair, or one of five is dead and two others restart together, the space waits until a person releases a host. Repair waits too, since it needs witnesses.
 
 ## Options
 
-Only the chosen ones were built.
+Of these, only the chosen ones were built.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -32,9 +32,44 @@ Only the chosen ones were built.
 | A lone host | Every admin's device, not necessarily at one time | Any owner who still holds a lease, as before. She can have missed another admin's cut: `TestARolledBackOnlyHostWaitsForEveryAdmin` |
 | Who may release from afar | An owner with the recovery code | Any admin. The forgotten cut can be that admin's removal, or that laptop's retirement |
 | An unproven host with an intact store | Compares content with the others, and serves under a lease that others gave it | Treating it as wiped. It would believe records as it does a first copy, and gain no safety |
-| A clean stop | Counts as a crash | A farewell to a fellow host, which vouches for it at the next start. That fellow cannot know that no other run came between, unless it has lent no lease since. It would help one planned restart with a host down |
+| A clean stop | [Parting](#a-planned-stop), where one of three hosts is away | Counting it as a crash, as at first. One planned restart then stopped the space |
 
 A lone host can still lose a cut that no admin's device has, such as a writer's removal of her own invitee. Waiting for every member would close that, and would seldom end.
+
+## A crash with one host away
+
+A model tester's churn run destroyed one of three hosts and killed another, and the space waited for a person. Call them C and A, and the one that runs on B.
+
+| First history | Second history |
+|---|---|
+| C is dead. A crashes, and starts again later | C is only cut off. A loses touch with B and reaches C. A newly recovered device retires a stolen laptop there, A and C confirm it, and that device is switched off. A is rolled back, and starts beside B |
+
+A, B and every device that they know of see the same in both. To deliver in the first is to serve the thief in the second. A lone host is the same with no B or C, and so is the first start after 0.5.0, whose hosts do not part.
+So a rule can only choose which promise to give up.
+
+| Option | Result |
+|---|---|
+| Most hosts and every admin's device prove a host | [Built](../experiments/adminproof/proof.patch). With three hosts and outages of 10 minutes, the pause falls from 0.61% to 0.42% (one run of the benchmark above). But a writer's removed invitee is served again: `TestAFellowHostAndEveryAdminDoNotProveAHostThatCrashed` |
+| The same, and a cut is confirmed only once a known admin's device has it | Not built. Whoever has lost the only such device could not lock its thief out while a host is down |
+| While C is away, A promises B to count with nobody else | Not built. It is safe, but moves the wait: if B then fails and C returns, two hosts that never stopped could not deliver. It has to cover writes and erasures as well as cuts |
+| Trust a disk at its first start after an upgrade | Not built. A snapshot from just before an upgrade is the likeliest to be put back |
+| **Wait** | It costs time, and never an answer |
+
+## A planned stop
+
+A host that stops on purpose can rule the second history out. It gives up its proof, and B takes all that it has. From then on nothing can be confirmed without B, so B's word is enough for A's next start, whatever is on A's disk by then.
+This was first rejected, since B could not know that no other run of A had come between. It can, if every way to a proof passes through it:
+
+| A hidden run could be proven by | So B |
+|---|---|
+| B's word | Gives it once |
+| The records of B and C | Says that it is waiting, and its records then prove nobody |
+| A lease that C or an owner got from B and C | Helps nobody to a lease, and stops waiting if it meets C |
+| Any of those, before A's farewell had reached B | Has the parting process answer once more |
+
+In the simulation, with C dead and the owner offline, A and B restart in turn and each counts again within 20 s, also on an old or empty disk. Without parting the first does not.
+Letting B give its word twice fails `TestPartingProvesNoHostThatHasRunSince`. Letting it renew devices' leases did not, so the other three rest on reasoning.
+If B restarts meanwhile, or its one answer is lost, A waits as after a crash. Five hosts with two away would need two to wait together, which is not built.
 
 ## A new host
 

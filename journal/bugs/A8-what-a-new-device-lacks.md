@@ -5,5 +5,5 @@
 - **Cause.** Follows and invitations are each device's own. The list of spaces was not checked for deletions.
 - **Fix.** `recover`, `device link`, the web app and the manual name what does not come along, and `source list` says where the others are. Deleted spaces are not listed.
 - **Test.** `TestARecoveryListsNoDeletedSpace`, `TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired`.
-- **Cost.** Follows are named, not brought.
-- **What is left.** `e2e/known/follows_stay_behind.py`. Bringing them was not tried. They would share the person's list, whose 1 MiB recovery needs for spaces, and would make each device dial hosts that its user had only followed from another.
+- **Follows.** They were only named at first, and are now in the person's list: `TestFollowingAndUnfollowingReachAPersonsOtherDevices`.
+- **Cost.** They may take half of the list's 1 MiB, and each of the person's devices dials their hosts. So a device behind a proxy lists none. A follow shows on another device only once a host has served it there.
