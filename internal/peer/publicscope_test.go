@@ -64,15 +64,50 @@ func TestAWriterWithoutThePublicScopeMovesAndDeletesAnOriginal(t *testing.T) {
 	n.serves(link, "")
 }
 
-// This shows a known issue that the README lists. It is expected to find its fault, and fails once that is gone.
-func TestKnownIssueAnAdminWithoutHistoryStoresReplacedPublicVersions(t *testing.T) {
-	c, ctx, public := newColleagues(t), t.Context(), testnet.Doc("news/@public:story")
-	dan := testnet.Device(t, "Dan", c.host)
-	must(c.ana.Put(ctx, public, strings.NewReader("the clerk"), confirmedAndSaved))(t)
-	must(c.ana.Put(ctx, public, strings.NewReader("a source"), confirmedAndSaved))(t)
-	must(dan.Join(ctx, must(c.ana.Grant(ctx, client.GrantRequest{Who: dan.Self.Card, Scope: "news", Level: client.Admin, NoHistory: true}))(t).Link))(t)
-	dan.AwaitText(public.String(), "a source")
-	if at := located(t, dan, public.String()); len(dan.Running.Publishing.Node.Reader.History(at.Scope.Space, at.Resource)) != 2 {
-		t.Error("this known issue is gone: ask for that here, and delete its line in the README")
+func TestAnAdminWithoutHistoryIsSentNoReplacedPublicVersionAndCanErase(t *testing.T) {
+	for name, end := range map[string]func(*testnet.Peer) error{
+		"withdraw": func(p *testnet.Peer) error {
+			_, err := p.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc("paper:story.md")})
+			return err
+		},
+		"erase": func(p *testnet.Peer) error {
+			_, err := p.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("paper:story.md")})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx := newPaper(t), t.Context()
+			dan, link := testnet.Device(t, "Dan", n.host), ""
+			for _, text := range []string{"the clerk", "a source"} {
+				n.editor.Write("paper:story.md", text, client.Saved)
+				link = n.publish("paper:story.md").Link
+			}
+			n.serves(link, "a source")
+			at := located(t, n.editor, "paper/@public:story.md")
+			first := n.editor.Running.Publishing.Node.Reader.History(at.Scope.Space, at.Resource)[0].ID
+			hasFirst := func(p *testnet.Peer) bool {
+				it, err := p.Running.Publishing.Node.Reader.Item(at.Scope.Space, first)
+				return err == nil && len(it.Sealed)+len(it.Blobs) > 0
+			}
+			must(dan.Join(ctx, must(n.editor.Grant(ctx, client.GrantRequest{Who: dan.Self.Card, Scope: "paper", Level: client.Admin, NoHistory: true}))(t).Link))(t)
+			dan.AwaitText("paper/@public:story.md", "a source")
+			if hasFirst(dan) || !hasFirst(n.host) {
+				t.Fatal("Dan has the replaced text, or the host has not")
+			}
+
+			until(t, "Dan to know of the copy", func() bool { _, err := dan.PublicCopy(ctx, testnet.Doc("paper:story.md")); return err == nil })
+			dan.Write("paper:story.md", "two sources", client.Saved)
+			until(t, "Dan to get the signing key", func() bool {
+				_, err := dan.Publish(ctx, client.PublishRequest{Doc: testnet.Doc("paper:story.md")})
+				return err == nil
+			})
+			n.serves(link, "two sources")
+			n.editor.Stop()
+			if err := end(dan); err != nil {
+				t.Fatal(err)
+			}
+			n.serves(link, "")
+			until(t, "the text that Dan never had to be erased", func() bool { return !hasFirst(n.host) })
+		})
 	}
 }

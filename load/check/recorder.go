@@ -59,7 +59,7 @@ func (r *Recorder) Audit(a replicate.Audit) {
 		if a.Kind == replicate.AuditListed {
 			kind = evListed
 		}
-		if a.Item != nil {
+		if a.Item != nil && !a.Item.Stub {
 			r.journal.define(evItemBytes, keyOf(a.ID), a.Item.Raw)
 		}
 		r.add(history.Event{Kind: kind, A: keyOf(a.ID), B: uint64(a.Ref), C: flagIf(a.Item == nil, flagReplayed) | flagIf(a.Peer != r.device && a.Peer != identity.DeviceID{}, flagFetched)}, nil)
@@ -116,7 +116,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 	switch m := m.(type) {
 	case *protocol.Item:
 		flags := r.tapItem(keyOf(to), m.Item, whole, m.Flags&protocol.Bare != 0 && len(m.Payload) == 0 || m.Item.CheckPayload(m.Payload) == nil)
-		if flags == 0 && len(frame) == 3 && m.Flags&protocol.Bare == 0 {
+		if flags == 0 && len(frame) == 3 && m.Flags&protocol.Bare == 0 && !m.Item.Stub {
 			_, fingerprint := fingerprintItem(frame)
 			r.journal.log.MarkSeen(fingerprint)
 		}
@@ -189,7 +189,9 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 
 func (r *Recorder) tapItem(to key, it *item.Item, frame []byte, intact bool) (flags uint32) {
 	flags = flagIf(!intact, flagWrongBytes) | flagIf(bytes.Contains(frame, []byte(Marker)), flagPlaintext)
-	r.journal.define(evItemBytes, keyOf(it.ID), it.Raw)
+	if !it.Stub { // It counts as the item, which its sender has stored.
+		r.journal.define(evItemBytes, keyOf(it.ID), it.Raw)
+	}
 	r.add(history.Event{Kind: evSentItem, A: to, B: keyOf(it.ID), C: flags}, nil)
 	return flags
 }

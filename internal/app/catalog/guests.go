@@ -98,11 +98,6 @@ func (c *Catalog) readGuestGroup(scope vault.Scope) *GuestGroup {
 	return group
 }
 
-// WithholdsPublic is [vault.Vault.WithholdsPublic].
-func (c *Catalog) WithholdsPublic(in vault.Scope, version item.ID) bool {
-	return c.Vault.WithholdsPublic(in, version)
-}
-
 // Hidden reports whether a scope is left out of whatever lists or searches scopes.
 func (c *Catalog) Hidden(scope vault.Scope) bool {
 	group := c.GuestGroup(scope)

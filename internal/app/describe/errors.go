@@ -36,6 +36,7 @@ func Error(err error) *schema.Error {
 		{replicate.ErrContentGone, schema.CodeNotFound, "unless a peer that is away has it, write the document again, or restore or erase a version; `harborline log` lists them"},
 		{vault.ErrDisputed, schema.CodeConflict, "`get --version` reads each; a writer chooses with `harborline set-aside accept VERSION` or `decline VERSION`, or under To review in the app"},
 		{vault.ErrSetAside, schema.CodeNotFound, "`harborline set-aside` lists its versions, which `get --version` reads and a writer can accept"},
+		{vault.ErrStub, schema.CodeNotFound, "ask someone who has the history"},
 		{vault.ErrNotFound, schema.CodeNotFound, "`harborline ls SCOPE` lists the documents, and `harborline status` shows whether more are on their way"},
 		{await.ErrBusy, schema.CodeUnavailable, "nothing was changed; let that write finish, or stop it, and try again"},
 		{vault.ErrExists, schema.CodeExists, ""},

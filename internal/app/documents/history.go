@@ -61,7 +61,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 	versions, authorOf := make([]schema.Version, 0, len(log)), s.Catalog.AuthorsIn(at.Scope.Space)
 	resource, scope := at.Resource.String(), at.Scope.ID.String()
 	for i, r := range slices.Backward(log) {
-		if s.Catalog.WithholdsPublic(at.Scope, r.Version) {
+		if r.Locked && s.Vault.IsStub(at.Scope, r.Version) {
 			continue
 		}
 		author := authorOf(r.Author)

@@ -184,14 +184,6 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 	if text == "" {
 		return item.ID{}, nil
 	}
-	id, err := f.versionNamed(at, text)
-	if err == nil && f.Catalog.WithholdsPublic(at.Scope, id) {
-		return item.ID{}, describe.DocumentError(vault.ErrWithheld)
-	}
-	return id, err
-}
-
-func (f *Finder) versionNamed(at Document, text string) (item.ID, error) {
 	if id, err := item.ParseID(text); err == nil && id != (item.ID{}) {
 		return id, f.unlessMissed(at.Scope, func() bool {
 			_, err := f.Node.Latest.Item(at.Scope.Space, id)
@@ -276,7 +268,7 @@ func (f *Finder) held(doc schema.Doc, version string) (at Document, id item.ID, 
 	if err == nil {
 		_, err = f.Vault.Stat(scope, resource, id)
 	}
-	return Document{scope, resource}, id, err == nil && !f.Catalog.WithholdsPublic(scope, id)
+	return Document{scope, resource}, id, err == nil
 }
 
 // Doc is the document as the register of publications knows it.

@@ -124,7 +124,8 @@ func (s *Service) eraseWithdrawn(ctx context.Context, public publication.Doc) er
 		if !missed[r.Version] || r.Deleted || !s.Publications().IsCopy(public.Scope.Space, r.Version) {
 			continue
 		}
-		if version, err := s.Vault.Stat(public.Scope, public.Resource, r.Version); err == nil && version.Serial < shown.Serial { // Any other waits to be settled.
+		if version, err := s.Vault.Stat(public.Scope, public.Resource, r.Version); err == nil && version.Serial < shown.Serial || // Any other waits to be settled.
+			shown.Serial > 0 && s.Vault.IsStub(public.Scope, r.Version) && !slices.Contains(shown.Heads, r.Version) {
 			doomed = append(doomed, r.Version)
 		}
 	}

@@ -28,7 +28,7 @@ const (
 	plainFormat      = 1
 	provenanceFormat = 2
 
-	flagDeleted = 1 << 0
+	flagDeleted = item.FlagDeleted
 	flagPublic  = 1 << 1
 	flagRuns    = 1 << 2
 	flagShows   = 1 << 3

@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"runtime"
@@ -10,6 +9,7 @@ import (
 
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 )
 
 // EnvelopeSize is the size of a secret sealed to one recipient.
@@ -39,10 +39,7 @@ func (d Domain) OpenEnvelope(c Commitment, envelope []byte, me Recipient) (*Secr
 type Address [8]byte
 
 // AddressOf returns the address of an encryption key.
-func AddressOf(key identity.EncryptionKey) Address {
-	sum := sha256.Sum256(key[:])
-	return Address(sum[:])
-}
+func AddressOf(key identity.EncryptionKey) Address { return item.AddressOf(key) }
 
 // InlineSize is what each recipient adds to a Bundle.
 const InlineSize = len(Address{}) + EnvelopeSize

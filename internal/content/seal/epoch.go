@@ -4,15 +4,16 @@ import (
 	"fmt"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 )
 
 const (
-	epochFormat   = 1
-	historyFormat = 2
+	epochFormat   = item.PlainEpoch
+	historyFormat = item.HistoryEpoch
 	bequestFormat = 3
 	lockedFormat  = 4
 	linkContext   = "harborline epoch link 1"
-	linkSize      = nonceSize + padUnit + tagSize
+	linkSize      = item.LinkSize // a nonce, one unit of padding and a tag
 )
 
 // Epoch is the sealed part of an Epoch item.

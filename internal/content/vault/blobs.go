@@ -45,7 +45,7 @@ func (r *runs) Blob(ref *document.Ref) ([]byte, error) {
 		it, payload := r.s.v.recent.get(ref.Item)
 		if it == nil && inRun {
 			// On failure the one blob may still be sound.
-			if loaded, all, err := r.s.v.node.Reader.Load(r.s.Space, ref.Item); err == nil {
+			if loaded, all, err := r.s.v.node.Reader.Load(r.s.Space, ref.Item); err == nil && !loaded.Stub {
 				it, payload = loaded, all
 			}
 		}

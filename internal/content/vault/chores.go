@@ -30,6 +30,8 @@ type owed struct {
 	bequeath, announce bool
 	// topUp asks for the inventory to be brought up to date, and unlisted for a look at what it lacks for this device.
 	topUp, unlisted bool
+	// editions asks for the current public versions to be made whole for admins without history.
+	editions bool
 	// trim are the documents whose salvage may have blobs that nothing uses.
 	trim []item.ResourceID
 }
@@ -118,6 +120,9 @@ func (v *Vault) step() bool {
 	}
 	if work.topUp {
 		v.report("list late writes", s.topUp())
+	}
+	if work.editions {
+		v.report("copy public text for a new admin", v.supplyEditions(s.Space))
 	}
 	if work.unlisted {
 		s.askForListings()

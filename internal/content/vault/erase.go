@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
@@ -178,14 +179,14 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 			}
 		}
 	}
-	carriers, err := x.spentCarriers(touched)
+	carriers, err := x.spentCarriers(touched, versions)
 	if err == nil && len(carriers) > 0 && len(earlier) > 0 { // The earlier versions cannot use a doomed one's own blobs, but may use these.
 		for _, r := range x.history {
 			if earlier[r.ID] {
 				_ = x.noteUsed(r.ID)
 			}
 		}
-		carriers, err = x.spentCarriers(touched)
+		carriers, err = x.spentCarriers(touched, versions)
 	}
 	if err == nil && len(carriers) > 0 && len(x.unread) > 0 {
 		carriers, err = x.spareUnread(versions, carriers)
@@ -274,13 +275,16 @@ func (x *eraser) beforeAll(versions map[item.ID]bool) map[item.ID]bool {
 }
 
 // spentCarriers returns the parts and the salvage that have some of the touched blobs which are not in use, and that may be erased.
-func (x *eraser) spentCarriers(touched map[item.Origin]bool) (carriers []item.ID, _ error) {
+// A stub does not show its blobs. It goes with the doomed version that it was written for, or else with the last text.
+func (x *eraser) spentCarriers(touched map[item.Origin]bool, doomed []item.ID) (carriers []item.ID, _ error) {
+	own := sync.OnceValue(func() map[item.ID]bool { return x.partsOf(doomed...) })
 	for _, id := range x.s.v.node.Eraser.Carriers(x.s.Space, x.resource) {
 		it, err := x.s.anyItem(id)
 		if err != nil {
 			return nil, err
 		}
-		spent := slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return touched[o] && !x.used[o] })
+		spent := slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return touched[o] && !x.used[o] }) ||
+			it.Stub && (own()[id] || len(x.used) == 0)
 		if spent && (it.Kind != item.Salvage || !x.s.v.awaitsAny(x.s.Scope, x.resource, it.Needs)) && x.check([]item.ID{id}) == nil {
 			carriers = append(carriers, id)
 		}

@@ -50,7 +50,9 @@ func (x *gaps) forget() {
 
 // lookForGaps has the inventory checked in the background, with some more documents among the suspects.
 func (s *scope) lookForGaps(suspects ...item.ResourceID) {
-	if !s.public && s.needsInventory() {
+	if s.public {
+		s.v.supplyEditionsSoon(s.Space)
+	} else if s.needsInventory() {
 		s.gaps.suspect(suspects...)
 		s.later(func(o *owed) { o.unlisted = true })
 	}
@@ -58,7 +60,10 @@ func (s *scope) lookForGaps(suspects ...item.ResourceID) {
 
 // versionAdded looks for gaps if a version may have brought a withheld document back, or changed which head is current.
 func (s *scope) versionAdded(it *item.Item) {
-	if s.public || !s.needsInventory() {
+	if s.public {
+		s.lookForGaps()
+		return
+	} else if !s.needsInventory() {
 		return
 	}
 	doc, _ := s.v.node.Latest.Document(s.Space, it.Resource)

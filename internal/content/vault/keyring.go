@@ -278,6 +278,8 @@ func (s *scope) admit(it *item.Item) {
 	if e != nil {
 		s.openByLater(e, it)
 		s.tryAll(e, it)
+	} else if known := s.keys.epochs[it.ID]; known != nil { // It may have been a stub.
+		s.tryAll(known, it)
 	}
 	if s.openBequests(); e != nil && e.secret == nil {
 		s.lock(e)

@@ -61,7 +61,7 @@ func (s *scope) awaitsKeyOf(id item.ID) bool {
 		return !errors.Is(err, ErrNotFound)
 	}
 	epoch, err := s.item(item.Epoch, it.Epoch)
-	if err != nil {
+	if err != nil || epoch.Stub {
 		return true
 	}
 	sealed, err := seal.ParseEpoch(epoch.Sealed, len(epoch.Parents))

@@ -42,7 +42,7 @@ func (s *scope) supply(devices []identity.DeviceID) error {
 		return err
 	}
 	if s.isRoot() && slices.ContainsFunc(devices, s.isAdmin) {
-		return s.sharePublishing()
+		return errors.Join(s.sharePublishing(), s.v.supplyEditions(s.Space))
 	}
 	return nil
 }
@@ -114,6 +114,9 @@ func (s *scope) admitted(records []*authority.Record) {
 	})
 	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.Kind() == authority.KindSuccession }) {
 		s.later(func(o *owed) { o.bequeath = true })
+	}
+	if share {
+		s.v.supplyEditionsSoon(s.Space)
 	}
 	if everyone || share || len(devices) > 0 {
 		s.later(func(o *owed) {

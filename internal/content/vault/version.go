@@ -96,7 +96,9 @@ func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) 
 }
 
 func (s *scope) openVersion(it *item.Item) (*version, error) {
-	if s.public {
+	if it.Stub {
+		return nil, ErrStub
+	} else if s.public {
 		p, name, err := document.OpenPublic(it)
 		return &version{p.Manifest, it, p.Serial, name}, err
 	}

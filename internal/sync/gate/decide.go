@@ -45,6 +45,8 @@ type View struct {
 	Successor bool
 	// Lease is the sender's lease of the space, or nil.
 	Lease Lease
+	// Editions is nil if the sender stores nothing.
+	Editions Editions
 	// Hosting is set if the sender is a live host, and Latest has the supported
 	// heads of the public document that was asked for. Only a Public needs them.
 	Hosting bool
@@ -89,6 +91,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //
 // An envelope goes only to hosts and to its addressee, while a live grant opens keys that old.
 // One for the owners goes only to hosts and to those who own the space now.
+// Of an item that [View.Withholds], only the stub goes.
 // Of all content, a relay gets only versions and their parts.
 // Records and heads need live membership. A former member gets only the cut
 // that removed it and that cut's past, the rosters since, and answers to what it hands over or retires.
@@ -268,6 +271,9 @@ func (v View) item(to identity.DeviceID, it *item.Item, live bool) Verdict {
 		return Drop
 	}
 	if it.Kind == item.Envelope && !v.envelope(to, it) {
+		return Drop
+	}
+	if !it.Stub && v.Withholds(to, it) {
 		return Drop
 	}
 	return v.Foresee(to, it.Scope, it.Kind, live)

@@ -14,32 +14,52 @@ import (
 const (
 	format = 1
 	domain = "harborline item 1"
-	// mergedBit is set in the byte of the kind.
-	mergedBit = 0x80
+	// mergedBit and stubBit are set in the byte of the kind.
+	mergedBit, stubBit = 0x80, 0x40
 )
 
-// KindByte encodes Kind and Merged.
+// KindByte encodes Kind, Merged and Stub.
 func (b *Body) KindByte() byte {
+	kind := byte(b.Kind)
 	if b.Merged {
-		return byte(b.Kind) | mergedBit
+		kind |= mergedBit
 	}
-	return byte(b.Kind)
+	if b.Stub {
+		kind |= stubBit
+	}
+	return kind
 }
 
 // SetKindByte decodes them.
-func (b *Body) SetKindByte(kind byte) { b.Kind, b.Merged = Kind(kind&^mergedBit), kind&mergedBit != 0 }
+func (b *Body) SetKindByte(kind byte) {
+	b.Kind, b.Merged, b.Stub = Kind(kind&^(mergedBit|stubBit)), kind&mergedBit != 0, kind&stubBit != 0
+}
 
 // Sign encodes and signs a body as the given device.
 func Sign(author *identity.Device, body Body) (*Item, error) {
 	if err := body.check(); err != nil {
 		return nil, err
 	}
+	b := encode(author.ID(), &body)
+	if len(b)+ed25519.SignatureSize > MaxSize {
+		return nil, errTooLarge
+	}
+	it := &Item{Body: body, ID: sha256.Sum256(b), Author: author.ID()}
+	signature := author.Sign(domain, it.ID[:])
+	b = append(b, signature[:]...)
+	it.Raw = b
+	it.setResource()
+	return it, nil
+}
+
+// encode returns all but the signature.
+func encode(author identity.DeviceID, body *Body) []byte {
 	links := len(body.Heads) + len(body.Grants) + len(body.Parents) + len(body.Needs)
 	b := make([]byte, 0, 256+32*links+36*len(body.Blobs)+len(body.Sealed))
 	b = append(b, format, body.KindByte())
 	b = flat.AppendKey(b, body.Space)
 	b = flat.AppendKey(b, body.Scope)
-	b = flat.AppendKey(b, author.ID())
+	b = flat.AppendKey(b, author)
 	b = binary.BigEndian.AppendUint64(b, body.Rank)
 	b = flat.AppendKeys(b, body.Heads)
 	b = flat.AppendKeys(b, body.Grants)
@@ -55,16 +75,7 @@ func Sign(author *identity.Device, body Body) (*Item, error) {
 	for _, blob := range body.Blobs {
 		b = binary.BigEndian.AppendUint32(flat.AppendKey(b, blob.ID), blob.Size)
 	}
-	b = flat.AppendBytes(b, body.Sealed)
-	if len(b)+ed25519.SignatureSize > MaxSize {
-		return nil, errTooLarge
-	}
-	it := &Item{Body: body, ID: sha256.Sum256(b), Author: author.ID()}
-	signature := author.Sign(domain, it.ID[:])
-	b = append(b, signature[:]...)
-	it.Raw = b
-	it.setResource()
-	return it, nil
+	return flat.AppendBytes(b, body.Sealed)
 }
 
 var errTooLarge = fmt.Errorf("%w: larger than %d bytes", ErrMalformed, MaxSize)
@@ -99,14 +110,18 @@ func Parse(raw []byte) (*Item, error) {
 		}
 	}
 	it.Sealed = r.Bytes()
-	r.Take(ed25519.SignatureSize)
+	signature := r.Take(ed25519.SignatureSize)
 	if !r.Done() {
 		return nil, fmt.Errorf("%w: truncated, or followed by other bytes", ErrMalformed)
 	}
 	if err := it.check(); err != nil {
 		return nil, err
 	}
-	it.ID = sha256.Sum256(raw[:len(raw)-ed25519.SignatureSize])
+	if it.Stub {
+		it.ID = ID(signature)
+	} else {
+		it.ID = sha256.Sum256(raw[:len(raw)-ed25519.SignatureSize])
+	}
 	it.setResource()
 	return it, nil
 }
@@ -114,7 +129,7 @@ func Parse(raw []byte) (*Item, error) {
 // Verify checks the author's signature.
 func (it *Item) Verify() error {
 	signature := [ed25519.SignatureSize]byte(it.Raw[len(it.Raw)-ed25519.SignatureSize:])
-	if !identity.Verify(it.Author, domain, it.ID[:], signature) {
+	if it.Stub || !identity.Verify(it.Author, domain, it.ID[:], signature) {
 		return fmt.Errorf("%w: the signature is not its author's", ErrMalformed)
 	}
 	return nil

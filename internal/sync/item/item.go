@@ -101,6 +101,8 @@ type Body struct {
 	Kind Kind
 	// Merged marks a Version that a device made of its parents with no person deciding. It lends them no support.
 	Merged bool
+	// Stub marks what [Item.AsStub] makes. No author signs it.
+	Stub bool
 	// Epoch is the key that opens a Version or a Note, or that an Envelope
 	// holds. It is zero in the public scope.
 	Epoch ID
@@ -179,6 +181,8 @@ func (b *Body) check() error {
 	switch {
 	case b.Kind < Version || b.Kind > Verdict:
 		problem = "unknown kind"
+	case b.Stub && !b.isProperStub():
+		problem = "a stub has content, or stands for the wrong kind"
 	case public && b.Kind.OfKeys():
 		problem = "the public scope has no keys or notes"
 	case keyed != (b.Epoch != ID{}):

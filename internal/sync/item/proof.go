@@ -1,6 +1,10 @@
 package item
 
-import "harborline/internal/base/flat"
+import (
+	"crypto/ed25519"
+
+	"harborline/internal/base/flat"
+)
 
 // KeyNameSize is the length of the start of a public version's sealed part, which only members may see.
 const KeyNameSize = 64
@@ -14,4 +18,15 @@ func (it *Item) Proof() []byte {
 	proof := flat.AppendKey(nil, AnchorOf(it.Space, it.Scope))
 	proof = flat.AppendKey(flat.AppendKey(proof, it.Nonce), it.ID)
 	return append(proof, it.Sealed[KeyNameSize:]...)
+}
+
+// flagsAt is where the flags of a public version's manifest are: after the signature, the serial and the format.
+const flagsAt = KeyNameSize + ed25519.SignatureSize + 8 + 1
+
+// FlagDeleted is the one among them that marks a deletion.
+const FlagDeleted = 1
+
+// Withdraws reports whether a version of a public document is its deletion.
+func (it *Item) Withdraws() bool {
+	return len(it.Sealed) > flagsAt && it.Sealed[flagsAt]&FlagDeleted != 0
 }

@@ -149,14 +149,16 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if m.Flags&protocol.Bulk == 0 {
 		event.Blobs = m.Payload
 	}
-	if s.byScope[it.Scope].everReadable { // A host has no use for it, and would wake a goroutine for each.
+	if s.byScope[it.Scope].everReadable && (!it.Stub || it.Kind == item.Epoch) { // A host has no use for it, and would wake a goroutine for each.
 		n.emit(event)
 	}
 	if e != nil {
 		n.disk.discard(e.ref)
 		e.ref, n.disk.lastRepair = st.ref, st.ref
 		e.hold(st.holding, 0)
-		e.setDamaged(false)
+		if e.setDamaged(false); e.swap(st) && e.doc != nil {
+			e.doc.announceChange()
+		}
 		s.blobs.came(e, from)
 		n.disk.wantSync()
 	} else {
@@ -175,7 +177,11 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host { // A new write is as urgent whichever way it came.
 		m = &protocol.Item{Flags: protocol.Live, Item: it, Payload: m.Payload}
 	}
-	s.spread(e, m, from)
+	if !e.stub {
+		s.spread(e, m, from)
+	} else if e.doc != nil {
+		e.doc.announceChange()
+	}
 	e.scope.noteForErasures(e)
 	if s.damage.expected(s) {
 		s.wakeIn(0)

@@ -419,7 +419,7 @@ func (o *outgoing) withoutBlobs() bool { return o.flags&protocol.Bare != 0 }
 
 // gone reports whether a queued item can no longer be read from the store.
 func (o *outgoing) gone() bool {
-	return o.entry.damaged || o.entry.bare() || o.entry.erased && (!o.remnant || !o.entry.isRemnant())
+	return o.entry.damaged || o.entry.stub || o.entry.bare() || o.entry.erased && (!o.remnant || !o.entry.isRemnant())
 }
 
 func (o *outgoing) location() location {

@@ -226,6 +226,7 @@ func (c *channel) view() gate.View {
 		Agreed:    c.answered() && c.records.allSent(),
 		Paused:    s.fresh.Paused(),
 		Lease:     leaseFor{c},
+		Editions:  editions{s},
 		Successor: c.withSuccessor(),
 		Doubted:   c.host && s.pending.doubts(c.link.peer),
 	}

@@ -271,7 +271,7 @@ func (cs *comparisons) nameLatest(sc *scope) {
 		if len(list) >= confirmsPerRound {
 			break
 		}
-		if e.kind != item.Envelope && !e.bare() {
+		if e.kind != item.Envelope && !e.bare() && !e.stub {
 			list = append(list, e.id)
 		}
 		list = append(list, ids(c.space.envelopesFor(e, c.link.peer))...)

@@ -125,7 +125,11 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 		case gate.Send:
 			return o
 		case gate.Drop:
-			q.pop(lane)
+			if stub := q.stubFor(view, o); stub != nil {
+				q.lanes[lane][0] = stub
+			} else {
+				q.pop(lane)
+			}
 		}
 	}
 	return nil

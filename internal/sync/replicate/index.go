@@ -43,6 +43,7 @@ type entry struct {
 	returned  bool // this device wrote it, and another peer has sent it back
 	counted   bool // its signer was live when it came, or this node wrote it with a peer in reach
 	early     bool // the observer is to hear of it again when its blobs come
+	stub      bool // see stubs.go
 	holding   holding
 	archived  bool // see past.go
 	shared    bool // an archived order that has ghosts in common with another
@@ -132,6 +133,8 @@ type contents struct {
 	erasures erasures
 	spent    spentEnvelopes
 	keyLinks keyLinks
+	stubs    stubs
+	editions editionsRead
 	verdicts verdicts
 }
 
@@ -177,7 +180,8 @@ func (e *entry) own() bool { return e.signer.device == e.scope.s.n.self }
 
 // whole reports whether everything needed to read the item is intact, as far as is known.
 func (e *entry) whole() bool {
-	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && e.doc.blobs.absent == 0)
+	return !e.damaged && !e.erased && e.scope.damagedEpochs == 0 && (e.doc == nil || e.doc.damaged == 0 && e.doc.blobs.absent == 0) &&
+		!e.scope.stubs.under(e)
 }
 
 var errBadLink = errors.New("an item names another of the wrong kind, scope or document")
@@ -219,7 +223,11 @@ func (s *space) insert(st stored) *entry {
 		d.thaw()
 	}
 	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
-		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, counted: st.counted, merged: it.Merged}
+		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, counted: st.counted, merged: it.Merged, stub: it.Stub}
+	if e.stub {
+		sc.stubs.list = append(sc.stubs.list, e)
+	}
+	sc.reviewStubs()
 	if !e.own() {
 		e.copies = onAnother
 	}

@@ -26,14 +26,17 @@ func (in *intake) screen(m *protocol.Item) bool {
 	c := in.channel
 	s, it := c.space, m.Item
 	if s != nil && s.relaying {
-		return c.feed.isNewsToRelay(m)
+		return !it.Stub && c.feed.isNewsToRelay(m)
 	}
 	if s == nil || s.graph == nil || it.Space != s.id || !in.accepts(s.byScope[it.Scope]) ||
 		(it.Kind == item.Envelope && it.To != s.n.self && !it.ForOwners() && !s.host) {
 		c.link.n.stats.Refused++
 		return false
 	}
-	if c.compare.progressed(m.Flags); m.Flags&protocol.Ahead != 0 {
+	if c.compare.progressed(m.Flags); it.Stub {
+		return !s.byScope[it.Scope].condemns(it) && in.screenStub(m, s.entryOf(it))
+	}
+	if m.Flags&protocol.Ahead != 0 {
 		return c.mayPreview()
 	} else if c.remnants.wants(m) {
 		return true
@@ -44,7 +47,7 @@ func (in *intake) screen(m *protocol.Item) bool {
 	if m.Flags&protocol.Bare != 0 && !lacksCopies(m) {
 		return in.screenBare(m, e)
 	}
-	if e == nil || e.damaged || e.bare() {
+	if e == nil || e.damaged || e.bare() || e.stub {
 		return true
 	}
 	if m.Flags&protocol.WantReceipt != 0 {
@@ -138,7 +141,7 @@ func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 	c := in.channel
 	m.Flags = m.Flags&protocol.Live | protocol.Bare | protocol.Bulk | protocol.Repair
 	switch {
-	case !c.host || c.space.host, e != nil && e.damaged && !e.bare():
+	case !c.host || c.space.host, e != nil && (e.stub || e.damaged && !e.bare()):
 		c.want([]item.ID{m.Item.ID})
 		return false
 	case e != nil && !e.damaged:
@@ -151,7 +154,7 @@ func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 // awaitsBlobs reports whether an item is here, and lacks only its blobs.
 func (in *intake) awaitsBlobs(it *item.Item) bool {
 	e := in.channel.space.entryOf(it)
-	return e != nil && e.bare() && !e.damaged
+	return e != nil && e.bare() && !e.damaged && !it.Stub
 }
 
 // onBlobs takes the blobs of an item that is here. The ID covers their hashes, so the signature plays no part.

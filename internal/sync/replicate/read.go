@@ -284,7 +284,7 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
 	}
 	e := d.find(id)
-	if e == nil || e.erased {
+	if e == nil || e.erased || e.stub {
 		copies := d.copiesOf(item.Origin{Item: id, Index: uint16(index)})
 		if i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }); len(copies) > 0 {
 			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
@@ -294,6 +294,9 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 		return location{}, 0, false, ErrContentGone
 	} else if e == nil {
 		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
+	}
+	if e.stub {
+		return location{}, 0, false, ErrNotHere
 	}
 	return e.location(), index, e.erased, nil
 }

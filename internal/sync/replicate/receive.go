@@ -189,7 +189,9 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 		return nil, err
 	}
 	take, err := (*intake).onBlobs, checkBlobs(m)
-	if !listed {
+	if m.Item.Stub {
+		take = (*intake).onItem
+	} else if !listed {
 		forged := m.Item.Verify()
 		if forged != nil && err == nil && m.Flags&protocol.Bare != 0 {
 			return l.on(number, func(c *channel) error { return c.intake.askWhole(m.Item.ID) }), nil

@@ -237,6 +237,7 @@ func (ld *loader) restore(first stored) {
 			if st.ref > e.ref {
 				e.ref = st.ref
 				e.hold(st.holding, 0)
+				e.swap(st)
 				s.n.audit(e.audited())
 			}
 			continue

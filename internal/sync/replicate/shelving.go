@@ -49,7 +49,7 @@ func (d *document) rest(perItem time.Duration) {
 func (e *entry) mayLeaveMemory() bool {
 	sc := e.scope
 	needsReceipt := e.own() && e.kind != item.Erased && !e.replicated()
-	return !e.archived && !e.damaged && !needsReceipt && (sc.held || sc.s.n.opening) && !sc.staleSupport && !sc.main.digest.Crowded(e.rank)
+	return !e.archived && !e.damaged && !e.stub && !needsReceipt && (sc.held || sc.s.n.opening) && !sc.staleSupport && !sc.main.digest.Crowded(e.rank)
 }
 
 // group returns an item, in order with those that must go with it, if they can be archived once the chosen ones are.
@@ -85,7 +85,7 @@ func (c *choice) withParts(e *entry) []*entry {
 	}
 	list, listed := []*entry{e}, map[*entry]bool{}
 	for i := 0; i < len(list); i++ {
-		if list[i].damaged || d.ghosts[list[i].id] != nil {
+		if list[i].damaged || list[i].stub || d.ghosts[list[i].id] != nil {
 			return nil
 		}
 		for _, id := range d.needs[list[i].id] {

@@ -248,6 +248,7 @@ func (s *space) tick() {
 		sc.tickHandOver()
 		sc.tickErasures()
 		sc.tickEnvelopes()
+		sc.tickStubs()
 	}
 }
 
