@@ -29,6 +29,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 |---|---|
 | [An envelope for each reader](keys.md) | Among 30,000 readers, the write after a revocation is saved in 144 ms |
 | [A horizon before a grant](horizons.md) | A newcomer cannot read what was deleted earlier |
+| [Stubs for withheld items](stubs.md) | The gate keeps old public versions and old keys from a newcomer |
 | [An alias for each source](aliases.md) | Hosts do not see the reporter's everyday key, for 450 KB an alias |
 | [A source's home is in memory](source-machine.md) | Nothing stays on their machine, however the process ends |
 | [A passphrase seals the whole home](sealed-home.md) | A copied home gives no names, graphs or IDs of spaces |

@@ -57,7 +57,7 @@ Every holder gets every epoch and bequest. Two tests showed what that cost: a re
 | New keys at the second grant | Not built. The old key is still inside an item that the reader gets |
 | Withhold the epoch itself | Not built. Holders of a scope would no longer have equal sets to compare |
 | An envelope for every reader, owners too | Not built. If the maker dies between an epoch and its envelopes, a saved write would open only with a recovery code |
-| An envelope for every reader but the maker and the owners | Taken. A former owner who returns without history still gets the keys of their time |
+| An envelope for every reader but the maker and the owners | Taken. One of those who returns without history gets [a stub](stubs.md) |
 | An heir's keys in envelopes to their devices | Not built. A recovered device could not ask for those |
 | An heir's keys in envelopes to "the owners" | Taken where there are hosts |
 | The same without hosts | Not built. The only copy would be on the device that is leaving. Instead the bequest is [locked](#a-bequest-that-only-the-succession-opens) |

@@ -89,7 +89,7 @@ A model tester, as a guest of one document, listed all of a space's publications
 | Filter in the reader's program | It was so for replaced versions, whose text was in the store all the same |
 | Send some members only current versions | Holders would have unequal sets to compare, and an item names its author |
 | Give the scope only to hosts, admins and readers of the root with history | Taken. The records cannot tell a guest from a member of only a group, so those lose the list too |
-| Keep it from admins without history as well | They could then withdraw nothing, which is worse than storing text that was once public. The program's filter stays for them |
+| Keep it from admins without history as well | They could then withdraw nothing, which is worse than storing text that was once public. They get [stubs](stubs.md) of its past |
 
 A writer without the scope took each copy for one in another space, so a move would have withdrawn it. A copy now has a space of its own, and admins note each withdrawal beside the link.
 
@@ -115,7 +115,7 @@ A test that failed now and then cut a name while the second copy was still provi
 
 A link commits to one key, and whatever that key can sign the removed admin can sign too, including a hand-over to a new key. A chain up to the owners would name the space, and a hostile host would leave out the revocation.
 So no signature can help a follower who hears only from a hostile host. Honest hosts refuse a removed admin's items, and a follower now needs most of the offers to agree on a text.
-The cost is that a correction waits for most hosts, and that a new text from a single host waits for the others to answer or fail.
+Most of a link's own hosts [overrule a withdrawal too](bugs/removed-admin-signs.md). The cost is that a correction waits for most hosts, and that a new text from a single host waits for the others to answer or fail.
 
 ## Originals that an earlier release moved away
 
