@@ -28,6 +28,9 @@ Earlier entries gave up on withholding an item because holders must compare equa
 - **A current public version can keep blobs of a withheld one.** Sending that item whole would leak in just the usual case, where one line was corrected. Signing the text afresh could override a correction that the signer had not seen. So an admin's device copies the blobs in use into a salvage. That stores each such document once more at the grant, and once more at its next version. Until it has, the new admin is told that the content is not on the device.
 - **A device gives no receipt for what builds on a stub,** since it could not hand all of it over. With the stub of an epoch that is the whole scope.
 - **The gate goes by the sender's heads.** A sender that has yet to get a correction sends the version before it, which it would give any outsider too. A version that lost to a concurrent one is a head, and is sent until something builds on it or it is erased.
+- **A relay stores nothing to judge by,** so it passes on no public item from before the reader's grant. The reader's host has to.
+
+The first rule for "withdrawn" was that no head is a text. Three of 80 fault schedules showed that this also hid a document whose versions were all set aside.
 
 ## What no design removes
 

@@ -128,6 +128,19 @@ func TestAWithdrawnTextReachesNoLaterReader(t *testing.T) {
 	})
 }
 
+func TestALaterAdminCanReviewAPublicationThatWasSetAside(t *testing.T) {
+	story(t, func(_ *testing.T, r *newsroom) {
+		leaver := r.hire(authority.Admin)
+		leaver.setOffline(true)
+		r.owner.revoke(leaver, r.root)
+		r.settle()
+		late := leaver.put(r.public, "story", "too late")
+		leaver.setOffline(false)
+		r.settle()
+		r.hire(authority.Admin).canOpen(late)
+	})
+}
+
 func TestAFormerOwnerWhoReturnsWithoutHistoryIsSentNoKeyOfHerTime(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		o, heir := r.owner, r.hire(authority.Admin)

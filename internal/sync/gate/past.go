@@ -15,9 +15,9 @@ import (
 type Editions interface {
 	// Current reports whether a version is a head of its document, or a part was written for one.
 	Current(*item.Item) bool
-	// Heads returns the heads of an item's document, or none if one cannot be read.
-	Heads(*item.Item) []*item.Item
-	// Mended returns the versions that a salvage was made for, likewise.
+	// Heads returns the heads of an item's document, and whether all could be read. It has none if every version is set aside.
+	Heads(*item.Item) (heads []*item.Item, known bool)
+	// Mended returns the versions that a salvage was made for, or none if one cannot be read.
 	Mended(salvage *item.Item) []*item.Item
 }
 
@@ -67,7 +67,11 @@ func (v View) isDue(to identity.DeviceID, it *item.Item) bool {
 
 // withdrawnBefore reports whether an item's document may have been withdrawn before a device's person came.
 func (v View) withdrawnBefore(to identity.DeviceID, it *item.Item) bool {
-	return v.Editions == nil || !slices.ContainsFunc(v.Editions.Heads(it), func(head *item.Item) bool {
+	if v.Editions == nil {
+		return true
+	}
+	heads, known := v.Editions.Heads(it)
+	return !known || len(heads) > 0 && !slices.ContainsFunc(heads, func(head *item.Item) bool {
 		return !head.Withdraws() || v.cameBefore(to, head)
 	})
 }

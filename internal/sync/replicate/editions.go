@@ -23,12 +23,13 @@ func (x editions) Current(it *item.Item) bool {
 	})
 }
 
-func (x editions) Heads(it *item.Item) []*item.Item {
+func (x editions) Heads(it *item.Item) (heads []*item.Item, known bool) {
 	d := x.s.documents[it.Resource]
 	if d == nil {
-		return nil
+		return nil, false
 	}
-	return d.readAll(item.Version, ids(d.heads))
+	heads = d.readAll(item.Version, ids(d.heads))
+	return heads, len(heads) == len(d.heads)
 }
 
 func (x editions) Mended(salvage *item.Item) []*item.Item {
