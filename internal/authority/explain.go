@@ -141,7 +141,12 @@ func (g *Graph) Who(on ScopeID) []Access {
 	var all []Access
 	for _, p := range g.sortedPeople() {
 		level := g.personLevel(p, on, liveOnly)
-		if path, ok := g.route(p, on, level); ok {
+		path, ok := g.route(p, on, level)
+		if !ok && level > None { // Rule 19.
+			path = slices.DeleteFunc(g.oldestFirst(p.grants), func(x *grant) bool { return !slices.Contains(g.rosters.seats, x) })
+			path, ok = path[:min(len(path), 1)], len(path) > 0
+		}
+		if ok {
 			access := Access{Person: p.id, Level: level, Owner: p.owner()}
 			for _, x := range path {
 				access.Through = append(access.Through, g.describe(g.current(x)))

@@ -227,3 +227,17 @@ func TestAFormerMemberFollowsOnlyTrueRosters(t *testing.T) {
 		sameIDs(t, "a thief's", slices.Concat(successors(member, thief, 0), successors(member, own, 0)), nil)
 	}
 }
+
+func TestADismissedHostIsListedForAsLongAsItHolds(t *testing.T) {
+	c := newRostered(t)
+	root := c.g.Space().Root()
+	listed := func() bool {
+		return slices.ContainsFunc(c.g.Who(root), func(a Access) bool { return a.Person == who("a") && a.Level == Hold && len(a.Through) == 1 })
+	}
+	c.remove("olga", "a")
+	equal(t, "listed while the roster names it", listed(), true)
+	names := Names{Person: func(identity.PersonID) string { return "A" }, Scope: func(ScopeID) string { return "news" }}
+	equal(t, "the reason", c.g.Why(who("a"), root, Hold).Text(names), "A has hold on news until the hosts have agreed to go on without it.")
+	c.seat("b c", "b c")
+	equal(t, "listed afterwards", listed(), false)
+}

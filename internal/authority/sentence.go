@@ -25,6 +25,8 @@ func (e Explanation) Text(n Names) string {
 		return "Anyone may read what is published."
 	case e.Public && !e.Allowed:
 		text = "Only the space's admins may publish, and " + person + " is not one."
+	case len(e.Routes) == 0 && e.Level == Hold: // Rule 19.
+		text = fmt.Sprintf("%s has hold on %s until the hosts have agreed to go on without it.", person, scope)
 	case len(e.Routes) == 0:
 		text = fmt.Sprintf("No live grant gives %s access to %s.", person, scope)
 	case e.Allowed:
