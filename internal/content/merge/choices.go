@@ -17,7 +17,7 @@ type Choice struct {
 // A nil base is an unknown one, and then every difference is a choice.
 func Choices(name string, base, winner, kept, lost, now []byte) (choices []Choice) {
 	rival, suggestions := string(lost), map[string]string{}
-	if base != nil && isProse(name) {
+	if base != nil && IsProse(name) {
 		if b := newBlend(string(base), string(winner), rival); len(b.tiedPlaces) == 0 { // No mixture of two lists of records is safe.
 			b.yield = true
 			rival, suggestions = b.text(), b.suggestions()
@@ -121,5 +121,5 @@ func OnlyAdded(name string, base, winner, kept, lost []byte) bool {
 	}
 	// A paragraph that both added, and that is kept once, would shuffle their additions into each other.
 	apart := len(lined(kept))+len(lined(base)) == len(lined(winner))+len(lined(lost))
-	return isProse(name) && apart && extends(base, winner) && extends(base, lost) && extends(winner, kept) && extends(lost, kept)
+	return IsProse(name) && apart && extends(base, winner) && extends(base, lost) && extends(winner, kept) && extends(lost, kept)
 }

@@ -18,7 +18,7 @@ import (
 //  1. All three are text, in a format that can be edited piece by piece.
 //  2. No paragraph, and outside prose no line, was changed by both in different ways.
 //     It is sure where each of those paragraphs ends, and which of several like lines each change is to.
-//  3. Nothing that one side cut would come back through the other side's changes.
+//  3. Nothing that one side cut would come back through the other side's changes. Nor would a name that it cut everywhere.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
 func Files(name string, base, a, b []byte) (text []byte, clean bool) {
 	return files(name, base, a, b, false)
@@ -45,13 +45,16 @@ func files(name string, base, a, b []byte, favourA bool) (text []byte, clean boo
 	}
 	ext := extension(name)
 	var merged string
-	if isProse(name) && favourA {
+	if IsProse(name) && favourA {
 		merged, clean = newBlend(string(base), string(a), string(b)).text(), true
-	} else if isProse(name) { // 2 and 3
+	} else if IsProse(name) { // 2 and 3
 		merged, clean = byParagraphs(string(base), string(a), string(b))
 	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
 		// Any other file may hold prose that is wrapped over several lines.
 		_, clean = byParagraphs(string(base), string(a), string(b))
+	}
+	if blended := favourA && IsProse(name); !blended && (namesCut(string(base), string(a), merged) || namesCut(string(base), string(b), merged)) { // 3
+		return nil, false
 	}
 	text = []byte(merged)
 	if !clean || !sameEncoding(base, a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
@@ -71,7 +74,8 @@ var (
 
 func extension(name string) string { return strings.ToLower(path.Ext(name)) }
 
-func isProse(name string) bool { return slices.Contains(proseExtensions, extension(name)) }
+// IsProse reports whether a file of that name is merged by paragraphs.
+func IsProse(name string) bool { return slices.Contains(proseExtensions, extension(name)) }
 
 // Mergeable reports whether [Files] could merge a file with this content.
 func Mergeable(content []byte) bool {

@@ -5,6 +5,8 @@ const (
 	MaxText = 8 << 20
 	// maxSettings is the largest YAML or TOML text that is checked, and so merged. Their parsers can take quadratic time.
 	maxSettings = 256 << 10
+	// minNumber is the length from which a number may tell who someone is. A year does not.
+	minNumber = 5
 	// maxIndent is how far into a line the start of a block is looked for.
 	maxIndent = 64
 	// maxSharers is how many new paragraphs may have a word that is still to tell which of them rewords an old one.

@@ -9,7 +9,7 @@ const Blank = "[...]"
 // It adds no word, so it cannot make a claim that nobody wrote.
 // A text of any other format, or one that this would leave ill formed, is returned as it is.
 func Without(name string, base, cutter, text []byte) []byte {
-	if !isProse(name) || !Mergeable(base) || !Mergeable(cutter) || !Mergeable(text) {
+	if !IsProse(name) || !Mergeable(base) || !Mergeable(cutter) || !Mergeable(text) {
 		return text
 	}
 	old, cut, kept := proseOf(string(base)), proseOf(string(cutter)), proseOf(string(text))
