@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/app/locate"
 	"harborline/internal/app/settle"
+	"harborline/internal/app/typing"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -14,7 +15,7 @@ import (
 
 // Settler returns what merges concurrent versions as this device.
 func (s *Service) Settler() settle.Settler {
-	return settle.Settler{Vault: s.Vault, Node: s.Node, Device: s.Device.ID()}
+	return typing.Combining(settle.Settler{Vault: s.Vault, Node: s.Node, Device: s.Device.ID()}, s.TypingSlack)
 }
 
 // Settle joins a document's concurrent versions in one. A text that does not merge becomes a conflict copy.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/app/settle"
+	"harborline/internal/app/typing"
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
 )
@@ -35,7 +36,7 @@ type conflict struct {
 }
 
 func (f *folder) settler() settle.Settler {
-	return settle.Settler{Vault: f.vault(), Node: f.node(), Device: f.device()}
+	return typing.Combining(settle.Settler{Vault: f.vault(), Node: f.node(), Device: f.device()}, 0)
 }
 
 func (f *folder) heads(doc *listed) []item.ID { return f.settler().Heads(f.scope, doc.resource) }

@@ -28,6 +28,8 @@ type Settler struct {
 	Vault  *vault.Vault
 	Node   *replicate.Node
 	Device identity.DeviceID
+	// Combine, if set, joins heads by the edits that were typed, and reports whether it has. It comes before any merge of texts.
+	Combine func(context.Context, vault.Scope, item.ResourceID) (bool, error)
 }
 
 // Heads returns the concurrent versions of a document that one [Settler.Join] takes.
@@ -92,6 +94,15 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 		return vault.ErrNoKey
 	case len(shown.Crossed) > 0:
 		heads = shown.Heads[:min(len(shown.Heads), MaxHeads)]
+	}
+	if s.Combine != nil {
+		if combined, err := s.Combine(ctx, in, resource); err != nil {
+			return err
+		} else if rest := s.Heads(in, resource); combined && len(rest) > 1 {
+			return s.join(ctx, in, resource, rest, copies)
+		} else if combined {
+			return nil
+		}
 	}
 	joined, losers, err := j.join(heads, 0)
 	if err != nil || len(losers) > 0 && !copies {

@@ -10,8 +10,7 @@ const (
 	maxCaret = 64
 	// maxDepth is how many saves in a row may hold only their own edits. It bounds the work of opening a document.
 	maxDepth = 500
-	// One plain version in freshOneIn is a new origin, unless an editor made one of the freshAfter before it.
-	freshOneIn = 32
+	// A plain version is a new origin if there are freshAfter before it, and an editor made none of them.
 	freshAfter = 8
 	// maxPlainSteps and maxStepBytes bound one answer. Past them the editor begins afresh.
 	maxPlainSteps = 1024

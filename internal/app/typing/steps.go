@@ -46,7 +46,7 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 // follow leads an editor from its base to the heads.
 func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.DeviceID) string) (out schema.Typed, err error) {
 	target, verdict := s.company(base)
-	out = schema.Typed{Overlap: verdict == joinAndTell, Steps: []schema.TypedStep{}}
+	out = schema.Typed{Overlap: verdict == joinAndTell || len(base) > 0 && s.isMixed(target[0]), Steps: []schema.TypedStep{}}
 	theirs, err := s.originFor(target)
 	known, ahead := base, s.includes(target, base)
 	// An editor that lacks nothing keeps its origin, unless an erasure has given newcomers another.

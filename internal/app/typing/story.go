@@ -177,23 +177,35 @@ func (s *Story) inherited(v *version) (item.ID, error) {
 
 // beginsAfresh reports whether a plain version is an origin. The first under a new key is, since its past may be
 // closed to a newcomer. So is one after a gap, whose edits editors have derived from a parent that is gone.
-// So are some of a long row, by their IDs, or opening would take a difference for each.
+// So is each of a long row, or an editor would take a difference for each, and could fall behind without bound.
 func (s *Story) beginsAfresh(v *version) (bool, error) {
 	if s.firstParent(v) == nil || (v.AfterGap || s.underNewKey(v)) && !v.entry.Deleted {
 		return true, nil
-	} else if v.ID[0]%freshOneIn != 0 || v.entry.Deleted {
+	} else if v.entry.Deleted {
 		return false, nil
 	}
-	for range freshAfter {
-		if v.record != nil || s.firstParent(v) == nil {
-			return false, nil
+	plain, typed, err := s.plainBehind(v)
+	return !typed && plain > freshAfter, err
+}
+
+// plainBehind counts a version and its nearest ancestors, until one is typed or there are more than freshAfter.
+func (s *Story) plainBehind(v *version) (plain int, typed bool, _ error) {
+	for near := []*version{v}; plain < len(near) && plain <= freshAfter; plain++ {
+		if err := s.open(near[plain]); err != nil || near[plain].record != nil {
+			return plain, err == nil, err
 		}
-		v = s.firstParent(v)
-		if err := s.open(v); err != nil {
-			return false, err
+		for _, parent := range s.find(near[plain].Parents) {
+			if !slices.Contains(near, parent) {
+				near = append(near, parent)
+			}
 		}
 	}
-	return v.record == nil, nil
+	return plain, false, nil
+}
+
+func (s *Story) followsTyping(v *version) bool {
+	_, typed, _ := s.plainBehind(v) // what cannot be read has no edits to combine
+	return typed
 }
 
 // underNewKey reports whether none of a version's parents is sealed under its key.

@@ -12,6 +12,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/typing"
 	"harborline/internal/content/merge"
+	"harborline/internal/content/ytext"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
@@ -185,6 +186,17 @@ func TestOpeningALongHistoryTakesFewSteps(t *testing.T) {
 	}
 }
 
+func TestAnEditorIsNeverManyPlainVersionsBehind(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "Start.")
+	open := d.save(d.open(), "Typed.")
+	for held, i := open, 0; i < 60; i++ {
+		if held = d.put(held, fmt.Sprint("Plain ", i)); len(d.catchUp(open).Steps) > 9 {
+			t.Fatalf("after %d puts the steps are %s", i+1, labels(d.catchUp(open)))
+		}
+	}
+}
+
 func TestUnderANewKeyAnEditorSoonNeedsNoOlderVersion(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "A.")
@@ -319,7 +331,7 @@ func FuzzChanges(f *testing.F) {
 		if !utf8.ValidString(before) || !utf8.ValidString(after) {
 			return
 		}
-		units, changes := utf16.Encode([]rune(before)), typing.Changes(before, merge.Diff(before, after))
+		units, changes := utf16.Encode([]rune(before)), ytext.Changes(before, merge.Diff(before, after))
 		for _, c := range slices.Backward(changes) {
 			units = slices.Replace(units, c.Start, c.End, utf16.Encode([]rune(c.Text))...)
 		}

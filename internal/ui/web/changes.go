@@ -6,6 +6,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/typing"
 	"harborline/internal/content/merge/confined"
+	"harborline/internal/content/ytext"
 )
 
 type changesRequest struct {
@@ -16,16 +17,16 @@ type changesRequest struct {
 }
 
 // changes returns the edits from a page's text to a version's. A version that the editor cannot hold changes nothing.
-func (s *Server) changes(ctx context.Context, req changesRequest) ([]typing.Change, error) {
+func (s *Server) changes(ctx context.Context, req changesRequest) ([]ytext.Change, error) {
 	if req.To != nil {
-		return typing.Changes(req.Text, confined.Diff(ctx, req.Text, *req.To)), nil
+		return ytext.Changes(req.Text, confined.Diff(ctx, req.Text, *req.To)), nil
 	}
 	content, err := s.readUpTo(ctx, req.Doc, req.Version, typing.MaxStored)
 	text, ok := typing.ToEditor(content)
 	if !ok || client.CodeOf(err) == client.CodeTooLarge {
-		return []typing.Change{}, nil
+		return []ytext.Change{}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return typing.Changes(req.Text, confined.Diff(ctx, req.Text, string(text))), nil
+	return ytext.Changes(req.Text, confined.Diff(ctx, req.Text, string(text))), nil
 }

@@ -25,6 +25,8 @@ type texts struct {
 	Partly bool
 	// Kept is what A and B came to, and Now what has become of it, for [merge.Choices].
 	Kept, Now []byte
+	// Replay is for [Combined].
+	Replay Replay
 }
 
 type merged struct {
@@ -74,6 +76,7 @@ var (
 	diffJob   job[[]merge.Edit]
 	choiceJob job[[]merge.Choice]
 	cutJob    job[[]byte]
+	replayJob job[merged]
 )
 
 func init() {
@@ -86,6 +89,10 @@ func init() {
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
 	choiceJob = newJob("choices", func(in texts) []merge.Choice { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B, in.Now) })
+	replayJob = newJob("replay", func(in texts) merged {
+		text, err := in.Replay.text()
+		return merged{Text: []byte(text), Clean: err == nil}
+	})
 	cutJob = newJob("cut", func(in texts) []byte { return merge.Without(in.Name, in.Base, in.A, in.B) })
 }
 
