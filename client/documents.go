@@ -19,7 +19,7 @@ func docParams(d Doc, more ...string) url.Values {
 
 // List returns the documents of a scope, by path. Groups are separate scopes.
 func (c *Client) List(ctx context.Context, scope string, opts ListOptions) ([]Document, error) {
-	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted), "set_aside", flag(opts.SetAside), "partial", flag(opts.Partial)))
+	return get[[]Document](ctx, c, "/v1/documents", params("scope", scope, "prefix", opts.Prefix, "deleted", flag(opts.Deleted), "set_aside", flag(opts.SetAside), "partial", flag(opts.Partial), "undecided", flag(opts.Undecided)))
 }
 
 // Stat returns a document's current version and state.

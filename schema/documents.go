@@ -84,6 +84,8 @@ type Document struct {
 	// Disputed are those of them that may be from before their author's removal, the latest first.
 	// While there are any, the document's content can be read only by version.
 	Disputed []string `json:"disputed,omitempty"`
+	// Undecided marks a file that may have what was taken out of a version that it clashed with. Only a listing with [ListOptions.Undecided] tells.
+	Undecided bool `json:"undecided,omitempty"`
 	// OnlySetAside marks a document that has no others. It is described by the latest, and listed only with [ListOptions.SetAside].
 	OnlySetAside bool `json:"only_set_aside,omitempty"`
 	// Damaged is set while some of its data awaits repair.
@@ -156,6 +158,8 @@ type ListOptions struct {
 	Deleted bool
 	// SetAside includes the documents that have no version but those which wait for review.
 	SetAside bool
+	// Undecided fills in [Document.Undecided], which takes reading the files that have clashed.
+	Undecided bool
 	// Partial lists what can be read, even if some latest versions wait for their key.
 	Partial bool
 }

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -66,15 +67,65 @@ func TestAGuestAndAColleagueWhoTypeAtOnceAreJoinedAtAPause(t *testing.T) {
 	}
 }
 
-// This shows a known issue that the README lists. It is expected to find its fault, and fails once that is gone.
-func TestKnownIssueAGuestAndAColleagueWhoTypeInOneSentenceGetAConflictCopy(t *testing.T) {
+func TestAGuestAndAColleagueWhoTypeInOneSentenceKeepTheirWords(t *testing.T) {
 	t.Parallel()
-	his, hers := sharedText+"\nFour ships", sharedText+"\nFour boats"
-	s := typeAtOnce(t, sharedText+"\nFour", his, hers)
+	s, want := typeAtOnce(t, sharedText+"\nFour", sharedText+"\nFour ships", sharedText+"\nFour boats"), sharedText+"\nFour ships boats"
 	s.tend(t)
-	if got := s.teamsTexts(t); !slices.Equal(got, []string{hers, his}) {
-		t.Errorf("the team has %q; if the known issue is gone, ask for that here and delete its line in the README", got)
+	if got := s.teamsTexts(t); !slices.Equal(got, []string{want}) {
+		t.Fatalf("the team has %q", got)
 	}
+	s.gus.AwaitText(s.copy, want)
+}
+
+// Every peer has its real pauses here. Whichever end between two saves, and on whichever side the saves meet, the text is the same.
+func TestAGuestAndAColleagueGoOnInOneSentenceAfterPauses(t *testing.T) {
+	t.Parallel()
+	s, text := shareStory(t, client.Write), sharedText
+	typist := func(p *testnet.Peer, name string) func(string, time.Time) {
+		held := must(p.Typed(t.Context(), client.TypedRequest{Doc: testnet.Doc(name)}))(t)
+		return func(text string, revised time.Time) {
+			must(p.SaveTyped(t.Context(), client.TypedSave{
+				Doc: client.Doc{Scope: held.Document.Scope, Resource: held.Document.Resource}, Base: held.Base, Origin: held.Origin,
+				Text: text, Update: []byte(text), Whole: true, Since: cmp.Or(revised, time.Now()), Revises: !revised.IsZero(),
+			}))(t)
+		}
+	}
+	for round, words := range [][2]string{{"Four", "Six"}, {" boats", " ships"}, {" came", " left"}} {
+		guest, colleague := typist(s.gus, s.copy), typist(s.reporter, storyDoc)
+		if round == 1 { // They meet in the copy.
+			colleague(text+words[1], time.Time{})
+			s.gus.AwaitText(s.copy, text+words[1])
+			guest(text+words[0], time.Time{})
+		} else {
+			guest(text+words[0], time.Time{})
+			colleague(text+words[1], time.Time{})
+		}
+		text += words[1] + words[0]
+		s.gus.AwaitText(s.copy, text)
+		s.reporter.AwaitText(storyDoc, text)
+	}
+	if got := s.teamsTexts(t); !slices.Equal(got, []string{text}) {
+		t.Fatalf("the team has %q", got)
+	}
+
+	// Revisions of one sentence are joined too, and the typists are told. No stall of the test makes these old.
+	guest, colleague := typist(s.gus, s.copy), typist(s.reporter, storyDoc)
+	held := must(s.gus.Typed(t.Context(), client.TypedRequest{Doc: testnet.Doc(s.copy)}))(t)
+	guest(strings.Replace(text, "One", "Just One", 1), time.Now().Add(time.Hour))
+	colleague(strings.Replace(text, "One", "One more", 1), time.Now().Add(time.Hour))
+	text = strings.Replace(text, "One", "Just One more", 1)
+	s.gus.AwaitText(s.copy, text)
+	s.reporter.AwaitText(storyDoc, text)
+	if !must(s.gus.Typed(t.Context(), client.TypedRequest{Doc: testnet.Doc(s.copy), Base: held.Base, Origin: held.Origin}))(t).Overlap {
+		t.Error("the guest is not asked to check the sentence")
+	}
+
+	// Those that were made apart are left to a person.
+	guest, colleague = typist(s.gus, s.copy), typist(s.reporter, storyDoc)
+	hers, his := strings.Replace(text, "Two", "Not Two", 1), strings.Replace(text, "Two", "Two indeed", 1)
+	guest(hers, time.Now().Add(-time.Hour))
+	colleague(his, time.Now())
+	until(t, "the team to have both wordings", func() bool { return slices.Equal(s.teamsTexts(t), []string{hers, his}) })
 }
 
 func TestAnErasureReachesAGuestWhoIsTyping(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"harborline/internal/app/operator"
 	"harborline/internal/app/self"
 	"harborline/internal/app/settle"
+	"harborline/internal/app/typing"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -197,6 +198,7 @@ func (p *Peer) openStore() (err error) {
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Log: p.log,
 		ExportKey: p.everyday().home.Key(), RemarkWords: comments.Words, HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
+		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
 	})
 	p.settling = p.newSettleWatcher()
 	return nil
@@ -304,11 +306,15 @@ func (p *Peer) hostsFor(owners []identity.PersonID) bool {
 // newSettleWatcher returns what settles this device's work in the background.
 func (p *Peer) newSettleWatcher() *settle.Watcher {
 	current := func(in vault.Scope) bool { return p.node.Freshness(in.Space, in.ID).State.Current() }
-	return settle.NewWatcher(settle.Settler{Vault: p.vault, Node: p.node, Device: p.device.ID()}, current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
+	return settle.NewWatcher(p.settler(), current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
 }
 
 // serveCaller syncs with a peer that dialled this one, until the connection ends.
 func (p *Peer) serveCaller(port *gate.Port) {
 	p.reach.NoteMatch(port.Peer())
 	p.node.Serve(port)
+}
+
+func (p *Peer) settler() settle.Settler {
+	return typing.Combining(settle.Settler{Vault: p.vault, Node: p.node, Device: p.device.ID()}, p.config.TypingSlack)
 }

@@ -62,6 +62,8 @@ type Passage struct {
 	Name string
 	// Publishing means that the user has asked for the public as its audience in so many words.
 	Publishing bool
+	// Doubts are warnings that the content alone does not show.
+	Doubts []schema.Warning
 	schema.Consent
 }
 
@@ -138,6 +140,7 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 	if err := out.examine(ctx, g.Examines(p.To) && !p.KeepMetadata); err != nil { // 2, 3
 		return Passed{}, err
 	}
+	out.Warnings = slices.Concat(p.Doubts, out.Warnings)
 	if g.IsLeftover != nil && p.Over.Path != "" && slices.ContainsFunc(strings.Split(p.Over.Path, "/"), g.IsLeftover) { // 2
 		out.Warnings = append(out.Warnings, schema.Warning{Kind: schema.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"})
 	}

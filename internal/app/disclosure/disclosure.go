@@ -204,6 +204,11 @@ func (c *Checker) PassBack(ctx context.Context, old vault.Entry, consent schema.
 	return audience.Held(old.Path, schema.Disclosure{Readers: c.describeReaders(ctx, old.Scope, audience.Target{}, readers)})
 }
 
+// Doubts returns the [audience.Passage.Doubts] of a stored version.
+func (c *Checker) Doubts(ctx context.Context, file vault.Entry) []schema.Warning {
+	return settle.Settler{Vault: c.Vault, Node: c.Node, Device: c.Device.ID()}.Doubts(ctx, file)
+}
+
 // PassDocument takes the current version of a document through the guard, on its way to another scope.
 func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
 	if err := c.Catalog.CheckNotGuestCopy(at.Scope, "moved"); err != nil && to != at.Scope {
@@ -216,7 +221,7 @@ func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault
 	if err != nil {
 		return audience.Passed{}, item.ID{}, err
 	}
-	passed, err := c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.Scope}, To: to, Name: content.Entry.Path, Consent: consent}, content)
+	passed, err := c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.Scope}, To: to, Name: content.Entry.Path, Doubts: c.Doubts(ctx, content.Entry), Consent: consent}, content)
 	if held, ok := errors.AsType[*schema.Error](err); ok && held.Disclosure != nil {
 		held.Disclosure.Version = content.Entry.Version.String()
 	}

@@ -95,6 +95,7 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 		if strings.HasPrefix(entry.Path, opts.Prefix) {
 			doc := s.Finder.DescribeDocument(entry, authorOf)
 			doc.OnlySetAside = entry.OnlySetAside()
+			doc.Undecided = opts.Undecided && s.Settler().Undecided(s.Life.Ctx, entry)
 			docs = append(docs, doc)
 		}
 	}

@@ -15,6 +15,7 @@ type Export struct {
 
 // ExportNames names the files for some documents, each at the place for its path. It leaves out
 // a repository's own files, and renames a document whose name some drive would take for a folder's or an earlier document's.
+// An undecided file gets the name of a conflict copy too, so that nobody takes it for the agreed one.
 func ExportNames(docs []schema.Document, place func(path string) string) (files []Export, leftOut []schema.Document) {
 	taken := set[key]{}
 	for _, doc := range docs {
@@ -29,7 +30,7 @@ func ExportNames(docs []schema.Document, place func(path string) string) (files 
 		}
 	}
 	for i, file := range files {
-		if taken.has(loosest.key(file.Name)) {
+		if file.Undecided || taken.has(loosest.key(file.Name)) {
 			files[i].Name = vault.ConflictName(file.Name, file.Resource[:8])
 		}
 		taken.add(loosest.key(files[i].Name))

@@ -84,7 +84,7 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	if !req.Confirmed {
 		if found, err := s.examine(ctx, original.Entry); err != nil {
 			return schema.Shared{}, err
-		} else if len(found) > 0 {
+		} else if found = append(s.settler().Doubts(ctx, original.Entry), found...); len(found) > 0 {
 			return schema.Shared{}, audience.Held(original.Entry.Path, schema.Disclosure{Warnings: found})
 		}
 	}

@@ -117,9 +117,9 @@ func (k *Keeper) Run(ctx context.Context) {
 			return
 		}
 		for _, l := range k.takeDue() {
-			trail := k.service.Vault.Trail(l.original())
+			trail, copies := k.service.Vault.Trail(l.original()), k.service.Vault.CopiesOf(l.original())
 			k.mu.Lock()
-			k.watch(l, trail.Resources()...)
+			k.watch(l, slices.Concat(trail.Resources(), copies)...) // The end of a conflict copy may release a held file.
 			all := slices.DeleteFunc(slices.Clone(k.watched[l.Resource]), func(other link) bool { return other.original() != l.original() })
 			k.mu.Unlock()
 			err := k.service.tend(ctx, l, &k.sums, nil, func(side item.ResourceID) bool { return k.justChanged(l, side) })

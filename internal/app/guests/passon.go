@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/app/typing"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -15,6 +16,8 @@ import (
 type heldVersion struct {
 	version  item.ID
 	warnings []schema.Warning
+	// undecided is set if it waits for the end of a clash, which takes no new version.
+	undecided bool
 }
 
 // passOn writes the original's current text into the copy.
@@ -57,8 +60,11 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 		}
 	}
 	r.held.Delete(r.group)
-	_, err = r.Vault.Put(r.ctx, r.group, vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}, original)
-	if err != nil {
+	w := vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}
+	if sent, err := r.twinsOf(w.Parents); err == nil { // Without them nothing is claimed of the typing.
+		w.Edits = typing.Passed(r.settler(), r.original(), original.Entry.Version, sent)
+	}
+	if _, err = r.Vault.Put(r.ctx, r.group, w, original); err != nil {
 		return err
 	}
 	return r.tellOfHold(r.link, false)
@@ -90,15 +96,19 @@ func (r *round) successorOf(theirs []vault.Revision) (*vault.Reader, error) {
 	return current, nil
 }
 
-// holdBack reports whether a version is an earlier draft, or has metadata that the copy's latest text lacks.
+// holdBack reports whether a version is undecided or an earlier draft, or has metadata that the copy's latest text lacks.
 func (r *round) holdBack(version vault.Entry) (bool, error) {
-	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version {
+	if doubts := r.settler().Doubts(r.ctx, version); len(doubts) > 0 {
+		r.held.Store(r.group, heldVersion{version: version.Version, warnings: doubts, undecided: true})
+		return true, nil
+	}
+	if held, is := r.held.Load(r.group); is && held.(heldVersion).version == version.Version && !held.(heldVersion).undecided {
 		return true, nil
 	}
 	if earlier, err := r.isEarlier(version.Version); err != nil {
 		return false, err
 	} else if earlier {
-		r.held.Store(r.group, heldVersion{version.Version, []schema.Warning{earlierDraft}})
+		r.held.Store(r.group, heldVersion{version: version.Version, warnings: []schema.Warning{earlierDraft}})
 		return true, nil
 	}
 	found, err := r.examine(r.ctx, version)
@@ -117,7 +127,7 @@ func (r *round) holdBack(version vault.Entry) (bool, error) {
 		break
 	}
 	if len(found) > 0 {
-		r.held.Store(r.group, heldVersion{version.Version, found})
+		r.held.Store(r.group, heldVersion{version: version.Version, warnings: found})
 	}
 	return len(found) > 0, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/settle"
+	"harborline/internal/app/typing"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -227,15 +228,17 @@ func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	if err != nil {
 		return err
 	}
-	made, err := r.Vault.Put(r.ctx, r.team, vault.Write{Resource: r.Resource, Parents: parents, Unbased: len(parents) == 0, Time: v.Time, Action: document.Mirrored}, content)
+	w := vault.Write{Resource: r.Resource, Parents: parents, Unbased: len(parents) == 0, Time: v.Time, Action: document.Mirrored}
+	w.Edits = typing.Passed(r.settler(), vault.Doc{Scope: r.group, Resource: r.copyID()}, v.Version, v.Parents)
+	made, err := r.Vault.Put(r.ctx, r.team, w, content)
 	if err == nil {
 		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: made.Parents, Size: made.Size, Time: made.Time, Action: made.Action})
 	}
 	return err
 }
 
-func (r *round) settler() settle.Settler {
-	return settle.Settler{Vault: r.Vault, Node: r.Node, Device: r.Device.ID()}
+func (s *Service) settler() settle.Settler {
+	return typing.Combining(settle.Settler{Vault: s.Vault, Node: s.Node, Device: s.Device.ID()}, 0)
 }
 
 func (r *round) join(in vault.Scope, resource item.ResourceID, heads []item.ID) error {

@@ -100,7 +100,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		return out, err
 	}
 	consent := schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata}
-	passed, err := s.Disclosure.Guard().Pass(ctx, audience.Passage{To: public, Publishing: true, Consent: consent}, r)
+	passed, err := s.Disclosure.Guard().Pass(ctx, audience.Passage{To: public, Publishing: true, Doubts: s.Disclosure.Doubts(ctx, r.Entry), Consent: consent}, r)
 	if err != nil && schema.CodeOf(err) != schema.CodeHeld {
 		return out, locate.About(req.Doc, err)
 	}

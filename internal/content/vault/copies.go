@@ -82,26 +82,45 @@ func (s *scope) counts(of document.Shown) bool {
 type copyIndex struct {
 	mu sync.Mutex
 	of map[item.ResourceID]map[item.ResourceID]item.ID
+	// made has the copies of all documents.
+	made map[item.ResourceID]bool
 }
 
 func (x *copyIndex) note(shown document.Shown, made item.ResourceID) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.of == nil {
-		x.of = map[item.ResourceID]map[item.ResourceID]item.ID{}
+		x.of, x.made = map[item.ResourceID]map[item.ResourceID]item.ID{}, map[item.ResourceID]bool{}
 	}
 	if x.of[shown.Resource] == nil {
 		x.of[shown.Resource] = map[item.ResourceID]item.ID{}
 	}
-	x.of[shown.Resource][made] = shown.Version
+	x.of[shown.Resource][made], x.made[made] = shown.Version, true
+}
+
+func (x *copyIndex) all(original item.ResourceID) map[item.ResourceID]item.ID {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return maps.Clone(x.of[original])
+}
+
+func (s *scope) copiesOf(original item.ResourceID) map[item.ResourceID]item.ID {
+	s.withPaths(func(*pathIndex) {}) // That looks at every copy.
+	return s.copies.all(original)
+}
+
+// CopiesOf returns a document's conflict copies. Some may have been deleted.
+func (v *Vault) CopiesOf(original Doc) []item.ResourceID {
+	s, err := v.scope(original.Scope)
+	if err != nil {
+		return nil
+	}
+	return slices.Collect(maps.Keys(s.copiesOf(original.Resource)))
 }
 
 // touchCopies follows a change to a document. added is set if its arrival is all that happened.
 func (s *scope) touchCopies(original item.ResourceID, added item.ID) {
-	s.copies.mu.Lock()
-	copies := maps.Clone(s.copies.of[original])
-	s.copies.mu.Unlock()
-	for made, shown := range copies {
+	for made, shown := range s.copies.all(original) {
 		if added != (item.ID{}) && added != shown {
 			if ver, err := s.version(original, added); err == nil && len(ver.Edits) > 0 { // Typing ends no review, and there is much of it.
 				continue

@@ -184,11 +184,11 @@ func (e *edit) marks() document.Marks {
 	return document.Mergeable | document.Apart
 }
 
-// key returns the epoch to seal an edit under. An edit of an outdated version may have words that were taken out
+// key returns the epoch to seal an edit under. An edit of an outdated or undecided version may have words that were taken out
 // before someone was let in. So it goes behind the same horizons as that version, as if it had been written offline.
 // If a removal has spoilt the epochs there, it goes under one that only readers with history have.
 func (e *edit) key(heads []authority.RecordID) (*tip, error) {
-	if !e.outdated || !e.meta.Marks.Has(document.Apart) || !e.s.hasHorizon() {
+	if behind := e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted; !behind || !e.s.hasHorizon() {
 		return e.s.writeKey(heads)
 	}
 	var since []authority.RecordID

@@ -128,6 +128,7 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 		v.recent.put(it, payload)
 		s.mark(it.Resource, change{version: it.ID})
 		s.versionAdded(it)
+		s.copyChanged(it)
 		fallthrough
 	default:
 		if a := (arrival{it.ID, it.Resource, it.Author}); s.public || !s.waitForKey(it.Epoch, a) {

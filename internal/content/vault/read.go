@@ -282,7 +282,7 @@ func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision
 			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !due())
 		} else {
 			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted
-			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0
+			r.Written, r.Action, r.Typed = ver.Written, ver.Action, len(ver.Edits) > 0 && ver.Action != document.Mirrored
 		}
 		log[i] = r
 	})

@@ -30,6 +30,7 @@ type share struct {
 //  4. If this device cannot tell what is current, it gives nothing and withholds nothing. It is asked again.
 //  5. Work that has crossed an erasure is held back, until a writer's device has settled it.
 //  6. Whoever has a head keeps it, in place of a concurrent file that may have what it took out. given, if set, says which they have.
+//  7. A file whose clash nobody has decided goes only to readers with history.
 func (s *scope) shareOf(doc replicate.Document, given func(item.ID) bool) (sh share) {
 	shown, err := s.showOwn(doc)
 	switch {
@@ -41,6 +42,8 @@ func (s *scope) shareOf(doc replicate.Document, given func(item.ID) bool) (sh sh
 		return share{}
 	case len(shown.crossed) > 0 && len(shown.crossed) == len(doc.Heads): // 5
 		return holdBack(doc)
+	case err == nil && shown.live() && s.awaitsDecision(shown, given): // 7
+		return share{withheld: holdBack(doc).withheld, history: true}
 	case err == nil && !shown.ended(): // 2
 		if sh.history = true; !shown.setAside {
 			sh.current = append(sh.current, shown.forNewcomers(given)) // 6

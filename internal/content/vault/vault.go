@@ -55,6 +55,8 @@ type Config struct {
 	ExportKey *atrest.Key
 	// RemarkWords, if set, returns what a person wrote in a remark's data, so that an unsaved one can be exported.
 	RemarkWords func(data []byte) string
+	// Undecided, if set, reports whether a file may have what one of its [Vault.Rivals] took out.
+	Undecided func(Entry) bool
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool

@@ -121,6 +121,8 @@ type edit struct {
 	bulk      bool
 	parts     int
 	blobs     []item.BlobID
+	// undecided is set if base is a file whose clash nobody has decided.
+	undecided bool
 }
 
 // errUnchanged ends an edit without a new version.
@@ -289,7 +291,7 @@ func (e *edit) stillHere(w Write) error {
 		return nil
 	}
 	goesOn := (len(w.Edits) > 0 || w.Action == document.Mirrored) && len(w.Parents) > 0 && !slices.ContainsFunc(w.Parents, isMove)
-	if goesOn && len(w.Edits) > 0 && !e.base.Marks.Has(document.Apart) { // People who type together cross all the time.
+	if goesOn && w.Action != document.Mirrored && !e.base.Marks.Has(document.Apart) { // People who type together cross all the time.
 		return nil
 	}
 	shown, err := e.s.view(e.base.item.Resource)
@@ -304,6 +306,7 @@ func (e *edit) stillHere(w Write) error {
 
 // describe settles the version's metadata and resource, before any content is read.
 func (e *edit) describe(w Write) (err error) {
+	e.undecided = e.goesOnUndecided(w)
 	e.bulk, e.newRun, e.meta = w.Bulk, w.NewRun, document.Meta{Path: w.Path, Mode: w.Mode.Perm(), Time: w.Time}
 	if e.base != nil {
 		e.nonce, e.meta.Path, e.meta.Mode = e.base.item.Nonce, cmp.Or(w.Path, e.base.Path), cmp.Or(e.meta.Mode, e.base.Mode)

@@ -17,9 +17,10 @@ func documentRoutes() []route {
 		get("/v1/documents", "List the documents of a scope",
 			with([]param{scopeParam, {"prefix", "Keep the paths that start with this.", false}, {"deleted", "true: include deleted documents.", false},
 				{"set_aside", "true: include documents that have no version but those which wait for review.", false},
+				{"undecided", "true: mark the files whose clash nobody has decided. That takes reading them.", false},
 				{"partial", "true: list what can be read, even if some latest versions wait for their key.", false}}, pageParams("path")...),
 			func(c *call) (_ []client.Document, err error) {
-				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), SetAside: c.flag(&err, "set_aside"), Partial: c.flag(&err, "partial")}
+				opts := client.ListOptions{Prefix: c.query.Get("prefix"), Deleted: c.flag(&err, "deleted"), SetAside: c.flag(&err, "set_aside"), Partial: c.flag(&err, "partial"), Undecided: c.flag(&err, "undecided")}
 				if err != nil {
 					return nil, err
 				}

@@ -156,7 +156,7 @@ func (g getCmd) exportFolder(ctx context.Context, e *env, c *client.Client) erro
 
 // listForExport also lists the documents that have only disputed versions, since an export is not whole without them.
 func listForExport(ctx context.Context, c *client.Client, scope string, opts client.ListOptions) ([]client.Document, error) {
-	opts.SetAside = true
+	opts.SetAside, opts.Undecided = true, true
 	docs, err := c.List(ctx, scope, opts)
 	return slices.DeleteFunc(docs, func(d client.Document) bool { return d.OnlySetAside && len(d.Disputed) == 0 }), err
 }
@@ -176,7 +176,9 @@ func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client
 	}
 	result := exported{Documents: len(files)}
 	for _, file := range files {
-		if result.Size += file.Size; file.Name != place(file.Path) {
+		if result.Size += file.Size; file.Undecided {
+			e.note("%s may have what a colleague took out of another version, so it is written as %s.", file.Path, path.Base(file.Name))
+		} else if file.Name != place(file.Path) {
 			e.note("%s is also a folder, or differs from another name only in case or accents, so the document is written as %s.", file.Path, path.Join(path.Dir(file.Path), path.Base(file.Name)))
 		}
 	}

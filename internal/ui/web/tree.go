@@ -42,7 +42,7 @@ type treeTicket struct {
 // offerTree issues the ticket for a zip archive of a folder, as it is now.
 func (s *Server) offerTree(ctx context.Context, at client.Doc) (treeTicket, error) {
 	prefix := strings.TrimSuffix(at.Path, "/") + "/"
-	docs, err := s.peer.List(ctx, at.Scope, client.ListOptions{Prefix: prefix, SetAside: true})
+	docs, err := s.peer.List(ctx, at.Scope, client.ListOptions{Prefix: prefix, SetAside: true, Undecided: true})
 	if err != nil {
 		return treeTicket{}, err
 	}
