@@ -105,6 +105,8 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 |---|---|
 | [Texts merge by paragraphs](merging.md) | No merge makes a sentence that nobody wrote, for two to three times the conflicts of merging by sentences |
 | [Taking words away wins](removed-words.md) | No offline work undoes a cut, a deletion or an erasure, for more to review and 1 µs on an edit |
+| [An undecided file reaches nobody new](undecided-files.md) | A clash of files that cannot be merged leaks no removal, for one decision by a person |
+| [The peer joins typing as an editor does](joining-in-the-peer.md) | A stalled page costs time and garbles nothing, for a small reader of Yjs updates |
 | [Plain text, with Yjs updates beside it](web-editor.md) | People type together and lose nothing, and other programs still read a plain file |
 | [Comments are a second resource](comments.md) | They are sealed, can be erased, and are in no copy |
 | [The search index is in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |

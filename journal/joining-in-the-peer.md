@@ -34,3 +34,5 @@ A passed version now says only whether it was typed, and when it first revised a
 The join takes one difference for each side, with the team's words first. Ordering by the words themselves was built first and dropped, since the team's editors put their own first, and another order would move words under their carets.
 
 Changes to the same characters are a conflict, as are older revisions: those people have not seen each other's work. Two guests of one document are still merged by paragraphs.
+
+In 5 of 20 runs in browsers, two people who both began with "The" lost one of them. The share had taken the colleague's save for the twin of the guest's, since their bytes were the same. A typed save now gets a twin of its own.

@@ -63,6 +63,19 @@ What failed on the way:
 A sentence that both sides added used to be kept once, wherever each had put it. Two interviews then shared their "No.", and one person's answers stood under the other's questions.
 Passages are now one only if they are at the same place, and one is all of the other or its beginning.
 
+## A name that is typed afresh
+
+One side cuts words from a text of 470, and the other adds the source's next words to another paragraph. These are the clashes in 2,000 merges, for Newton's *Opticks* and for the GPL, from `experiments/cutnames`:
+
+| What may not come back | 1 cut, 3 added | 3 cut, 20 added | 20 cut, 47 added |
+|---|---|---|---|
+| A pair of words, as before | 0, 0 | 7, 15 | 135, 139 |
+| Also a word that was written like a name | 1, 1 | 11, 17 | 187, 163 |
+| Any word | 3, 1 | 26, 36 | 388, 361 |
+
+The second was chosen. Both texts have more capitals than a story does. The third would make one in five or six of the larger merges clash, and blank ordinary words.
+A name that the text only ever had in small letters is an ordinary word to this rule.
+
 ## Who merges
 
 Folders and the editor each had a merge of their own, and `get` had none, so a page could show a text that no other reader got.

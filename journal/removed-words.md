@@ -69,4 +69,4 @@ Old deletions and erasures have been crossed by work that is in use. So only tho
 ## What is left
 
 If both sides took words out of a Word file or a table, no text honours both. The side that was in touch stays, and the other is a conflict copy.
-In a photo nothing shows which side took something out, so a redaction that was made offline stays beside a colleague's edit, and `get` tells of the clash.
+In a photo nothing shows which side took something out, so a redaction that was made offline stays beside a colleague's edit, and `get` tells of the clash. Such a file is [kept from new readers](undecided-files.md).

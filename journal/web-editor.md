@@ -20,7 +20,7 @@ from one. It also merged "was not cleared" with "was convicted", and showed a me
 | Mend the replay again | No amount of work recovers what a difference leaves out |
 | Store the document as Yjs updates | Folders, `get` and search would need a CRDT to read a file |
 | Plain text with the updates beside it, and Yjs in the peer too | A peer could then join typed versions exactly with no browser open. Neither of the two Go ports that were tried could be fetched. Yjs in a JavaScript interpreter would run colleagues' bytes in the process that has the keys. Not built |
-| Plain text with the updates beside it, and Yjs in pages only | Chosen. With no page open, peers merge by sentences, and the worst case is a conflict copy |
+| Plain text with the updates beside it, and Yjs in pages only | Chosen. The peer later got [a reader of the updates](joining-in-the-peer.md), and a bound on long rows of plain versions |
 
 | What a save carries, for one word in a story of 27.5 KB | Added to the store |
 |---|--:|

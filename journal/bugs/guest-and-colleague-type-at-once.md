@@ -8,5 +8,4 @@
 - **Fix.** Nothing is passed to a side where someone is typing; both are joined once, after a pause of 3 s. An erasure and the end of a share do not wait. An editor's peer makes no conflict of what was just passed on. The editor keeps the caret after what was typed.
 - **Tests.** `internal/peer/guests_typing_test.go`, and `TestTypingGoesOnWhenTheBrowserDropsTheCaretAtTheStartOfTheLine`.
 - **Cost.** While both type, neither sees the other's words.
-- **Still open.** Typing in one sentence gives a conflict copy, and more if both go on there after a pause. The losing words then leave the editor, even in mid-sentence, and only the team is shown their copy. `TestKnownIssueAGuestAndAColleagueWhoTypeInOneSentenceGetAConflictCopy` shows it.
-  Two ways were weighed and not built. Passing the editing state on would show a guest who typed what, and needs one origin for two histories. Letting each side's editor join the other's plain text can order the same words differently on the two sides, and then double them.
+- **In one sentence.** That gave a conflict copy at each pause. The two sides are now [judged like colleagues](../joining-in-the-peer.md#a-guest-and-a-colleague).
