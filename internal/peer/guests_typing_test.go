@@ -77,6 +77,15 @@ func TestAGuestAndAColleagueWhoTypeInOneSentenceKeepTheirWords(t *testing.T) {
 	s.gus.AwaitText(s.copy, want)
 }
 
+func TestAGuestAndAColleagueWhoBeginAlikeKeepTheirWords(t *testing.T) {
+	t.Parallel()
+	s := typeAtOnce(t, sharedText+"\nFour. ", sharedText+"\nFour. The ", sharedText+"\nFour. The ")
+	must(0, retype(t, s.gus, s.copy, sharedText+"\nFour. The end."))(t)
+	s.editor.AwaitText(s.copy, sharedText+"\nFour. The end.")
+	s.tend(t)
+	wantText(t, s.editor, storyDoc, sharedText+"\nFour. The The end.")
+}
+
 // Every peer has its real pauses here. Whichever end between two saves, and on whichever side the saves meet, the text is the same.
 func TestAGuestAndAColleagueGoOnInOneSentenceAfterPauses(t *testing.T) {
 	t.Parallel()

@@ -219,7 +219,8 @@ func (r *round) take(v vault.Revision) error {
 // writeOn writes a version of the copy into the original, unless it is there. It keeps its date, by which the later of two edits wins.
 func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	_, found, err := r.twin(v, func(ours vault.Revision) bool {
-		return !ours.SetAside && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents))
+		bothTyped := v.Typed && ours.Typed // Two people may begin with the same word.
+		return !ours.SetAside && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents) && !bothTyped)
 	})
 	if found || err != nil {
 		return err

@@ -59,6 +59,9 @@ func (p placing) place(v vault.Revision) (item.ID, error) {
 		return item.ID{}, err
 	}
 	twin, found, err := p.twin(v, func(ours vault.Revision) bool {
+		if v.Typed && ours.Typed { // A colleague has only typed the same.
+			return false
+		}
 		return !ours.SetAside && !slices.ContainsFunc(later, func(child item.ID) bool { return !p.history.Includes([]item.ID{child}, []item.ID{ours.Version}) })
 	})
 	if !found && err == nil {
