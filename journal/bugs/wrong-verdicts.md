@@ -1,6 +1,6 @@
 # Wrong verdicts on a departed writer's work
 
-**Fixed.** Found by the fault schedules, and by reading. Each cause has a test that needs no seed.
+**Fixed,** but for [two schedules](#still-open). Found by the fault schedules, and by reading. Each cause has a test that needs no seed.
 
 ## A saved write was called late
 
@@ -34,6 +34,17 @@
 |---|---|---|
 | Schedule 1799 | A leaving host erased first and could sign no report, so a newcomer got neither the version nor the reason | Only a host that can report goes first |
 | Schedule 20525 | The device had refused the version for want of room. Its acknowledgement was lost, so the host took the version to be on its way and left it out | "No room" makes the sender forget what is in flight |
+
+## Still open
+
+These two failed among 2,250 further schedules, and did so before the fixes too. Neither is traced.
+
+| Schedule | What its frames show |
+|---|---|
+| 40045 with erasures | A learner that had a preview becomes a host, asks for the versions, and is sent them. It says that it is current 22 ms later, and has not stored one of them |
+| 40173 with erasures | The colleague who saved four writes is removed before their author. The only host had restarted, and weighs no receipt of its own. They end up set aside |
+
+Replay one with `go test ./sim -run TestFaultSchedules -first SEED -seeds 1 -frames -v`, with `HARBORLINE_SHOW_KNOWN_FAILURE=1` set.
 
 ## What was not built
 
