@@ -126,9 +126,7 @@ func (j *importJudge) write(ctx context.Context, files iter.Seq2[schema.File, er
 					content = io.TeeReader(content, &data)
 				}
 				next.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
-				if err = j.Vault.Import(ctx, j.scope.In, func(yield func(vault.File, error) bool) { yield(next, nil) }); err == nil {
-					continue
-				}
+				next.Streamed = true
 			default:
 				whole := make([]byte, max(0, file.Size))
 				_, err = io.ReadFull(content, whole)
