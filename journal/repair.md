@@ -134,3 +134,4 @@ A slow reader's echoes are late too, so the signal is the delay that most peers 
 `turnover.json` ran once on 48 one-core machines, at `b3c69a3`, with seed 9205, and failed. The machines were starved before the first host was destroyed: the median write took 296 ms to save, and the tool's own schedule later slipped by 17 s at p99.
 Only five machines wrote a summary within seven minutes of the load's end. On those, 46% of writes were never saved, hosts were without a majority ten times for up to 1.8 s, and five checks failed, `nothing-lost` among them.
 So the run shows neither that repair keeps up at the peak rate, nor that nothing was lost. It needs two cores for each machine.
+[Smaller runs that were starved too](bugs/M5-turnover-and-a-light-device.md) lost most of some spaces' hosts, and no saved write.

@@ -20,6 +20,7 @@ The space then stops, as it must. If the learner is destroyed too, the hosts wai
 A reading of the hand-over found no way in which a dismissed host drops a last copy. It erases only once two live holders and most hosts have confirmed each latest version, and it starts again if one that confirmed is removed.
 
 The second run also found that [`who` hid a leaving host](who-hides-a-leaving-host.md). It failed `permitted-sends` 2,201 times and `removal-ends-news` 597 times too. The first notes of both name one community peer, which the checker took for a relay, and for removed. That has not been traced.
+The checker is a suspect: its `Relay` overlooks a host that only the roster keeps, and it dates a host's removal from the cut, where the product goes by the next roster.
 
 ## A light device was "in sync" without a saved document
 
