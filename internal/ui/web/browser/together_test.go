@@ -311,6 +311,40 @@ func TestOfflineTypingReachesEveryReaderWithNoBrowserOpen(t *testing.T) {
 	}
 }
 
+// To its peer, a page that gets no CPU is like one that was closed. The plain write has the peer derive edits as the pages do.
+func TestRunsAtOnePointStayWholeWhenNoPageJoinsThem(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	const start = "It cost <4> \"million\" 🚢.\n\nLead. End.\n"
+	people := n.typists(t, start, 0, "Editor of the day", "Courts desk", "Labour desk")
+	runs := []string{"The mayor said no. The ma", "The union will strike. ", "The café is shut. "}
+	var mends []func()
+	for i, who := range people {
+		mends = append(mends, who.cut())
+		who.caretAfter("Lead. ")
+		who.write(runs[i])
+		who.peer.AwaitText(draft, strings.Replace(start, "End", runs[i]+"End", 1))
+		who.leave()
+	}
+	corrected := strings.Replace(start, "4", "5", 1)
+	n.editor.Write(draft, corrected, client.Saved)
+	var text string
+	for i, mend := range mends {
+		mend()
+		testnet.Eventually(t, "a peer to join the versions", func() error {
+			doc := must(n.editor.Stat(t.Context(), testnet.Doc(draft)))(t)
+			text = string(must(n.editor.ReadAll(t.Context(), testnet.Doc(draft), doc.Version))(t))
+			if n.wantNoCopy(t); t.Failed() {
+				t.FailNow()
+			} else if len(doc.Concurrent) > 0 || !strings.Contains(text, runs[i]) {
+				return fmt.Errorf("the text is %q", text)
+			}
+			return nil
+		})
+	}
+	wantRuns(t, text, strings.TrimSuffix(corrected, "End.\n"), "End.\n", runs...)
+}
+
 func TestUndoTakesBackOnesOwnPhrase(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
