@@ -35,4 +35,4 @@ The join takes one difference for each side, with the team's words first. Orderi
 
 Changes to the same characters are a conflict, as are older revisions: those people have not seen each other's work. Two guests of one document are still merged by paragraphs.
 
-In 5 of 20 runs in browsers, two people who both began with "The" lost one of them. The share had taken the colleague's save for the twin of the guest's, since their bytes were the same. A typed save now gets a twin of its own.
+In 5 of 20 runs in browsers, two people who both began with "The" lost one of them. The share had taken the colleague's save for the twin of the guest's, since their bytes were the same. A typed save now gets a twin of its own, and 3 of 20 runs still lose the letters. The likely cause is that an open editor merges two heads with one text, in `Story.Settle`.
