@@ -36,6 +36,10 @@ func (p Present) follows(held Held, v Vote) bool {
 	voted := v.At.Add(-voter.Least)
 	byReading, byOffsets := time.Unix(0, reading.At).Sub(v.At)-held.Date.Slack-margin, heldAt.Sub(voted.Add(margin))
 	readingSure := read && reading.Run == v.Run && (sameClocks || byReading > held.Date.Doubt)
-	offsetsSure := voter.Run == v.Run && byOffsets > p.Now.Sub(voted)/worstDrift
+	drift := p.Now.Sub(voted) / worstDrift
+	if signer, compared := p.Offsets[first.Host]; compared && !read && signer.Run == first.Run {
+		drift = min(drift, (voter.Most - signer.Least).Abs()) // Clocks that agree by their faces have drifted by no more than they differ.
+	}
+	offsetsSure := voter.Run == v.Run && byOffsets > drift
 	return voterCompared && byReading > 0 && byOffsets > 0 && (readingSure || offsetsSure)
 }
