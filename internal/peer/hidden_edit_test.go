@@ -15,16 +15,22 @@ func TestErasingTheBaseOfAHiddenPutLeavesItHiddenThroughARestart(t *testing.T) {
 		t.Run(cutter, func(t *testing.T) {
 			c, ctx, doc := newColleagues(t), t.Context(), testnet.Doc("news:story.md")
 			writer := map[string]*testnet.Peer{"Ana": c.ana, "Cat": c.cat}[cutter]
-			writer.Write("news:story.md", "The port was let.\n", client.Saved)
-			writer.Write("news:story.md", anasEdit, client.Saved)
-			c.ben.AwaitText("news:story.md", anasEdit)
+			// Until the erasure the two sides clash and cut nothing, so that no device joins them first.
+			waited := func(how string) string { return strings.Replace(draft, "waited", "waited "+how, 1) }
+			writer.Write("news:story.md", waited("outside"), client.Saved)
+			writer.Write("news:story.md", waited("outside today"), client.Saved)
+			c.ben.AwaitText("news:story.md", waited("outside today"))
 			fork := func(base, text string) string {
 				return must(c.ben.Put(ctx, doc, strings.NewReader(text), client.WriteOptions{Base: base, Fork: true}))(t).Version
 			}
-			hidden := fork(c.story.Version, bensEdit)
+			hidden := fork(c.story.Version, waited("again"))
 			c.awaitVersion(c.ana, hidden)
-			c.ana.AwaitText("news:story.md", anasEdit)
+			c.ana.AwaitText("news:story.md", waited("outside today"))
+			at := located(t, c.ana, "news:story.md")
+			must(0, c.ana.Running.Documents.Settler().Merge(ctx, at.Scope, at.Resource))(t) // as any device may by now
 			must(c.ana.Erase(ctx, eraseOf("news:story.md", c.story.Version)))(t)
+			until(t, "every device to erase it", func() bool { return len(must(c.ana.Erasures(ctx, "news"))(t)[0].Pending) == 0 })
+			writer.Write("news:story.md", anasEdit, client.Saved)
 			c.ana.Stop()
 			c.ana.Start().AwaitText("news:story.md", anasEdit)
 			time.Sleep(6 * time.Second) // longer than any device's turn to join
@@ -35,7 +41,7 @@ func TestErasingTheBaseOfAHiddenPutLeavesItHiddenThroughARestart(t *testing.T) {
 			}
 
 			// Once his side would be current, hers keeps the name.
-			fork(fork(hidden, bensEdit+"More.\n"), bensEdit+"More. Most.\n")
+			fork(fork(fork(hidden, bensEdit), bensEdit+"More.\n"), bensEdit+"More. Most.\n")
 			until(t, "a conflict copy", func() bool {
 				listed, err := c.cat.List(ctx, "news", client.ListOptions{})
 				return err == nil && len(listed) == 2
