@@ -124,6 +124,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [JSON lines, then raw bytes](api.md) | An event with an 11 KB chunk takes about 7 µs, against 136 or more in base64 |
 | [Tune the collector, and return idle memory](single-peer-speed.md) | A full host rests at 237 MB, against 368 |
 | [Cache verified chains](signatures.md) | A repeated chain takes 0.25 µs, against about 70 |
+| [Bridges: mutual TLS inside a WebSocket](bridges.md) | A laptop that may use only port 443 saves 0.8 s after its start |
 | [A library must gain on the main job](dependencies.md) | Signatures and the client need only the standard library |
 
 ## Measuring and checking

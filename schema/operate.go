@@ -30,6 +30,8 @@ type Status struct {
 	Directory int `json:"directory"`
 	// Attached is set while a home peer holds this person's card and pushes notices.
 	Attached bool `json:"attached"`
+	// Bridged is set if the latest connection to a community peer had to go through a bridge.
+	Bridged bool `json:"bridged,omitempty"`
 	// Outbox counts the notices that no home peer has acknowledged yet.
 	Outbox     int   `json:"outbox"`
 	PID        int   `json:"pid"`

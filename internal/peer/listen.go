@@ -40,6 +40,10 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	if s.SourceProxy, other = numericProxy(orOff(c.SourceProxy, s.SourceProxy)); err != nil || other != nil {
 		return s, cmp.Or(err, other)
 	}
+	s.HTTPProxy = orOff(c.HTTPProxy, s.HTTPProxy)
+	if s.Bridge, err = applyBridge(c.Bridge, s); err != nil {
+		return s, err
+	}
 	if s.Advertise != "" && !links.IsDialable(s.Advertise) {
 		return s, schema.Errorf(schema.CodeInvalid, "%q is not an address that others can dial", s.Advertise).
 			WithHint("pass --advertise HOST:PORT")
@@ -112,7 +116,7 @@ func parsePeers(text string) ([]home.Peer, error) {
 // rememberSeed keeps the key of a community peer that was given by its address alone.
 func (p *Peer) rememberSeed(seed mesh.Seed) {
 	p.life.LogFailure("remembering a community peer's key", p.home.Settings.Update(func(s home.Settings) (home.Settings, error) {
-		if i := slices.Index(s.Peers, home.Peer{Address: seed.Address}); i >= 0 {
+		if i := slices.Index(s.Peers, home.Peer{Address: seed.Address, Bridge: seed.Bridge}); i >= 0 {
 			s.Peers = slices.Clone(s.Peers)
 			s.Peers[i].Key = seed.Key
 		}

@@ -48,6 +48,10 @@ type Config struct {
 	// Proxy is a SOCKS5 proxy for every connection, and SourceProxy one for those
 	// of sources' spaces alone. They are remembered, and off by default.
 	Proxy, SourceProxy string
+	// Bridge has a community peer take WebSockets, and HTTPProxy is a device's way to those that do.
+	// They are remembered, and off by default.
+	Bridge    home.Bridge
+	HTTPProxy string
 	// Peers are the cards or addresses of community peers. They are remembered too.
 	Peers []string
 

@@ -237,7 +237,11 @@ func (p *Peer) openNetwork() error {
 			return err
 		}
 	}
-	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch}); err != nil {
+	httpProxy, err := parseHTTPProxy(settings.HTTPProxy)
+	if err != nil {
+		return err
+	}
+	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, HTTPProxy: httpProxy, Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch}); err != nil {
 		return err
 	}
 	listener, err := p.listen(&settings)
@@ -245,10 +249,7 @@ func (p *Peer) openNetwork() error {
 		return err
 	}
 	if listener != nil {
-		p.closers = append(p.closers, func() error {
-			_ = listener.Close() // the mesh has closed it, if it ever ran
-			return nil
-		})
+		p.closeAtEnd(listener)
 	}
 	if err := p.home.Settings.Update(func(home.Settings) (home.Settings, error) { return settings, nil }); err != nil {
 		return err
@@ -290,6 +291,10 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		config.OnSync, config.Avoid = nil, p.circle
 	} else if p.role == mesh.RoleDevice {
 		config.OnShown = p.noteShown
+		config.UseBridges = settings.Proxy == "" // One that carried an alias too could tell whose it is.
+	}
+	if config.Bridge, err = p.openBridge(settings.Bridge); err != nil {
+		return err
 	}
 	for _, seed := range settings.Peers {
 		config.Bootstrap = append(config.Bootstrap, mesh.Seed(seed))

@@ -34,6 +34,9 @@ type Settings struct {
 	Advertise   string `json:"advertise,omitempty"`
 	Metrics     string `json:"metrics,omitempty"`
 	Gateway     string `json:"gateway,omitempty"`
+	Bridge      Bridge `json:"bridge,omitzero"`
+	// HTTPProxy is a device's way to bridges.
+	HTTPProxy string `json:"http_proxy,omitempty"`
 	// ListenPicked says that the peer picked Listen itself, so that it follows the port of Advertise.
 	ListenPicked bool `json:"listen_picked,omitempty"`
 	// Peers are the community peers through which to find the network.
@@ -53,6 +56,17 @@ type Settings struct {
 type Peer struct {
 	Key     identity.DeviceID `json:"key,omitzero"`
 	Address string            `json:"address"`
+	Bridge  string            `json:"bridge,omitempty"`
+}
+
+// Bridge is how a community peer takes WebSockets.
+type Bridge struct {
+	// Address is the host and port that others dial, and Listen where it listens, if that differs.
+	Address string `json:"address"`
+	Listen  string `json:"listen,omitempty"`
+	// Cert and Key are the files of its certificate. They are empty behind a reverse proxy.
+	Cert string `json:"cert,omitempty"`
+	Key  string `json:"key,omitempty"`
 }
 
 // plainSettings is settings.json in a home with no passphrase.

@@ -54,7 +54,7 @@ func IsDialable(address string) bool {
 
 // CheckSeeds refuses a list of community peers that is too long, or has an address that may not be dialled.
 func CheckSeeds(seeds []Host) error {
-	if len(seeds) > MaxTicketSeeds || slices.ContainsFunc(seeds, func(s Host) bool { return !IsDialable(s.Address) }) {
+	if len(seeds) > MaxTicketSeeds || slices.ContainsFunc(seeds, func(s Host) bool { return !IsDialable(s.Address) || s.Bridge != "" && !IsDialable(s.Bridge) }) {
 		return errors.New("it has too many addresses, or one that cannot be dialled")
 	}
 	return nil

@@ -31,6 +31,8 @@ type Link struct {
 type Host struct {
 	Key     identity.DeviceID `cbor:"1,keyasint" json:"key"`
 	Address string            `cbor:"2,keyasint,omitempty" json:"address,omitempty"`
+	// Bridge is where it takes WebSockets. Only what brings a device into the network has it.
+	Bridge string `cbor:"3,keyasint,omitempty" json:"bridge,omitempty"`
 }
 
 // Member is a member's device.
@@ -75,7 +77,7 @@ func (l Link) Check() error {
 	if len(l.Hosts) > MaxLinkHosts || l.Member != nil && len(l.Member.Addresses) > MaxAddresses {
 		return errors.New("it has too many addresses")
 	}
-	badHost := slices.ContainsFunc(l.Hosts, func(h Host) bool { return h.Address != "" && !IsDialable(h.Address) })
+	badHost := slices.ContainsFunc(l.Hosts, func(h Host) bool { return h.Address != "" && !IsDialable(h.Address) || h.Bridge != "" })
 	if badHost || l.Member != nil && !AllDialable(l.Member.Addresses) {
 		return errors.New("it has an address that cannot be dialled")
 	}

@@ -13,7 +13,7 @@ import (
 func exampleLink() Link {
 	return Link{
 		Space:  authority.SpaceID{1},
-		Hosts:  []Host{{identity.DeviceID{2}, "host.example:7420"}, {Key: identity.DeviceID{3}}},
+		Hosts:  []Host{{Key: identity.DeviceID{2}, Address: "host.example:7420"}, {Key: identity.DeviceID{3}}},
 		Member: &Member{identity.PersonID{4}, identity.DeviceID{5}, []string{"[2001:db8::1]:9"}},
 	}
 }

@@ -22,7 +22,24 @@ func (s *Service) SomeSeeds() []links.Host {
 	if s.Self.IsAlias {
 		return s.SeedsOutside(s.Circle())
 	}
-	return s.SeedsOutside(nil)
+	picked := s.someBridges()
+	for _, seed := range s.SeedsOutside(nil) {
+		if len(picked) < links.MaxTicketSeeds && !slices.ContainsFunc(picked, func(h links.Host) bool { return h.Key == seed.Key && h.Address == seed.Address }) {
+			picked = append(picked, seed)
+		}
+	}
+	return picked
+}
+
+// someBridges picks bridges at random, for a newcomer who can reach nothing else.
+func (s *Service) someBridges() (picked []links.Host) {
+	directory := s.Mesh.Directory()
+	for _, i := range rand.Perm(len(directory)) {
+		if e := directory[i]; len(picked) < seedBridges && !e.Down && links.IsDialable(e.Bridge) && links.IsDialable(e.Address) {
+			picked = append(picked, links.Host{Key: e.Key, Address: e.Address, Bridge: e.Bridge})
+		}
+	}
+	return picked
 }
 
 // SeedsOutside picks community peers at random, as far from a circle as there are any.

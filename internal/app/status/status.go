@@ -75,7 +75,7 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 	traffic, network := r.Endpoint.Stats(), r.Mesh.Status()
 	out := schema.Status{
 		Ready: r.Life.Ctx.Err() == nil, BytesSent: traffic.Sent, BytesReceived: traffic.Received, Spaces: []schema.SpaceStatus{},
-		Community: r.Role == mesh.RoleCommunity, Address: r.Self.Address(), Directory: network.Peers, Attached: network.Attached && r.Self.Registered.Load(),
+		Community: r.Role == mesh.RoleCommunity, Address: r.Self.Address(), Directory: network.Peers, Bridged: network.Bridged, Attached: network.Attached && r.Self.Registered.Load(),
 		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: r.Store.Size(), Notices: r.Joining.CountNotices(),
 	}
 	out.LacksBBR = out.Community && wire.LacksBBR()

@@ -108,7 +108,7 @@ func TestParseSeed(t *testing.T) {
 	}
 	card.Address = "peer.example.org:7420"
 	for text, want := range map[string]Seed{
-		card.String():         {host.ID(), card.Address},
+		card.String():         {Key: host.ID(), Address: card.Address},
 		"127.0.0.1:80" + "\n": {Address: "127.0.0.1:80"},
 		"[::1]:80":            {Address: "[::1]:80"},
 	} {

@@ -34,7 +34,7 @@ type gossiper struct {
 
 func newGossiper(m *Mesh, address string) *gossiper {
 	g := &gossiper{mesh: m, news: await.NewBell()}
-	g.own = advert{Key: m.config.Device.ID(), Boot: rand.Uint32(), Address: address}
+	g.own = advert{Key: m.config.Device.ID(), Boot: rand.Uint32(), Address: address, Bridge: m.config.Bridge.Address}
 	if old := m.directory.view().find(g.own.Key); old != nil {
 		g.own.Serial = old.Advert.Serial
 	}

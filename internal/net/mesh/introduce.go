@@ -20,7 +20,7 @@ func (m *Mesh) Introduce(ctx context.Context, keys []identity.DeviceID) (failure
 			failures = errors.Join(failures, ErrNoAddress)
 			continue
 		}
-		peer := Seed{key, address}
+		peer := Seed{Key: key, Address: address}
 		r, _, err := m.ask(ctx, peer, &request{Compare: &comparison{Detail: outline}})
 		if err != nil {
 			failures = errors.Join(failures, err)

@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
+	"harborline/internal/net/wire"
 )
 
 // Hosting says whom a community peer offers to host spaces for.
@@ -38,6 +42,8 @@ func (p Policy) full() bool { return p.Room >= 0 && p.Room < minRoom }
 type Entry struct {
 	Key     identity.DeviceID
 	Address string
+	// Bridge is where it takes WebSockets, if it does.
+	Bridge  string
 	Hosting Hosting
 	Full    bool
 	// Down reports that the peer has stopped answering, and DownFor since how long. A community
@@ -58,6 +64,39 @@ type advert struct {
 	Address string
 	Hosting Hosting
 	Full    bool
+	Bridge  string
+}
+
+// An advert is encoded without its Bridge if that is empty, so those that older versions signed and stored stay valid.
+type (
+	longAdvert  advert
+	shortAdvert struct {
+		_       struct{} `cbor:",toarray"`
+		Key     identity.DeviceID
+		Serial  uint64
+		Boot    uint32
+		Address string
+		Hosting Hosting
+		Full    bool
+		Bridge  string `cbor:"-"`
+	}
+)
+
+// MarshalCBOR implements [cbor.Marshaler].
+func (a advert) MarshalCBOR() ([]byte, error) {
+	if a.Bridge == "" {
+		return codec.Marshal(shortAdvert(a)), nil
+	}
+	return codec.Marshal(longAdvert(a)), nil
+}
+
+// UnmarshalCBOR implements [cbor.Unmarshaler]. It may be lax, since [codec.Unmarshal] checks the whole value's encoding.
+func (a *advert) UnmarshalCBOR(raw []byte) error {
+	const arrayOfSix = 0x86
+	if raw[0] == arrayOfSix {
+		return cbor.Unmarshal(raw, (*shortAdvert)(a))
+	}
+	return cbor.Unmarshal(raw, (*longAdvert)(a))
 }
 
 const advertDomain = "harborline mesh advert"
@@ -91,7 +130,8 @@ func (l *listing) downFor(now time.Time) time.Duration {
 }
 
 func (l *listing) wellFormed() bool {
-	return l.Advert.Hosting <= HostNobody && checkAddress(l.Advert.Address) == nil && (l.down() || !l.Gone)
+	return l.Advert.Hosting <= HostNobody && checkAddress(l.Advert.Address) == nil && (l.down() || !l.Gone) &&
+		(l.Advert.Bridge == "" || checkAddress(l.Advert.Bridge) == nil)
 }
 
 func (l *listing) signed() bool {
@@ -141,11 +181,29 @@ type Seed struct {
 	// Key is the peer's device key. If it is zero, whoever answers at the address is believed.
 	Key     identity.DeviceID
 	Address string
+	// Bridge is where it takes WebSockets, if it is known to.
+	Bridge string
 }
 
-// ParseSeed reads a community peer's card, or a bare host and port.
+// ParseBridge returns the host and port of a bridge that is written [wss://]HOST[:PORT].
+func ParseBridge(text string) (string, error) {
+	u, err := url.Parse(bridgeScheme + strings.TrimPrefix(text, bridgeScheme))
+	if err != nil || u.User != nil || u.RequestURI() != "/" && u.RequestURI() != wire.BridgePath {
+		return "", errors.New("it is not a bridge's address, such as wss://peer.example.org")
+	}
+	address := net.JoinHostPort(strings.ToLower(u.Hostname()), cmp.Or(u.Port(), "443"))
+	return address, checkAddress(address)
+}
+
+const bridgeScheme = "wss://"
+
+// ParseSeed reads a community peer's card, a bare host and port, or a bridge's wss://HOST.
 func ParseSeed(text string) (Seed, error) {
 	seed := Seed{Address: strings.TrimSpace(text)}
+	if strings.HasPrefix(seed.Address, bridgeScheme) {
+		address, err := ParseBridge(seed.Address)
+		return Seed{Address: address, Bridge: address}, err
+	}
 	if identity.IsCard(text) {
 		card, err := identity.ParseCard(text)
 		if err != nil {

@@ -48,6 +48,10 @@ type Config struct {
 	Listener net.Listener
 	// Advertise is the host and port that a community peer publishes. The default is the listener's.
 	Advertise string
+	// Bridge, if set, has a community peer take WebSockets too. Run serves and closes its listener.
+	Bridge Bridge
+	// UseBridges lets a device reach community peers through bridges, which then see whom it calls.
+	UseBridges bool
 	// Proxied says that connections go through a proxy, which may be slow.
 	Proxied bool
 	// Bootstrap are community peers to join through. Any one is enough.
@@ -199,6 +203,9 @@ func Open(config Config) (_ *Mesh, err error) {
 			m.pin(seed, m.savedView.listings[i].seed().Key)
 		}
 	}
+	if config.UseBridges {
+		config.Endpoint.UseBridges(m.bridges)
+	}
 	m.tasks.start(m.resident.run)
 	if config.Role == RoleDevice {
 		m.tasks.start(m.resident.lookOut)
@@ -238,6 +245,13 @@ func (m *Mesh) Run(ctx context.Context) (err error) {
 			err = m.config.Endpoint.Serve(ctx, listener, func(c *wire.Conn) { m.accept(ctx, c) })
 		})
 	}
+	var bridgeErr error
+	if m.config.Bridge.Listener != nil {
+		m.tasks.start(func(ctx context.Context) {
+			defer stop()
+			bridgeErr = m.serveBridge(ctx)
+		})
+	}
 	m.tasks.run(ctx)
 	if m.pool != nil {
 		m.pool.trim(0)
@@ -245,7 +259,7 @@ func (m *Mesh) Run(ctx context.Context) (err error) {
 	}
 	m.writeDirectory()
 	m.profile.write()
-	return err
+	return errors.Join(err, bridgeErr)
 }
 
 // Ready returns once the peer has attached to a home peer, handled its mailbox and published its card.
@@ -263,6 +277,7 @@ func (m *Mesh) Ready(ctx context.Context) error {
 type Status struct {
 	Peers, Live int  // community peers in the directory, and those not known to be down
 	Attached    bool // to a home peer
+	Bridged     bool // the latest connection to a community peer needed a bridge
 	// Unadmitted is set on a community peer that its network turns away.
 	Unadmitted bool
 	// Unreachable is set on one that the others have tried to dial, and could not.
@@ -278,6 +293,7 @@ type Status struct {
 func (m *Mesh) Status() Status {
 	listings := m.directory.view().listings
 	s := Status{Peers: len(listings), Attached: m.resident.current() != nil, Outbox: m.outbox.count(0), Splices: int(m.calls.Load())}
+	s.Bridged = m.config.Endpoint.Bridged()
 	for i := range listings {
 		if !listings[i].down() {
 			s.Live++

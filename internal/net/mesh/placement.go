@@ -60,7 +60,7 @@ func (m *Mesh) ProposeHosts(ctx context.Context, owners []identity.PersonID, sal
 func (m *Mesh) Willing(ctx context.Context, peers []Entry, owners []identity.PersonID, n int) []identity.Card {
 	seeds := make([]Seed, len(peers))
 	for i, e := range peers {
-		seeds[i] = Seed{e.Key, e.Address}
+		seeds[i] = Seed{Key: e.Key, Address: e.Address}
 	}
 	cards, _ := m.askToHost(ctx, seeds, owners, n) // none is an answer too
 	return cards
@@ -96,9 +96,9 @@ func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 	var own, others []Seed
 	for _, e := range RankHosts(m.Directory(), owner, salt) {
 		if _, seeded := m.seeds.address(e.Key); seeded && e.Hosting == HostListed {
-			own = append(own, Seed{e.Key, e.Address})
+			own = append(own, Seed{Key: e.Key, Address: e.Address})
 		} else {
-			others = append(others, Seed{e.Key, e.Address})
+			others = append(others, Seed{Key: e.Key, Address: e.Address})
 		}
 	}
 	peers := slices.Concat(own, others)

@@ -54,7 +54,7 @@ func (c *callbacks) check(ctx context.Context) (tried, reached bool) {
 // answer dials the asker afresh, since an open connection can outlive the way in.
 // It dials only the address in the asker's listing, as gossip would.
 func (c *callbacks) answer(ctx context.Context, asker identity.DeviceID, address string) *reply {
-	m, seed := c.mesh, Seed{asker, address}
+	m, seed := c.mesh, Seed{Key: asker, Address: address}
 	if l := m.directory.view().find(asker); l == nil || l.seed() != seed || m.expulsions.expelled(asker) {
 		return &reply{Refusal: errAbsent}
 	}

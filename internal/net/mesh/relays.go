@@ -36,7 +36,7 @@ func RankRelays(entries []Entry, salt [32]byte) []Entry {
 func (m *Mesh) ProposeRelays(ctx context.Context, owners []identity.PersonID, salt [32]byte, n int, exclude []identity.DeviceID) ([]identity.Card, error) {
 	return m.propose(ctx, owners, n, exclude, func() (peers []Seed) {
 		for _, e := range RankRelays(m.Directory(), salt) {
-			peers = append(peers, Seed{e.Key, e.Address})
+			peers = append(peers, Seed{Key: e.Key, Address: e.Address})
 		}
 		return peers
 	})

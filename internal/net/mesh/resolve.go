@@ -23,7 +23,7 @@ func (m *Mesh) Directory() []Entry {
 	for i := range listings {
 		l := &listings[i]
 		entries[i] = Entry{
-			Key: l.key(), Address: l.Advert.Address, Hosting: l.Advert.Hosting, Full: l.Advert.Full,
+			Key: l.key(), Address: l.Advert.Address, Bridge: l.Advert.Bridge, Hosting: l.Advert.Hosting, Full: l.Advert.Full,
 			Down: l.down(), DownFor: l.downFor(now), Against: against(signed, l.key()),
 		}
 		entries[i].Expelled = entries[i].Against >= ExpelQuorum

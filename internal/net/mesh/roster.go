@@ -59,7 +59,7 @@ func (r *roster) awaited() (peers []Seed) {
 	defer r.mu.Unlock()
 	for key, address := range r.members {
 		if address != "" && r.mesh.directory.view().find(key) == nil {
-			peers = append(peers, Seed{key, address})
+			peers = append(peers, Seed{Key: key, Address: address})
 		}
 	}
 	return peers
@@ -80,7 +80,7 @@ func (r *roster) add(peers ...Seed) error {
 	}
 	list := make([]Seed, 0, len(members))
 	for key, address := range members {
-		list = append(list, Seed{key, address})
+		list = append(list, Seed{Key: key, Address: address})
 	}
 	err := r.mesh.writeState(r.mesh.config.RosterFile, list, osfile.Durable)
 	if err == nil {

@@ -22,7 +22,7 @@ func (s *seeds) add(seed Seed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.ContainsFunc(s.list, func(old Seed) bool {
-		return old.Address == seed.Address && (old.Key == seed.Key || seed.Key == anyone)
+		return old.Address == seed.Address && (old.Key == seed.Key || seed.Key == anyone) && (old.Bridge == seed.Bridge || seed.Bridge == "")
 	}) {
 		return
 	}

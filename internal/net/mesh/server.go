@@ -50,6 +50,9 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 		case q.Detoured && attached == nil && m.config.ShowRosters != nil:
 			m.serveDetour(ctx, c)
 			return
+		case q.Bridged && attached == nil:
+			m.serveBridged(ctx, c)
+			return
 		case q.Attach != nil && attached == nil:
 			attached, err = m.office.attach(c, q.Attach)
 		case q.CallBack != "" && attached == nil:

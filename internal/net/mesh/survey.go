@@ -20,7 +20,7 @@ func survey[T any](peers []Entry, ask func(Seed) (T, error)) map[identity.Device
 		if e.Down {
 			return nil
 		}
-		if r, err := ask(Seed{e.Key, e.Address}); err == nil {
+		if r, err := ask(Seed{Key: e.Key, Address: e.Address}); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
 			replies[e.Key] = r

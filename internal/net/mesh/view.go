@@ -70,7 +70,7 @@ func (l *listing) summarize(b []byte, d detail) []byte {
 		return append(append(b, l.Signature[:]...), bit(l.down()))
 	}
 	b = append(append(b, l.Advert.Key[:]...), l.Advert.Address...)
-	return append(b, 0, byte(l.Advert.Hosting), bit(l.Advert.Full), bit(l.Gone))
+	return append(append(b, 0, byte(l.Advert.Hosting), bit(l.Advert.Full), bit(l.Gone)), l.Advert.Bridge...)
 }
 
 // index returns the position of key's listing.

@@ -8,9 +8,11 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"time"
 
 	"harborline/internal/identity"
@@ -21,6 +23,10 @@ type Config struct {
 	Device *identity.Device
 	// Network defaults to TCP.
 	Network Network
+	// HTTPProxy is the way to bridges. The default is what the environment says, in HTTPS_PROXY.
+	HTTPProxy *url.URL
+	// BridgeAuthorities sign bridges' certificates. The default is the system's.
+	BridgeAuthorities *x509.CertPool
 	// Tap, if set, sees each Sync frame just before its first byte is written. It must not keep the frame.
 	Tap func(to identity.DeviceID, frame [][]byte)
 	// OnMismatch, if set, hears of each handshake that fails with ErrVersion. The address is empty unless this side dialled it.
@@ -33,10 +39,11 @@ type Config struct {
 
 // Endpoint dials and accepts connections for one device. It is safe for concurrent use.
 type Endpoint struct {
-	config Config
-	cert   tls.Certificate
-	totals counters
-	dials  dialTimes
+	config   Config
+	cert     tls.Certificate
+	totals   counters
+	dials    dialTimes
+	fallback fallback
 }
 
 // Stats are an endpoint's totals, over all protocols.
@@ -86,7 +93,7 @@ func (e *Endpoint) Listen(addr string) (net.Listener, error) {
 // Dial connects as this device to the peer with the expected key. A peer with another key never
 // learns who dialled. The context bounds the attempt, not the life of the connection.
 func (e *Endpoint) Dial(ctx context.Context, addr string, protocol Protocol, expect identity.DeviceID) (*Conn, error) {
-	return e.dial(ctx, addr, e.clientConfig(protocol, expect))
+	return e.dialListed(ctx, Target{expect, addr}, e.clientConfig(protocol, expect))
 }
 
 // DialAnonymously opens a Mesh connection with a key that is used for nothing else. A zero expect
@@ -105,7 +112,7 @@ func (e *Endpoint) dialWithNewKey(ctx context.Context, addr string, protocol Pro
 	if err != nil {
 		return nil, err
 	}
-	return e.dial(ctx, addr, config)
+	return e.dialListed(ctx, Target{expect, addr}, config)
 }
 
 func throwawayConfig(protocol Protocol, expect identity.DeviceID) (*tls.Config, error) {
@@ -130,9 +137,8 @@ func (e *Endpoint) clientConfig(protocol Protocol, expect identity.DeviceID) *tl
 	return config
 }
 
-func (e *Endpoint) dial(ctx context.Context, addr string, config *tls.Config) (_ *Conn, err error) {
+func (e *Endpoint) dialDirectly(ctx context.Context, addr string, config *tls.Config) (*Conn, error) {
 	began := time.Now()
-	defer func() { e.dials.note(time.Since(began), err) }()
 	connecting, cancel := context.WithTimeout(ctx, maxPatience)
 	defer cancel()
 	stream, err := e.config.Network.Dial(connecting, addr)

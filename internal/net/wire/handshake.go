@@ -90,7 +90,7 @@ func pin(expect identity.DeviceID) func(tls.ConnectionState) error {
 // It closes the stream if it fails. The address is empty unless this side dialled it.
 func (e *Endpoint) secure(ctx context.Context, stream net.Conn, dialled string, role func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*Conn, error) {
 	c := &Conn{socket: socket{Conn: stream, totals: &e.totals}}
-	if _, spliced := stream.(*tunnel); spliced {
+	if c.Spliced() {
 		c.socket.totals = new(counters) // the connection that carries it is counted already
 	}
 	c.socket.totals.open.Add(1)

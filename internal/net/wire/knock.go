@@ -49,14 +49,15 @@ type fixed struct {
 
 func (f fixed) Knock(net.Addr) Knock { return f.knock }
 
-// DialDevice opens a Sync connection to a person's device.
-func (e *Endpoint) DialDevice(ctx context.Context, addr string, knock Knock, expect identity.DeviceID) (*Conn, error) {
+// DialDevice opens a Sync connection to a person's device. It never uses a bridge, which has no business with that address.
+func (e *Endpoint) DialDevice(ctx context.Context, addr string, knock Knock, expect identity.DeviceID) (_ *Conn, err error) {
+	defer e.dials.time()(&err)
 	var list cryptobyte.Builder
 	list.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(knock.helloKey().Config) })
 	config := e.clientConfig(Sync, expect)
 	config.ServerName, config.EncryptedClientHelloConfigList = knock.serverName(), list.BytesOrPanic()
 	config.EncryptedClientHelloRejectionVerify = func(tls.ConnectionState) error { return ErrWrongPeer }
-	return e.dial(ctx, addr, config)
+	return e.dialDirectly(ctx, addr, config)
 }
 
 var errNoKnock = errors.New("the dialler did not knock")

@@ -43,3 +43,23 @@ const (
 	promptLookUp = 250 * time.Millisecond // after this, a dial uses the last answer
 	headStart    = 250 * time.Millisecond // of each of a name's addresses on the next
 )
+
+// Falling back to a bridge.
+const (
+	directHeadStart = 750 * time.Millisecond // of a direct dial on the bridges, unless the latest connection needed one
+	bridgeHeadStart = 750 * time.Millisecond // of each bridge on the next
+	bridgesPerDial  = 3
+	downMemory      = time.Minute // for which a device with a direct way out does not ask again for a peer that a bridge could not reach
+)
+
+// What callers can cost a bridge.
+const (
+	maxBridged            = 8192 // WebSockets at once
+	bridgedPerSecond      = 500  // new ones
+	bridgedBurst          = 256  // new ones from one origin at once
+	bridgedPerOrigin      = 20   // and each second after that
+	bridgeBytesPerSecond  = 64 << 20
+	bridgedBytesPerSecond = 8 << 20 // on one connection, each way
+	bridgedIdle           = 5 * time.Minute
+	certificateCheck      = time.Minute
+)

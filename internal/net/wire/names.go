@@ -59,7 +59,7 @@ func (n *names) refresh(host string) ([]string, error) {
 }
 
 // dialAny returns the first connection to one of some addresses. Each gets a head start on the rest, unless it fails sooner.
-func dialAny(ctx context.Context, ips []string, dial func(ctx context.Context, ip string) (net.Conn, error)) (net.Conn, error) {
+func dialAny(ctx context.Context, ips []string, headStart time.Duration, dial func(ctx context.Context, ip string) (net.Conn, error)) (net.Conn, error) {
 	if len(ips) == 0 {
 		return nil, errors.New("the name has no address")
 	}
@@ -80,7 +80,7 @@ func dialAny(ctx context.Context, ips []string, dial func(ctx context.Context, i
 	}
 	var other net.Conn
 	if ctx.Err() == nil {
-		if other, _ = dialAny(ctx, ips[1:], dial); other != nil { // the first address's failure is the one to report
+		if other, _ = dialAny(ctx, ips[1:], headStart, dial); other != nil { // the first address's failure is the one to report
 			cancel()
 		}
 	}

@@ -73,7 +73,7 @@ func TestAnyOfANamesAddressesWillDo(t *testing.T) {
 			{[]string{"silent", "silent"}, context.DeadlineExceeded},
 		} {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-			got, err := dialAny(ctx, c.ips, dial)
+			got, err := dialAny(ctx, c.ips, headStart, dial)
 			if cancel(); !errors.Is(err, c.want) || (got == open) != (c.want == nil) {
 				t.Errorf("%v: %v, %v", c.ips, got, err)
 			}

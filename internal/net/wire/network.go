@@ -74,7 +74,7 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return dialAny(ctx, ips, func(ctx context.Context, ip string) (net.Conn, error) { return dialIP(ctx, net.JoinHostPort(ip, port)) })
+	return dialAny(ctx, ips, headStart, func(ctx context.Context, ip string) (net.Conn, error) { return dialIP(ctx, net.JoinHostPort(ip, port)) })
 }
 
 func dialIP(ctx context.Context, addr string) (net.Conn, error) {

@@ -18,6 +18,12 @@ type dialTimes struct {
 	failure error
 }
 
+// time starts timing a dial, and returns what notes its end.
+func (d *dialTimes) time() func(*error) {
+	began := time.Now()
+	return func(err *error) { d.note(time.Since(began), *err) }
+}
+
 func (d *dialTimes) note(took time.Duration, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -28,10 +28,16 @@ func (e *Endpoint) DialAnonymouslyThrough(ctx context.Context, carrier *Conn, ex
 }
 
 // AcceptThrough is the other end of either.
-func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn, protocol Protocol) (*Conn, error) {
+func (e *Endpoint) AcceptThrough(ctx context.Context, carrier *Conn, protocols ...Protocol) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.Patience(handshakeTimeout))
 	defer cancel()
-	return e.secure(ctx, newTunnel(carrier), "", tls.Server, tlsConfig(e.cert, protocol))
+	return e.secure(ctx, newTunnel(carrier), "", tls.Server, tlsConfig(e.cert, protocols...))
+}
+
+// Spliced reports whether the connection runs inside the frames of another.
+func (c *Conn) Spliced() bool {
+	_, spliced := c.socket.Conn.(*tunnel)
+	return spliced
 }
 
 // tunnel is a byte stream made of a connection's frames.

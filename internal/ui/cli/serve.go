@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/home"
 	"harborline/internal/peer"
 	"harborline/internal/ui/launcher"
 )
@@ -19,6 +20,11 @@ type serveCmd struct {
 	Peer         []string      `placeholder:"CARD" sep:"none" help:"A community peer to join the network through. Repeatable."`
 	Proxy        string        `placeholder:"ADDR" help:"A SOCKS5 proxy for every connection, as IP:PORT, or \"off\"."`
 	SourceProxy  string        `placeholder:"ADDR" help:"A SOCKS5 proxy for the connections of sources' spaces only, or \"off\"."`
+	HTTPProxy    string        `name:"http-proxy" placeholder:"ADDR" help:"An HTTP proxy through which a device reaches bridges, or \"off\". The default is $$HTTPS_PROXY."`
+	Bridge       string        `placeholder:"HOST" help:"On a community peer: take WebSockets at this name, on port 443 unless it has another, for devices that can reach nothing else; or \"off\"."`
+	BridgeListen string        `placeholder:"ADDR" help:"Where the bridge listens, if that differs, as behind a reverse proxy."`
+	BridgeCert   string        `placeholder:"FILE" help:"The bridge's certificate chain, in PEM, or \"off\"."`
+	BridgeKey    string        `placeholder:"FILE" help:"The key of that certificate, or \"off\"."`
 	Metrics      string        `placeholder:"ADDR" help:"Where to serve /metrics and /healthz, or \"off\"."`
 	Gateway      string        `placeholder:"ADDR" help:"Where to serve the public documents that this peer hosts over HTTP, or \"off\"."`
 	ReplaceAfter time.Duration `placeholder:"TIME" help:"On a community peer: how long a fellow host may be down before this one agrees to replace it. Not remembered. The default is 24h, or 10m where one more failure would pause the space."`
@@ -53,6 +59,8 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		Peers:        peers,
 		Proxy:        s.Proxy,
 		SourceProxy:  s.SourceProxy,
+		HTTPProxy:    s.HTTPProxy,
+		Bridge:       s.bridge(),
 		Metrics:      s.Metrics,
 		Gateway:      s.Gateway,
 		Passphrase:   passphrase,
@@ -73,6 +81,10 @@ func (s serveCmd) Run(ctx context.Context, e *env) error {
 		}
 		return announce(e, p.Self.Address())
 	})
+}
+
+func (s serveCmd) bridge() home.Bridge {
+	return home.Bridge{Address: s.Bridge, Listen: s.BridgeListen, Cert: s.BridgeCert, Key: s.BridgeKey}
 }
 
 // announce names no person, because stdout often ends up in a system log.

@@ -24,6 +24,9 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		}
 		e.say("%s%s. Knows %s. Holds %s; sent %s, received %s.", state, when(status.Address != "", " at "+status.Address),
 			count(status.Directory, "community peer"), size(status.StoreBytes), size(int64(status.BytesSent)), size(int64(status.BytesReceived)))
+		if status.Bridged {
+			e.say("This device reaches community peers through a bridge, since it cannot dial them here.")
+		}
 		if light := status.Light; light != nil {
 			e.say("This is a light device: its spaces take %s, and it has room for %s. It keeps pinned and recent documents, and `harborline ls` marks the others as online only.",
 				size(light.Whole), size(light.Budget))

@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"crypto/tls"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+)
+
+// Certificate is a bridge's certificate from an authority. It follows its files, so a renewal needs no restart.
+type Certificate struct {
+	certFile, keyFile string
+	loaded            atomic.Pointer[tls.Certificate]
+	reload            rate.Sometimes
+}
+
+// LoadCertificate reads a certificate chain and its key, both in PEM.
+func LoadCertificate(certFile, keyFile string) (*Certificate, error) {
+	c := &Certificate{certFile: certFile, keyFile: keyFile, reload: rate.Sometimes{Interval: certificateCheck}}
+	return c, c.load()
+}
+
+func (c *Certificate) load() error {
+	pair, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
+	if err == nil {
+		c.loaded.Store(&pair)
+	}
+	return err
+}
+
+func (c *Certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	c.reload.Do(func() { _ = c.load() }) // halfway through a renewal, the old pair still serves
+	return c.loaded.Load(), nil
+}

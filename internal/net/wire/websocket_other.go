@@ -1,0 +1,32 @@
+//go:build !js
+
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"github.com/coder/websocket"
+)
+
+func (e *Endpoint) dialWebSocket(ctx context.Context, url string) (net.Conn, error) {
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment,
+		// A Transport's own context for the dial would outlive the request.
+		DialContext:         func(_ context.Context, _, addr string) (net.Conn, error) { return e.config.Network.Dial(ctx, addr) },
+		TLSClientConfig:     &tls.Config{RootCAs: e.config.BridgeAuthorities},
+		TLSHandshakeTimeout: maxPatience,
+	}
+	defer transport.CloseIdleConnections()
+	if e.config.HTTPProxy != nil {
+		transport.Proxy = http.ProxyURL(e.config.HTTPProxy)
+	}
+	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	socket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		return nil, err
+	}
+	return newWebStream(socket), nil
+}
