@@ -28,3 +28,12 @@ A space with a policy starts four rounds later, since its hosts are nearly alway
 ## What is left
 
 Nobody in the directory can answer if all the new hosts belong to another network. And hosts that were all replaced before the space had a roster have no signatures to show, so the old inquiry stays for those.
+
+A member then needs a new link, which a notice could bring her. A removed device gets nothing new, and keeps what it had. It reaches nobody who holds the space, so only a notice could change that, and either kind breaks another promise.
+
+| The notice says | Why not |
+|---|---|
+| Where the new hosts are | A newsroom leaves the directory to hide its server. This would give the address to every stolen laptop and everyone who was ever removed |
+| Only that the device was removed | The device would erase without handing over. It may have given the receipt that saved a colleague's write, and hold the last copy |
+
+For a change that 0.5.0 made, no signature says who the new hosts are. Any community peer that has a link could claim to be one, and learn the device's address.
