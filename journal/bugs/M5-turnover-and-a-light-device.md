@@ -24,16 +24,23 @@ The checker is a suspect: its `Relay` overlooks a host that only the roster keep
 
 ## A light device was "in sync" without a saved document
 
-Only the seed of that run of `churn_check.py` is known, 54280, and a seed does not fix the timing. **It was not reproduced, and its cause is not known.**
+Only the seed of that run of `churn_check.py` is known, 54280, and a seed does not fix the timing. Reruns did not show it.
 The seed passed with one light device and with four, and so did seed 71304 with four. The three runs read back 1,702 saved writes.
 
-By reading, a device can say "in sync" without a version in three ways. None was shown to be the cause, and none deletes content.
+So we listed each way in which a listing is left out, refused or dropped, and played them in `sim/lightlisting_test.go`. **Two gave that wrong answer, and both are fixed.** Nothing is left of the run to show whether it met either.
 
-| Way | How long |
+| Way | Result |
 |---|---|
-| The version waited in vain for one that it builds on, and a new comparison brought neither | Until a peer supplies that one. `status` names the document as damaged |
-| Its author seems cut by a late record whose votes have not come, so it is turned away | Until the votes come. It is compared again meanwhile |
-| The device had it without its blobs, and forgot it because a current host had lacked it for 20 s | Until a host has it, and compares |
+| The device forgets a listing that a current host has lacked for 20 s. A light device holds most versions so | **Wrong,** if the host got the version just after it answered: the comparison ended as settled. In the test the host's next comparison mended it a second later. Forgetting now sets every comparison aside |
+| The parking is full and drops an item, which the host takes to be still on its way, and so leaves out of the comparison | **Wrong,** until the next routine comparison. Only a full disk had been mended. Now the sender forgets what is on its way whenever the other end's count of doubts has risen |
+| An import is left to a comparison, which stalls | Right: the device stops saying "in sync" within 10 s |
+| The same, while its budget is lifted, it runs out of room, it is previewed, or its host restarts, is dismissed or gains a fellow | Right |
+| The author seems cut by a record that the hosts know to be void | Right. A host sends its votes ahead of any item |
+| The version waited in vain for one that no peer has | The document is named as damaged, and as not the latest. `TestAVersionThatIsDamagedEverywhereHidesNoLaterOne` plays it |
+| The budget evicts | By reading, it drops only blobs |
+| A hint is dropped from a full table | By reading, the device has by then stopped saying "in sync", which takes one overdue hint |
+
+Both wrong answers hid from the first form of their tests. Pausing the device made it compare again as it woke, and a small version is never counted as on its way.
 
 ## What one machine cannot show
 

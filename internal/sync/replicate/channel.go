@@ -300,7 +300,6 @@ func (c *channel) onStanding(st protocol.Standing) {
 	}
 	switch {
 	case gained(protocol.NoRoom):
-		c.backlog.forgetFlying()
 		if c.queue.drop(func(o *outgoing) bool { return o.entry != nil && !o.entry.kind.Essential() }) {
 			c.lag.withhold()
 		}

@@ -18,8 +18,8 @@ type comparisons struct {
 	// sets has one element for each of the space's sets of items.
 	sets     []comparison
 	lastSync time.Time
-	// doubts counts the times that a set has been doubted.
-	doubts uint32
+	// doubts counts the times that a set has been doubted, and theirDoubts is the other end's count.
+	doubts, theirDoubts uint32
 	// bulkAt is when bulk items last kept the comparisons alive.
 	bulkAt time.Time
 	// unannounced counts the ends of comparisons that the observer has yet to hear of.
@@ -313,6 +313,10 @@ func (cs *comparisons) onCompare(m *protocol.Compare) error {
 		return nil
 	}
 	s, v := c.space, &cs.sets[set.slot]
+	if m.Doubts.Sender > cs.theirDoubts {
+		cs.theirDoubts = m.Doubts.Sender
+		c.backlog.forgetFlying()
+	}
 	if m.Instead && v.probed { // Or each end would wait for the other's answer.
 		v.until, v.probed = time.Time{}, false
 	}

@@ -110,7 +110,7 @@ func sameScope(list []*entry) func(*entry) bool {
 	return func(e *entry) bool { return e != nil && e.scope == list[0].scope }
 }
 
-// forgetFlying follows the other end's word that it has no room. What seems to be on its way may have been refused, and must be sent again.
+// forgetFlying follows the other end's word that it may have missed items. What seems to be on its way may have been refused or dropped, and must be sent again.
 func (b *backlog) forgetFlying() {
 	wr := &b.channel.link.writer
 	wr.flying = slices.DeleteFunc(wr.flying, func(f flown) bool { return f.entry.scope.s == b.channel.space })

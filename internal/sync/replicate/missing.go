@@ -99,6 +99,7 @@ func (d *document) forgetMissing(list []*entry) {
 	sc.removeIf([]*document{d}, isLost)
 	sc.s.n.disk.remove(sc.release(AuditForgotten, isLost))
 	d.announce(ItemsErased, nil)
+	sc.s.delivery().doubt(sc) // The host may have got them since it answered.
 }
 
 // passOver signs an order that links past some items, if others build on them.
