@@ -111,3 +111,78 @@ func TestAFellowHostAndEveryAdminDoNotProveAHostThatCrashed(t *testing.T) {
 	w.run(pastLease)
 	n.withholds(n.ben, invitee)
 }
+
+// playParting is a fault schedule with planned stops, most of them while another host is away. A stop may be cut short,
+// lose one direction of its link or cross a removal. The one lost disk is that of a host that has stopped.
+func playParting(t *testing.T, seed uint64) {
+	t.Helper()
+	s := newSchedule(t, seed, 0, long)
+	w := s.w
+	snapshots, replaced := map[*peer]*crashfs.Mem{}, false
+	s.lostDisk = true
+	s.alsoAct = func() {
+		order := w.rand.Perm(3)
+		parts, stays, away := s.hosts[order[0]], s.hosts[order[1]], s.hosts[order[2]]
+		if w.rand.IntN(6) > 0 {
+			return
+		}
+		s.sendAway(away, parts, stays)
+		if w.run(pick(w, []time.Duration{time.Second, 20 * time.Second, 70 * time.Second})); !parts.running() {
+			return
+		}
+		if snapshots[parts] == nil {
+			snapshots[parts] = parts.disk.Snapshot()
+		}
+		parts.node.Part()
+		parts.settle()
+		s.disturbStop(parts, stays)
+		w.run(pick(w, []time.Duration{w.between(0, 6*w.net.delay), 2 * time.Second, 5 * time.Second}))
+		replace := !replaced && w.rand.IntN(3) == 0 && s.mayLoseDisk(parts)
+		parts.node.Commit()
+		parts.crash()
+		if replaced = replaced || replace; replace {
+			parts.disk = pick(w, []*crashfs.Mem{snapshots[parts], crashfs.New(w.rand.Uint64())})
+			parts.disks++
+			clear(parts.reliedOn)
+		}
+		s.disturbStop(parts, stays)
+		if w.run(pick(w, []time.Duration{0, 5 * time.Second, 70 * time.Second})); parts.node == nil {
+			parts.start()
+		}
+	}
+	s.play()
+}
+
+// sendAway takes a host out of the reach of two others, and perhaps of everyone.
+func (r *schedule) sendAway(away *peer, others ...*peer) {
+	w := r.w
+	w.net.heal()
+	for _, host := range r.hosts {
+		if host.node == nil {
+			host.start()
+		}
+	}
+	w.run(pick(w, []time.Duration{0, 20 * time.Second, 20 * time.Second}))
+	switch w.rand.IntN(3) {
+	case 0:
+		away.crash()
+	case 1:
+		w.net.split(away)
+	default:
+		for _, other := range others {
+			w.net.cut[pick(w, [][2]*peer{{away, other}, {other, away}})] = true
+		}
+	}
+}
+
+func (r *schedule) disturbStop(parts, stays *peer) {
+	w := r.w
+	switch n := w.rand.IntN(8); {
+	case n == 0:
+		w.net.cut[pick(w, [][2]*peer{{parts, stays}, {stays, parts}})] = true
+	case n == 1:
+		w.net.heal()
+	case n < 4 && r.owner.running():
+		_ = r.remove(r.owner, pick(w, r.people[1:]), r.root) // They may be out already.
+	}
+}
