@@ -95,6 +95,11 @@ func (n bureau) cut(p *peer) {
 }
 
 func (n bureau) retireLaptop() {
+	n.signRetirement()
+	n.awaitConfirmed()
+}
+
+func (n bureau) signRetirement() {
 	notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
 	n.w.must(err)
 	_, err = n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
@@ -102,7 +107,6 @@ func (n bureau) retireLaptop() {
 		return []*authority.Record{r}, err
 	})
 	n.w.must(err)
-	n.awaitConfirmed()
 }
 
 func (n bureau) setLease(by *peer, length authority.LeaseSeconds) {

@@ -18,6 +18,11 @@ type tightenings struct {
 	// hosted and lease are the terms after the latest record.
 	hosted bool
 	lease  authority.LeaseSeconds
+	// settings are those whose signers are still owners.
+	settings []*authority.Record
+	// bearing are all settings, and the cuts of their signers. Any of them
+	// may be a tightening to a host that had the records in another order.
+	bearing []tightening
 }
 
 type tightening struct {
@@ -40,10 +45,37 @@ func (ts *tightenings) note(g *authority.Graph, r *authority.Record) {
 		before = authority.NoLease
 	}
 	ts.hosted, ts.lease = len(g.Hosts()) > 0, g.Lease()
+	ts.noteBearing(g, r)
 	if !ts.hosted || ts.lease >= before {
 		return
 	}
 	ts.list = append(ts.list, tightening{id: r.ID(), by: makerOf(g, r), before: before, firstHosts: firstHosts})
+}
+
+// noteBearing follows a setting, or a cut of one's signer. A setting that is overruled as it comes
+// may be in force on a device that lacks what overrules it, so each such record is a tightening too.
+func (ts *tightenings) noteBearing(g *authority.Graph, r *authority.Record) {
+	had := len(ts.settings)
+	ts.settings = slices.DeleteFunc(ts.settings, func(s *authority.Record) bool { return !g.IsOwner(s.Signer()) })
+	sets := r.Kind() == authority.KindSetting && !g.IsVoid(r.ID())
+	if sets || len(ts.settings) < had {
+		ts.bearing = append(ts.bearing, tightening{id: r.ID(), by: r.Signer()})
+	}
+	if !sets {
+		return
+	}
+	if ts.hosted && ts.lease < r.Lease() {
+		overruling := slices.Clone(g.Enders(r))
+		for _, rival := range ts.bearing {
+			if s := g.Record(rival.id); s.Kind() == authority.KindSetting && s.Lease() < r.Lease() && !g.Covers([]authority.RecordID{r.ID()}, rival.id) {
+				overruling = append(overruling, rival.id)
+			}
+		}
+		for _, id := range overruling {
+			ts.list = append(ts.list, tightening{id: id, by: g.Record(id).Signer(), before: r.Lease()})
+		}
+	}
+	ts.settings = append(ts.settings, r)
 }
 
 // inForce returns those of which a device must have heard. Of rival first hosts each peer
@@ -66,7 +98,7 @@ func (ts *tightenings) heard(t tightening, device identity.DeviceID, vote *votes
 // owesWord reports whether this node has yet to say that it has heard of one. own is its latest vote, or nil.
 func (ts *tightenings) owesWord(own *votes.Vote) bool {
 	s := ts.space
-	return slices.ContainsFunc(ts.inForce(), func(t tightening) bool {
+	return slices.ContainsFunc(slices.Concat(ts.inForce(), ts.bearing), func(t tightening) bool {
 		return !ts.heard(t, s.n.self, own) && s.graph.MayBeUnaware(s.n.self, t.id)
 	})
 }
