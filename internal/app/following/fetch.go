@@ -43,6 +43,7 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 		return old, errNotFollowed()
 	}
 	stored := old
+	old.Private = old.Private || !known && add && s.proxied()
 	if len(old.Named) == 0 || add && !slices.Equal(link.Hosts, old.Link.Hosts) {
 		old.Named = keysOf(link.Hosts)
 	}
@@ -124,7 +125,7 @@ func (s *Service) fetchPublic(ctx context.Context, link links.Public, old follow
 		}
 		f := followed{
 			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), trust: next,
-			Path: e.Path, Size: e.Size(), Time: e.Time, Withdrawn: e.Deleted,
+			Path: e.Path, Size: e.Size(), Time: e.Time, Withdrawn: e.Deleted, Private: old.Private,
 		}
 		if failure = s.saveCopy(f, o); failure == nil {
 			return f, nil

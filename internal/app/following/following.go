@@ -58,6 +58,8 @@ type followed struct {
 	Size      int64        `json:"size"`
 	Time      time.Time    `json:"time"`
 	Withdrawn bool         `json:"withdrawn,omitempty"`
+	// Private is set if it was followed behind a proxy. It is never listed, since the person's other devices would show the hosts their addresses.
+	Private bool `json:"private,omitempty"`
 	trust
 }
 
@@ -101,7 +103,7 @@ func (s *Service) Follow(ctx context.Context, req schema.FollowRequest) (schema.
 		return schema.Followed{}, err
 	}
 	s.keepCurrent(link.Resource)
-	s.Life.LogFailure("listing a followed link", s.share(f.given()))
+	s.Life.LogFailure("listing a followed link", s.share(f))
 	return s.describeFollowed(f), nil
 }
 

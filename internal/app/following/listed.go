@@ -16,12 +16,14 @@ const ListEntry = "follow"
 
 func listKey(resource item.ResourceID) string { return ownlist.Key(ListEntry, resource) }
 
-// share lists a link. A device behind a proxy lists none, since the person's others would show the hosts their addresses.
-func (s *Service) share(link links.Public) error {
-	if settings := s.Home.Settings.Get(); settings.Community || settings.Source || settings.Proxy != "" {
+func (s *Service) proxied() bool { return s.Home.Settings.Get().Proxy != "" }
+
+// share lists a link, unless it is private. A device behind a proxy lists none.
+func (s *Service) share(f followed) error {
+	if settings := s.Home.Settings.Get(); settings.Community || settings.Source || s.proxied() || f.Private {
 		return nil
 	}
-	return s.Mesh.Set(listKey(link.Resource), codec.Marshal(link))
+	return s.Mesh.Set(listKey(f.Link.Resource), codec.Marshal(f.given()))
 }
 
 // checkRoom refuses one more link where it could crowd the person's spaces out of the list.
@@ -47,9 +49,14 @@ func (s *Service) reconcile() {
 	list := s.Mesh.List()
 	size := listedBytes(list)
 	for resource, f := range s.kept.table.Get() {
-		if key := listKey(resource); list[key] == nil && size < maxListedBytes {
+		switch key := listKey(resource); {
+		case list[key] != nil || f.Private:
+		case s.proxied(): // An earlier release did not note how it was followed.
+			f.Private = true
+			s.Life.LogFailure("keeping a followed link private", s.kept.table.Put(resource, f))
+		case size < maxListedBytes:
 			size += len(key) + len(codec.Marshal(f.given()))
-			s.Life.LogFailure("listing a followed link", s.share(f.given()))
+			s.Life.LogFailure("listing a followed link", s.share(f))
 		}
 	}
 	for key := range list {
