@@ -3,6 +3,7 @@ package peer_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -12,17 +13,7 @@ import (
 // To Cat, a copy in a group that she cannot read looks like one that was lost with its mover's laptop.
 func TestATextThatMovedOutOfSightIsRestoredAsANewDocumentOnceThatIsConfirmed(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
-	c.withGroups("legal")
-	must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
-	original := client.Doc{Scope: "news", Resource: c.story.Resource}
-	c.ben.AwaitText("news/legal:story.md", draft)
-	for _, p := range []*testnet.Peer{c.ben, c.cat} {
-		until(t, "the move to end", func() bool {
-			_, err := p.ReadAll(ctx, testnet.Doc("news:story.md"), "")
-			return client.CodeOf(err) == client.CodeNotFound
-		})
-	}
-
+	original := c.moveOutOfSight()
 	if _, err := c.ben.Restore(ctx, original, c.story.Version, confirmedAndSaved); client.CodeOf(err) != client.CodeMoved {
 		t.Fatalf("Ben reads it where it went, and restoring it gave %v", err)
 	}
@@ -37,4 +28,46 @@ func TestATextThatMovedOutOfSightIsRestoredAsANewDocumentOnceThatIsConfirmed(t *
 	if _, err := c.cat.Restore(ctx, original, c.story.Version, confirmedAndSaved); client.CodeOf(err) != client.CodeExists {
 		t.Fatalf("restoring it over the new document gave %v", err)
 	}
+}
+
+// moveOutOfSight moves the story to where Cat cannot read it, and returns its original.
+func (c *colleagues) moveOutOfSight() client.Doc {
+	t := c.T
+	c.withGroups("legal")
+	must(c.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
+	c.ben.AwaitText("news/legal:story.md", draft)
+	for _, p := range []*testnet.Peer{c.ben, c.cat} {
+		until(t, "the move to end", func() bool {
+			_, err := p.ReadAll(t.Context(), testnet.Doc("news:story.md"), "")
+			return client.CodeOf(err) == client.CodeNotFound
+		})
+	}
+	return client.Doc{Scope: "news", Resource: c.story.Resource}
+}
+
+func TestARestoreThatCrossedTheErasureOfAMovedTextIsTakenBack(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	original := c.moveOutOfSight()
+	online := offline(c.cat)
+	must(c.ana.Erase(ctx, eraseOf("news/legal:story.md", "")))(t)
+	opts := confirmedAndSaved
+	opts.Wait = client.Local
+	must(c.cat.Restore(ctx, original, c.story.Version, opts))(t)
+	online()
+	c.awaitPaths(c.cat, "news")
+	c.awaitUnerased(c.ana, "news:story.md")
+	c.awaitPaths(c.ana, "news")
+}
+
+func TestAnEraserIsToldOfARestoredTextWhichStays(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	must(c.cat.Restore(ctx, c.moveOutOfSight(), c.story.Version, confirmedAndSaved))(t)
+	c.ana.AwaitText("news:story.md", draft)
+	erased := must(c.ana.Erase(ctx, eraseOf("news/legal:story.md", "")))(t)
+	if !strings.Contains(strings.Join(erased.Stays, ";"), `the copy "news:story.md"`) {
+		t.Errorf("she is told only of %q", erased.Stays)
+	}
+	c.ana.Write("news:later", "text", client.Saved)
+	c.cat.AwaitText("news:later", "text")
+	c.awaitPaths(c.cat, "news", "later", "story.md")
 }

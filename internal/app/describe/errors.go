@@ -105,7 +105,7 @@ func Partly(done string, err error) error {
 func DocumentError(err error) *schema.Error {
 	switch {
 	case errors.Is(err, vault.ErrMoved):
-		return schema.Errorf(schema.CodeMoved, "%v", err).WithHint("nothing was written; if you may open it where it is now, make the change there; if it never arrived there, `harborline restore` brings its text back")
+		return schema.Errorf(schema.CodeMoved, "%v", err).WithHint("nothing was written; if you may open it where it is now, make the change there; if it never arrived there, `harborline restore` brings its text back, unless that was erased")
 	case errors.Is(err, settle.ErrOutOfReach):
 		return schema.Errorf(schema.CodeMoved, "%v", err).WithHint("someone who may write there can accept this version")
 	case errors.Is(err, settle.ErrEditedSince):

@@ -135,10 +135,13 @@ func (s *Service) restoreAnew(ctx context.Context, old vault.Entry, consent sche
 		return vault.Entry{}, held
 	}
 	content, err := s.Vault.Open(old.Scope, old.Resource, old.Version)
+	if err == nil {
+		err = leftovers.NoteRestored(s.Vault, vault.Doc{Scope: old.Scope, Resource: old.Resource})
+	}
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	return s.Vault.Put(ctx, old.Scope, vault.Write{Path: old.Path, New: true, Mode: old.Mode}, content)
+	return s.Vault.Put(ctx, old.Scope, vault.Write{Path: old.Path, New: true, Mode: old.Mode, Action: document.MovedHere, Origin: old.Resource}, content)
 }
 
 // copyCleaned begins a move with the cleaned copy that the guard made.

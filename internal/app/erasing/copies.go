@@ -14,8 +14,8 @@ import (
 type contentSum [sha256.Size]byte
 
 // notePlainCopies tells of the scope's other documents whose first or last content, even if they are deleted, is that of one of some versions.
-// Those with the same path, and conflict copies, are told of elsewhere.
-func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision, path string) {
+// Those with the same path, and conflict copies, are told of elsewhere. prefix goes before each one's path.
+func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision, path, prefix string) {
 	bySize := map[int64][]item.ID{}
 	for _, r := range versions {
 		if version, err := j.Vault.Stat(at.Scope, at.Resource, r.ID); err == nil && !version.Deleted && version.Size > 0 {
@@ -47,9 +47,9 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 		switch {
 		case other.Resource == at.Resource:
 		case isCopy(other):
-			j.stays("the copy %q", other.Path)
+			j.stays("the copy %q", prefix+other.Path)
 		case beganAsCopy(other):
-			j.stays("the copy %q, which has been edited since", other.Path)
+			j.stays("the copy %q, which has been edited since", prefix+other.Path)
 		}
 	}
 	for _, other := range deleted {
@@ -57,7 +57,7 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 			continue
 		}
 		if last, err := j.Vault.Stat(at.Scope, other.Resource, other.Parents[0]); err == nil && isCopy(last) || beganAsCopy(other) {
-			j.stays("the deleted copy %q", other.Path)
+			j.stays("the deleted copy %q", prefix+other.Path)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/guests"
 	"harborline/internal/app/input"
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/moves"
@@ -224,6 +225,7 @@ func (j *job) destroy(at locate.Document) error {
 	} else if err := j.eraseMargin(at); err != nil {
 		return err
 	}
+	leftovers.AcknowledgeRestored(j.Vault, at.Doc())
 	erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
 	return j.note(at.Scope, erasures, err)
 }
@@ -262,7 +264,7 @@ func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
 	} else if current.Action == document.MovedAway || j.Moves.IsLeaving(at.Resource) {
 		j.stays("the document in the space or group that it was moved to")
 	}
-	j.notePlainCopies(at, versions, current.Path)
+	j.notePlainCopies(at, versions, current.Path, "")
 	if n := len(j.Vault.Namesakes(at.Scope, current.Path)) - 1; n > 0 {
 		j.stays("%d more that have or had the same path, which `harborline ls` or `ls --deleted` lists", n)
 	}

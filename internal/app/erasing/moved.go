@@ -168,6 +168,7 @@ func (j *job) eraseOld(was, moved locate.Document) error {
 	if err := j.eraseConflictCopies(was, history); err != nil {
 		return err
 	}
+	j.notePlainCopies(was, history, "", j.Catalog.ScopePath(was.Scope)+":")
 	j.out.Versions, j.out.MovedFrom = j.out.Versions+len(history), append(j.out.MovedFrom, j.Catalog.ScopePath(was.Scope))
 	if err := j.destroy(was); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 )
 
 // DropOvertaken is for this device's moves that had ended when an erasure came which had not seen them.
-// Their copies fare as those of open moves do.
+// Their copies fare as those of open moves do, and so does a moved text that it has restored.
 func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space authority.SpaceID) (failed error) {
 	node, v, erased := s.Settler.Node, s.Settler.Vault, map[item.ResourceID]bool{}
 	for _, id := range c.ReadableScopes(space) {
@@ -22,12 +22,18 @@ func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space au
 		} else if node.Freshness(space, id).State.InProgress() {
 			return trails.ErrTooEarly
 		}
-		for _, resource := range v.ErasedApart(vault.Scope{Space: space, ID: id}) {
+		in := vault.Scope{Space: space, ID: id}
+		for _, resource := range v.ErasedApart(in) {
 			erased[resource] = true
+		}
+		for _, resource := range leftovers.RestoredUnseen(v, in, s.Settler.Device) {
+			if node.Eraser.WasErased(space, id, resource) {
+				failed = errors.Join(failed, s.dropCopiesOf(ctx, map[item.ResourceID]bool{resource: true}, in))
+			}
 		}
 	}
 	if len(erased) == 0 {
-		return nil
+		return failed
 	}
 	for _, to := range node.Spaces() {
 		for _, id := range c.ReadableScopes(to) {
