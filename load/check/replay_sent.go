@@ -162,8 +162,8 @@ func (r *replay) sentRecords(to identity.DeviceID, keys []key, by map[key]*recor
 		return
 	}
 	var notices []*model.View
-	for _, cut := range r.view.CutsAgainst(to) {
-		notices = append(notices, r.rules.Past([]model.ID{cut.ID}))
+	for _, end := range slices.Concat(r.view.CutsAgainst(to), r.view.RosterAgainst(to)) {
+		notices = append(notices, r.rules.Past([]model.ID{end.ID}))
 	}
 	later := slices.IndexFunc(keys, func(k key) bool {
 		rec := by[k]

@@ -9,7 +9,7 @@ import (
 func (v *View) Level(person, scope ID) Level {
 	levels, ok := v.access[person]
 	if !ok {
-		levels = v.levels(person, func(g *Node) bool { return v.Live(g) || v.seats(g) }, v.Owner(person))
+		levels = v.levels(person, v.counts, v.Owner(person))
 		v.access[person] = levels
 	}
 	if scope != v.space.public {
@@ -20,6 +20,9 @@ func (v *View) Level(person, scope ID) Level {
 	}
 	return Read
 }
+
+// counts reports whether a grant gives its audience anything.
+func (v *View) counts(grant *Node) bool { return v.Live(grant) || v.seats(grant) }
 
 // levels finds the least fixed point of rule 8 over the grants that count.
 func (v *View) levels(person ID, counts func(*Node) bool, owner bool) map[ID]Level {
@@ -107,7 +110,7 @@ func (v *View) Host(device ID) bool {
 // Relay reports whether a device is a member by relays' grants alone.
 func (v *View) Relay(device ID) bool {
 	return v.Member(device) && !slices.ContainsFunc(v.space.devices[device], func(d *Node) bool {
-		return v.Live(d) && (v.Owner(d.Person) || slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return !g.Relay && v.Live(g) }))
+		return v.Live(d) && (v.Owner(d.Person) || slices.ContainsFunc(v.space.toPerson[d.Person], func(g *Node) bool { return !g.Relay && v.counts(g) }))
 	})
 }
 

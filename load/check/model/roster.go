@@ -67,6 +67,28 @@ func (v *View) seats(grant *Node) bool {
 	return grant.makesHost() && v.Has(grant) && v.space.names(v.roster(), grant.Person)
 }
 
+// RosterAgainst lists the first records of the roster that ended a device's last term as a host (rule 19).
+// It leaves out those that had seen the device retired, which was out by then.
+func (v *View) RosterAgainst(device ID) []*Node {
+	s := v.space
+	recordsOf := func(roster ID) []*Node {
+		return slices.DeleteFunc(slices.Clone(s.rosters), func(r *Node) bool { return r.Term != roster || !v.Has(r) })
+	}
+	for r := v.roster(); r != nil && !slices.Contains(r.Listed, device); {
+		all, before := recordsOf(r.Term), recordsOf(r.After)
+		if len(before) == 0 {
+			break
+		}
+		if r = before[0]; slices.Contains(r.Listed, device) {
+			return slices.DeleteFunc(slices.Clone(all), func(n *Node) bool {
+				past := s.Past(n.Past)
+				return slices.ContainsFunc(all, past.Has) || !slices.ContainsFunc(s.devices[device], past.Live)
+			})
+		}
+	}
+	return nil
+}
+
 // shelters reports whether a roster keeps a cut from killing a host's grant (rule 20).
 func (v *View) shelters(grant, cut *Node) bool {
 	s := v.space
