@@ -142,7 +142,7 @@ func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 	m.Flags = m.Flags&protocol.Live | protocol.Bare | protocol.Bulk | protocol.Repair
 	switch {
 	case !c.host || c.space.host, e != nil && (e.stub || e.damaged && !e.bare()):
-		c.want([]item.ID{m.Item.ID})
+		in.askWhole(m.Item)
 		return false
 	case e != nil && !e.damaged:
 		c.space.blobs.listed(e, m.Flags&protocol.Live != 0)
@@ -181,9 +181,11 @@ func (in *intake) onBlobs(m *protocol.Item) error {
 	return nil
 }
 
-// askWhole follows a bare item with a bad signature. A host's checksum covers the
-// blobs too, so it finds such damage on its disk only when it reads the whole.
-func (in *intake) askWhole(id item.ID) error {
-	in.channel.want([]item.ID{id})
-	return nil
+// askWhole follows a bare item that cannot be stored so. Its sender counts it as delivered, so the comparison that brought it proves nothing.
+func (in *intake) askWhole(it *item.Item) {
+	c := in.channel
+	s := c.space
+	if c.want([]item.ID{it.ID}); s.entryOf(it) == nil && in.accepts(s.byScope[it.Scope]) {
+		s.parked.dropped(c, s.byScope[it.Scope])
+	}
 }

@@ -194,7 +194,8 @@ func (l *Link) prepareItem(number protocol.Channel, m *protocol.Item) (func() er
 	} else if !listed {
 		forged := m.Item.Verify()
 		if forged != nil && err == nil && m.Flags&protocol.Bare != 0 {
-			return l.on(number, func(c *channel) error { return c.intake.askWhole(m.Item.ID) }), nil
+			// A host's checksum covers the blobs too, so it finds such damage on its disk only when it reads the whole.
+			return l.on(number, func(c *channel) error { c.intake.askWhole(m.Item); return nil }), nil
 		}
 		take, err = (*intake).onItem, errors.Join(err, forged)
 	}
