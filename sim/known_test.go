@@ -10,9 +10,7 @@ import (
 
 // knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"866 with previews":   "lacks the blobs",
-	"40045 with erasures": "current without",
-	"40173 with erasures": "and is set aside",
+	"866 with previews": "lacks the blobs",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

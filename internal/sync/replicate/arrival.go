@@ -23,6 +23,9 @@ type arrivals struct {
 	atCut  map[authority.RecordID]cutArrival
 	// recent are the arrivals since, in order.
 	recent []arrival
+	// applying counts the batches of records that are being put into force. A lease that begins meanwhile
+	// is too late for their cuts, so no date is forgotten until those have been passed on.
+	applying int
 }
 
 // cutArrival is how far the store had got when a cut came, and how far a lease had followed it.
@@ -99,6 +102,9 @@ func (s *space) leaseBegan() (time.Time, bool) { return s.fresh.LeaseBegan(s.n.n
 
 // settle forgets the arrivals that a lease has followed.
 func (as *arrivals) settle() {
+	if as.applying > 0 {
+		return
+	}
 	n := as.space.n
 	began, held := as.space.leaseBegan()
 	for held && len(as.recent) > 0 && !as.recent[0].now.After(began) {

@@ -227,6 +227,8 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	n, lastCut := s.n, s.lastCut
 	caughtUp := from != nil && from.records.next == s.recordCount()
 	s.arrivals.settle()
+	s.arrivals.applying++
+	defer func() { s.arrivals.applying-- }()
 	tracked, hosts := len(s.pending.list), s.hostsIf(true)
 	added, err := s.extend(records, from, func(r *authority.Record) tracking {
 		if r.IsCut() && !implied[r.ID()] && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
