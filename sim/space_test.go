@@ -27,6 +27,10 @@ type space struct {
 	// appointed are the peers that the owner has made hosts, now or before.
 	appointed []*peer
 	erasures  []*erasure
+	// heldUp, if set, is a peer that is not expected to converge.
+	heldUp *peer
+	// endHoldUp, if set, is called when the peers have not converged in time. It reports whether it found a documented wait, and ended it.
+	endHoldUp func() bool
 }
 
 type write struct {
@@ -257,9 +261,13 @@ func (s *space) converge(limit time.Duration) {
 		if problem == "" {
 			return
 		}
-		if !s.w.now.Before(end) {
+		if s.w.now.Before(end) {
+			continue
+		}
+		if s.endHoldUp == nil || !s.endHoldUp() {
 			s.w.t.Fatalf("at %v, not converged within %v: %s", s.w.now.Sub(epoch), limit, problem)
 		}
+		end = s.w.now.Add(limit)
 	}
 }
 
@@ -270,7 +278,7 @@ func (s *space) divergence() string {
 		return "the owner has no records"
 	}
 	for _, p := range s.w.peers {
-		if p.hostile || p.node == nil {
+		if p.hostile || p.node == nil || p == s.heldUp {
 			continue
 		}
 		g := p.graphs[s.id]

@@ -230,7 +230,7 @@ func TestOneFastClockHoldsAGuestUpOnlyUntilAColleagueDeniesIt(t *testing.T) {
 	d.w.within(20*time.Second, "the guest gets it", func() bool { return story.readBy(temp) == nil })
 }
 
-// This is one of the README's known issues, so it expects the delay until the clock is set right.
+// The host hears the same as if its own clock were slow and the guest lied, so the guest must wait until the clock is set right.
 func TestOneFastClockHoldsUpAGuestWhoHasNoOtherColleague(t *testing.T) {
 	d := newDesk(t, 1)
 	temp := d.w.person("temp")
@@ -244,7 +244,7 @@ func TestOneFastClockHoldsUpAGuestWhoHasNoOtherColleague(t *testing.T) {
 	story := d.story(d.owner, 100)
 	arrived := func() bool { return story.readBy(temp) == nil }
 	if d.w.until(2*time.Minute, arrived) {
-		t.Fatal("the guest now gets it, so ask for that here and take the known issue out of the README")
+		t.Fatal("the guest was served, though the owner says that the date has come and nobody denies it")
 	}
 	d.owner.setClock(0)
 	d.w.within(time.Minute, "the guest gets it", arrived)
@@ -271,7 +271,33 @@ func playWrongClocks(t *testing.T, seed uint64) {
 			by.settle()
 		}
 	}
+	r.endHoldUp = func() bool { return r.endHoldUpOf(guest) }
 	if r.play(); r.owner.graphs[r.id].DeviceLevel(guest.id, r.root) == authority.None {
 		t.Error("the guest's grant was ended early")
 	}
+	if r.holdsUp(guest) {
+		t.Error("the guest was served, though the owner says that the date has come and nobody denies it")
+	}
+}
+
+// holdsUp reports whether the owner's clock is past a guest's last day, and the only other member is a host.
+func (r *schedule) holdsUp(guest *peer) bool {
+	g := r.owner.graphs[r.id]
+	return g != nil && len(g.Hosts()) == 1 && len(g.Members()) == 3 && g.Overstays(guest.id, authority.EndDate(r.owner.clock().Unix()))
+}
+
+// endHoldUpOf reports whether that is so. If it is, all others must have converged and the guest must get nothing new. It then sets the clock right.
+func (r *schedule) endHoldUpOf(guest *peer) bool {
+	if r.heldUp != nil || !r.holdsUp(guest) {
+		return false
+	}
+	r.heldUp = guest
+	r.converge(0)
+	unseen := r.write(r.owner, r.root, "held up")
+	if r.w.run(time.Minute); !unseen.isSaved() || guest.received[unseen.entry.Version] > 0 {
+		r.w.t.Fatalf("a write from after the guest's alleged last day is saved: %v, and was sent to the guest %d times", unseen.isSaved(), guest.received[unseen.entry.Version])
+	}
+	r.heldUp = nil
+	r.owner.setClock(0)
+	return true
 }
