@@ -38,7 +38,7 @@ func (p Present) follows(held Held, v Vote) bool {
 	readingSure := read && reading.Run == v.Run && (sameClocks || byReading > held.Date.Doubt)
 	drift := p.Now.Sub(voted) / worstDrift
 	if signer, compared := p.Offsets[first.Host]; compared && !read && signer.Run == first.Run {
-		drift = min(drift, (voter.Most - signer.Least).Abs()) // Clocks that agree by their faces have drifted by no more than they differ.
+		drift = p.gain(voter, signer, voted)
 	}
 	offsetsSure := voter.Run == v.Run && byOffsets > drift
 	return voterCompared && byReading > 0 && byOffsets > 0 && (readingSure || offsetsSure)

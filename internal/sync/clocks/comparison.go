@@ -26,6 +26,22 @@ type Comparison struct {
 	first, best, last sample
 	// path is the shortest round trip so far.
 	path time.Duration
+	// course also covers the earlier connections in the same run.
+	course course
+}
+
+// course is the range through which another clock's lead has been seen to move.
+type course struct {
+	since           time.Time
+	lowest, highest time.Duration
+}
+
+// Next returns the comparison for a new connection, on which the other clock is in some run. The receiver may be nil.
+func (c *Comparison) Next(run Run) *Comparison {
+	if c == nil || c.Run != run {
+		return &Comparison{Run: run}
+	}
+	return &Comparison{Run: run, course: c.course}
 }
 
 // sample bounds how far the other clock was ahead of this one.
@@ -43,6 +59,11 @@ func (c *Comparison) Add(askedAt, theirs, answeredAt time.Time) {
 		c.best = c.last
 	}
 	c.path = min(c.path, answeredAt.Sub(askedAt))
+	o := c.Offset()
+	if c.course.since.IsZero() {
+		c.course = course{askedAt, o.Most, o.Least}
+	}
+	c.course.lowest, c.course.highest = min(c.course.lowest, o.Most), max(c.course.highest, o.Least)
 }
 
 // AskedAt returns when the last question was asked, or zero.
@@ -75,7 +96,8 @@ func (c *Comparison) Slack(now time.Time) time.Duration {
 
 // Offset returns how far the other clock was ahead at the last question.
 func (c *Comparison) Offset() Offset {
-	return Offset{c.last.least + c.path/2, c.last.most - c.path/2, c.Run, c.path}
+	least, most := c.last.least+c.path/2, c.last.most-c.path/2
+	return Offset{least, most, c.Run, c.path, c.course.since, max(0, least-c.course.lowest), max(0, c.course.highest-most)}
 }
 
 // Offset bounds how far another clock is ahead of this one, in one of its runs.
@@ -84,6 +106,10 @@ type Offset struct {
 	Run         Run
 	// Path is the round trip to it, which the bounds take to be as long each way.
 	Path time.Duration
+	// Since is when it was first compared in that run, by this clock.
+	Since time.Time
+	// Gained is how far its lead is above the lowest that has been seen since, and Lost how far below the highest.
+	Gained, Lost time.Duration
 }
 
 func (o Offset) width() time.Duration { return o.Most - o.Least }

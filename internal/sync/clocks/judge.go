@@ -160,6 +160,30 @@ func (p Present) disagreement() time.Duration {
 	return ahead - behind
 }
 
+// gain returns the most that one clock can have gained on another since some moment. That they agree now does not bound it,
+// since they may have drifted together. So it is the worst drift, unless the judge has compared both since before then.
+func (p Present) gain(of, on Offset, since time.Time) time.Duration {
+	worst := p.Now.Sub(since).Abs() / worstDrift
+	if of.Since.After(since) || on.Since.After(since) {
+		return worst
+	}
+	return min(worst, of.Gained+on.Lost)
+}
+
+// loss returns the most that a host's clock can have lost since some moment, by whichever other clock says the most.
+func (p Present) loss(host Host, since time.Time) time.Duration {
+	var seen []time.Duration
+	for other, o := range p.Offsets {
+		if other != host && !o.Since.After(since) {
+			seen = append(seen, p.gain(o, p.Offsets[host], since))
+		}
+	}
+	if len(seen) == 0 {
+		return p.Now.Sub(since).Abs() / worstDrift
+	}
+	return slices.Max(seen)
+}
+
 // order is that of an item and one vote.
 type order uint8
 
@@ -214,8 +238,8 @@ func (p Present) order(held Held, v Vote) order {
 		if own.Run == v.Run && signer.Run != held.Date.Readings[0].Run || lead <= 0 || lead-v.At.Sub(reading) <= drift {
 			return voteFirst
 		}
-	// The signer had not compared its clock with the voter's. The lead must exceed what the two differ by, or else any drift.
-	case claimedFirst && claimStands && (agree && (measured && lead > max(0, voter.Least-signer.Most) || !measured && (claimLead > drift || signerLead > p.disagreement())) || measured && lead > drift):
+	// The signer had not compared its clock with the voter's. The lead must exceed what the two can have drifted since.
+	case claimedFirst && claimStands && (agree && (measured && lead > p.gain(signer, voter, voted) || !measured && (claimLead > drift || signerLead > p.disagreement()+p.loss(v.Host, voted))) || measured && lead > drift):
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		if lead+voter.width()+signer.width() > 0 { // An answer was held up, and the next may say more.

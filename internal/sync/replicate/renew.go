@@ -162,7 +162,9 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 	}
 	channels := r.link.sortedChannels()
 	if n := r.link.n; m.Clock != 0 && slices.ContainsFunc(channels, func(c *channel) bool { return c.host }) {
-		r.clock = cmp.Or(r.clock, &clocks.Comparison{Run: m.Run})
+		if r.clock == nil {
+			r.clock = n.clocks.compared[r.link.peer].Next(m.Run)
+		}
 		r.clock.Add(r.askedByClock, time.Unix(0, m.Clock), n.clock())
 		put(&n.clocks.compared, r.link.peer, r.clock)
 	}
