@@ -36,11 +36,12 @@ func (in *intake) screen(m *protocol.Item) bool {
 	if c.compare.progressed(m.Flags); it.Stub {
 		return !s.byScope[it.Scope].condemns(it) && in.screenStub(m, s.entryOf(it))
 	}
-	if m.Flags&protocol.Ahead != 0 {
+	switch {
+	case m.Flags&protocol.Ahead != 0:
 		return c.mayPreview()
-	} else if c.remnants.wants(m) {
+	case c.remnants.wants(m):
 		return true
-	} else if c.remnants.refusesErased(m) {
+	case c.remnants.refusesErased(m):
 		return false
 	}
 	e := s.entryOf(it)
