@@ -58,8 +58,8 @@ func TestResolvingAConflictTwiceChangesNothing(t *testing.T) {
 	check(t, ann.RemoveFolder(t.Context(), ann.dir))
 	for name, sides := range map[string][3]string{"merges": {"1\n2\n3\n", "one\n2\n3\n", "1\n2\nthree\n"}, "clashes": {"x", "y", "z"}} {
 		base := ann.Write("news:"+name, sides[0], client.Saved)
-		for _, text := range sides[1:] {
-			must(ann.Put(t.Context(), client.Doc{Scope: "news", Path: name}, strings.NewReader(text), client.WriteOptions{Base: base.Version, Fork: true}))
+		for _, text := range sides[1:] { // As chunks, since whole files are merged unasked, even before there is a folder.
+			must(ann.Commit(t.Context(), client.Doc{Scope: "news", Path: name}, []client.Piece{client.NewChunk([]byte(text))}, client.WriteOptions{Base: base.Version, Fork: true}))
 		}
 	}
 	ann.Write("news:last", "", client.Saved)
