@@ -32,7 +32,27 @@ A model tester's six innocent edits gave three questions: "one of the", "said in
 So a short phrase is excused by its place: it is somewhere new, and where the cut was the file reads as the current text does, which a stale file cannot.
 
 To measure it, one line was cut from a page of this repository's docs or journal, and another of its lines was added, 3,053 times. Questions fell from 61 to 25, of which 7 were about capitalised words.
-The same edits made on the stale text were held 2,938 times, both before and after. The other 115 were not looked into. "Monday" still asks, [and must](bugs/what-a-folder-cannot-know.md).
+The same edits made on the stale text were held 2,938 times, both before and after. "Monday" still asks, [and must](bugs/what-a-folder-cannot-know.md).
+
+## Stale edits that were not held
+
+That trial's program was not kept, so its other 115 cannot be listed. It was written again, as `TestTrialOfStaleEdits` with `-pages journal`. In each edit of that kind which was not held, the line that was cut had no word. In a first run, over docs and journal, all 81 of 3,706 were the rule under a table's heading.
+That is what must happen: if a word's count fell, so did that of some phrase around it, and a stale file has that phrase unless its own edit touches it.
+
+The argument also shows where to look, and harder edits did bring words back:
+
+| What was cut, and the stale edit | Cuts with a word | Missed before | Missed now | Innocent edits held, before and now |
+|---|---|---|---|---|
+| A line, and a line is added at the end | 2,956 | 0 | 0 | 35, 39 |
+| A line, and a line is added just before it | 2,956 | 0 | 0 | 157, 162 |
+| A line, and an equal line is deleted, if there is one | 2,956 | 1 | 0 | 0, 0 |
+| A word, and a word is added at the end | 2,980 | 0 | 0 | 0, 0 |
+| A word, and a word is added just before it | 2,980 | 12 | 1 | 31, 31 |
+| A word, and another mention is deleted, if there is one | 2,980 | 1,020 | 2 | 0, 0 |
+
+Only words that a file had more often than the current text were looked at. So deleting a harmless mention of a name hid the return of the one that was cut. A diff of the words picks them now.
+A text's first and last words had too few phrases, so a signature came back under an added line. And a telephone number came back in a reworded sentence, so a number of four digits or more counts as a name.
+The first try held any file that began with the word that an older version began with, which failed two tests of plain use. [The three that are still missed](bugs/what-a-folder-cannot-know.md) are "1", "had" and "MB/s".
 
 ## Long histories
 
@@ -44,6 +64,17 @@ Past 256 MiB the user is asked, and the next save goes on from there.
 
 An edit of the blurred photo and an edit of the old one both share no byte with either. The time of access is no evidence, since thumbnailers read files too, and neither is a common start, which may be only a header.
 So the first save after a fetched version asks. Two people who take turns at a picture answer once a turn, and one who works alone never does.
+
+A new file was held only if its name was like the old one's. After a restart even the old bytes went out under another name. But the history has the old pixels, so they can be compared, and nothing new is stored.
+
+| Option | Why not |
+|---|---|
+| Ask about every new picture after a colleague has changed one | A picture desk would be asked all day |
+| A perceptual hash | It does not survive a crop, which is the commonest edit |
+| **Correlate the steps between 16 by 16 cells, over crops and the eight ways to turn and mirror** | Chosen, and the only one built |
+
+Fifteen pictures from Go libraries' test data were each turned, brightened, captioned, shrunk and cropped, and saved as JPEG. For fourteen, every edit scored 0.85 or more against its original. The other is of one shade, and scores 0 against anything.
+No edit scored over 0.49 against another picture. The line is drawn at 0.7. Two shots of one scene may well pass it, which costs a question.
 
 ## Erased files
 

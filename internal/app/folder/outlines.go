@@ -118,6 +118,8 @@ type forerunner struct {
 	// unanswered are those that are left after the user's answers. They are for questions that rest on the outline alone.
 	unanswered []revival.Outline
 	erased     func() bool
+	// at is [outlines.At].
+	at int64
 }
 
 // forerunners returns those of all this device's folders.
@@ -127,7 +129,7 @@ func (f *folder) forerunners() (all []forerunner) {
 		defer x.mu.RUnlock()
 		for _, r := range x.records[outlined] {
 			doc := vault.Doc{Scope: cmp.Or(r.From, own), Resource: r.Resource}
-			all = append(all, forerunner{doc, r.Outlines.All, r.Outlines.after(f.index.outlinesOf(r.Resource)), sync.OnceValue(func() bool { return f.hasErasure(doc) })})
+			all = append(all, forerunner{doc, r.Outlines.All, r.Outlines.after(f.index.outlinesOf(r.Resource)), sync.OnceValue(func() bool { return f.hasErasure(doc) }), r.Outlines.At})
 		}
 	}
 	for _, other := range f.siblings() {
@@ -183,19 +185,22 @@ func (f *folder) traceOutlines(batch []*upload) {
 	})
 }
 
-// askOfForerunners compares a file with each of those.
+// askOfForerunners compares a file with each of those, the latest first.
 func (f *folder) askOfForerunners(u *upload, file *revival.File) *revival.Question {
+	slices.SortFunc(u.forerunners, func(a, b forerunner) int { return cmp.Compare(b.at, a.at) })
+	opened := 0
 	for _, d := range u.forerunners {
 		if u.original.record != nil && u.original.Resource == d.Resource && u.original.Sum == u.sum {
 			continue // It was dragged here, and more is known of it.
-		} else if q := f.askOfForerunner(u, file, d); q != nil && !f.index.hasSum(u.sum) {
+		} else if q := f.askOfForerunner(u, file, d, &opened); q != nil && !f.index.hasSum(u.sum) {
 			return q
 		}
 	}
 	return nil
 }
 
-func (f *folder) askOfForerunner(u *upload, file *revival.File, d forerunner) *revival.Question {
+// askOfForerunner counts in opened the documents that no outline picked, since each has to be decoded or parsed.
+func (f *folder) askOfForerunner(u *upload, file *revival.File, d forerunner, opened *int) *revival.Question {
 	there, unanswered := f.revivalIn(d.Scope), slices.ContainsFunc(d.unanswered, u.shape.MayComeFrom)
 	now, err := there.Vault.Stat(d.Scope, d.Resource, item.ID{})
 	if unanswered && d.erased() && there.AskErased(f.ctx, file, revival.Edit{Resource: d.Resource, Over: now.Version}) != nil {
@@ -205,10 +210,16 @@ func (f *folder) askOfForerunner(u *upload, file *revival.File, d forerunner) *r
 	own := now.Author == device && (now.Deleted && now.Action != document.Mirrored || revival.IsFile(now))
 	switch {
 	case !u.shape.HasWords():
-		if err == nil && !own && isNamedAfter(u.name, now.Path) && !there.Equals(file, d.Resource, now.Version) {
-			return &revival.Question{Reason: revival.MayBeStale, Resource: d.Resource}
+		if err != nil || own || there.Equals(file, d.Resource, now.Version) {
+			return nil
 		}
-		return nil
+		*opened++
+		if isNamedAfter(u.name, now.Path) || there.WasOnce(file, now) || u.shape.IsMedia() && *opened <= maxPictures && there.LooksAsOnce(f.ctx, file, now) {
+			return &revival.Question{Reason: revival.MayBeStale, Resource: d.Resource}
+		} else if u.shape.IsMedia() || *opened > maxReplaced {
+			return nil
+		}
+		return there.AskBeside(f.ctx, file, d.Resource) // A PDF has words, though no outline.
 	case unanswered && (err != nil || now.Deleted && !own):
 		return there.AskBeside(f.ctx, file, d.Resource)
 	case now.Deleted && len(now.Parents) > 0: // Its last text may come back, and no earlier one.

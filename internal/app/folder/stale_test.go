@@ -3,6 +3,9 @@ package folder_test
 import (
 	"errors"
 	"fmt"
+	"image"
+	"image/png"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -184,4 +187,30 @@ func TestANameThatOnlyAThinnedVersionHadIsHeld(t *testing.T) {
 	bob.awaitHolds(holds{"story.md": client.HoldUndoing})
 	bob.save(files{"story.md": withoutName + oneMoreLine})
 	settle(files{"story.md": withoutName + oneMoreLine}, ann, bob)
+}
+
+// photo returns a picture of some scene, at some brightness.
+func photo(scene, light byte) string {
+	p := image.NewGray(image.Rect(0, 0, 24, 16))
+	must(rand.NewChaCha8([32]byte{scene}).Read(p.Pix))
+	for i, grey := range p.Pix {
+		p.Pix[i] = grey/2 + light
+	}
+	var file strings.Builder
+	must(0, png.Encode(&file, p))
+	return file.String()
+}
+
+func TestAnOldPictureIsHeldUnderAnyName(t *testing.T) {
+	const voice = "OggS\x00her own voice"
+	_, ann, bob := pair(t, files{"face.png": photo(1, 0), "street.png": photo(2, 0), "talk.ogg": voice})
+	want := files{"face.png": photo(3, 0), "talk.ogg": "OggS\x00an actor's"}
+	bob.save(want)
+	bob.remove("street.png")
+	settle(want, ann, bob)
+	ann.restart()
+	want["ship.png"] = photo(4, 0)
+	ann.save(files{"cover.png": photo(1, 40), "back.png": photo(2, 40), "clip.ogg": voice, "ship.png": want["ship.png"]})
+	ann.awaitHolds(holds{"cover.png": client.HoldUndoing, "back.png": client.HoldUndoing, "clip.ogg": client.HoldUndoing})
+	settle(want, bob)
 }

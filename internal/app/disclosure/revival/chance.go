@@ -31,7 +31,10 @@ type alignment struct {
 // byChance reports whether the file's phrase at i is so, for each place at which the older text has it.
 func (a alignment) byChance(i int) bool {
 	stock := a.file.around(i)
-	if len(a.inOld[stock])+len(a.inFile[stock]) > maxRepeats {
+	if len(a.inOld[stock]) == 0 { // It is the first or last word of both. That is chance only if they share no other.
+		fresh := a.file.surplus(a.old)
+		return !slices.ContainsFunc(a.file.words, func(word string) bool { return !fresh[word] && !slices.Contains(stock[:], word) })
+	} else if len(a.inOld[stock])+len(a.inFile[stock]) > maxRepeats {
 		return false
 	}
 	for _, j := range a.inOld[stock] {

@@ -9,10 +9,14 @@ const (
 	batchVersions, batchBytes = 64, 8 << 20
 	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document.
 	maxRemembered = 1 << 20
+	// maxThumbnails is how many it keeps, at 9 KB each.
+	maxThumbnails = 1024
 	// maxStock is the most words in a row that two passages may share by chance.
 	maxStock = 5
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.
 	maxRepeats, maxPassage = 64, 1 << 14
+	// minNumber is the length from which a number counts as a name.
+	minNumber = 4
 	// maxRuns is how many an [Outline] has.
 	maxRuns = 32
 	// maxQuoted is how many words a question quotes.

@@ -4,20 +4,33 @@ import (
 	"hash/maphash"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harborline/internal/content/picture"
 	"harborline/internal/sync/item"
 )
 
 // Memory spares reading a whole history at each save. It hides no word that comes back. The zero value is empty.
 type Memory struct {
-	mu   sync.Mutex
-	docs map[item.ResourceID]*summary
+	mu         sync.Mutex
+	docs       map[item.ResourceID]*summary
+	thumbnails *lru.Cache[item.ID, *picture.Thumbnail]
 }
 
 // Forget drops all of it, as is due after an erasure.
 func (m *Memory) Forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.docs = nil
+	m.docs, m.thumbnails = nil, nil
+}
+
+func (m *Memory) pictures() *lru.Cache[item.ID, *picture.Thumbnail] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.thumbnails == nil {
+		m.thumbnails, _ = lru.New[item.ID, *picture.Thumbnail](maxThumbnails) // The size is positive.
+	}
+	return m.thumbnails
 }
 
 // borrow takes a document's summary out, until it is given back.
@@ -62,6 +75,8 @@ func (s *summary) add(version item.ID, t text) {
 		counts[maphash.String(wordSeed, word)]++
 		counts[maphash.Comparable(wordSeed, t.around(i))]++
 	}
+	counts[maphash.Comparable(wordSeed, t.around(-1))]++
+	counts[maphash.Comparable(wordSeed, t.around(len(t.words)))]++
 	for name := range t.names {
 		counts[maphash.String(nameSeed, name)]++
 	}

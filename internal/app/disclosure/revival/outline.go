@@ -64,6 +64,9 @@ func (s Shape) GivingWayTo(next Shape) Parting {
 // HasWords reports whether any were found in the file.
 func (s Shape) HasWords() bool { return len(s.sentences) > 0 }
 
+// IsMedia reports whether the file is a picture or a recording.
+func (s Shape) IsMedia() bool { return s.Kind == string(filetext.NoText) }
+
 // Run is the lengths of two or three sentences in a row. Beyond the ends of a text they are zero.
 type Run uint64
 

@@ -17,6 +17,7 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
+	"harborline/internal/content/picture"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -62,8 +63,9 @@ type File struct {
 	// Content returns its bytes, or nil. It is not called for a file of over [MaxCompared].
 	Content func() []byte
 
-	read  bool
-	words text
+	read, shrunk bool
+	thumbnail    *picture.Thumbnail
+	words        text
 }
 
 func (f *File) text(ctx context.Context) text {

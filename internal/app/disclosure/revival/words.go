@@ -12,6 +12,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/aymanbagabas/go-udiff/lcs"
+
 	"harborline/internal/content/filetext"
 )
 
@@ -22,7 +24,7 @@ type text struct {
 	// blank is set if it was read whole and has none, like a new Word file or a drawing.
 	blank bool
 	words []string
-	// names are the words that have a capital within a sentence.
+	// names are the words that have a capital within a sentence, and the long numbers.
 	names map[string]bool
 	// sentences has the length of each sentence or line: its words in six bits, and their bytes in ten.
 	sentences []uint16
@@ -93,7 +95,7 @@ func split(s string) text {
 			return
 		}
 		word := s[start:at]
-		if first, size := utf8.DecodeRuneInString(word); within > 0 && size < len(word) && unicode.IsUpper(first) {
+		if first, size := utf8.DecodeRuneInString(word); within > 0 && size < len(word) && unicode.IsUpper(first) || unicode.IsDigit(first) && len(word) >= minNumber {
 			t.names[word] = true
 		}
 		t.words, start, within, letters = append(t.words, word), -1, within+1, letters+len(word)
@@ -138,13 +140,13 @@ type tally struct {
 
 // count tallies the words that are wanted, and the phrases that have one.
 func (t text) count(wanted func(word string) bool) tally {
-	all, next := tally{map[string]int{}, map[phrase]int{}}, 0
+	all, next := tally{map[string]int{}, map[phrase]int{}}, -1
 	for i, word := range t.words {
 		if !wanted(word) {
 			continue
 		}
 		all.words[word]++
-		for next = max(next, i-1); next <= i+1 && next < len(t.words); next++ {
+		for next = max(next, i-1); next <= i+1; next++ {
 			all.phrases[t.around(next)]++
 		}
 	}
@@ -163,6 +165,25 @@ func (t text) surplus(other text) map[string]bool {
 		}
 	}
 	return more
+}
+
+// inserted returns the words that a text has where another has not, though that may have as many elsewhere.
+func (t text) inserted(other text) map[string]bool {
+	words, left := map[string]bool{}, t.words
+	for _, word := range other.words {
+		if len(left) > 0 && left[0] == word {
+			left = left[1:]
+		}
+	}
+	if len(left) == 0 { // It only deletes. The diff of a large change is rough, and would not show that.
+		return words
+	}
+	for _, change := range lcs.DiffLines(other.words, t.words) {
+		for _, word := range t.words[change.ReplStart:change.ReplEnd] {
+			words[word] = true
+		}
+	}
+	return words
 }
 
 func (t text) exceeds(other text) bool { return len(t.surplus(other)) > 0 }
@@ -187,7 +208,7 @@ func (t text) hasMostOf(other text) bool {
 // addition is what a file has, and the text that it replaces has not.
 type addition struct {
 	file text
-	// words are those that the file has more often. The tallies count only them.
+	// words are those that the file has more often, or in a new place. The tallies count only them.
 	words           map[string]bool
 	mine, over, cut tally
 	// align returns an alignment that still lacks its older text.
@@ -196,7 +217,7 @@ type addition struct {
 
 // addedTo compares a file with the text that it replaces. What cut lacks of an older text has been taken out.
 func (t text) addedTo(over, cut text) addition {
-	a := addition{file: t, words: t.surplus(over)}
+	a := addition{file: t, words: t.inserted(over)}
 	a.mine, a.over, a.cut = t.count(a.has), over.count(a.has), cut.count(a.has)
 	a.align = sync.OnceValue(func() alignment { return alignment{file: t, over: over, inFile: t.places(), inOver: over.places()} })
 	return a
