@@ -19,8 +19,18 @@ The space then stops, as it must. If the learner is destroyed too, the hosts wai
 
 A reading of the hand-over found no way in which a dismissed host drops a last copy. It erases only once two live holders and most hosts have confirmed each latest version, and it starts again if one that confirmed is removed.
 
-The second run also found that [`who` hid a leaving host](who-hides-a-leaving-host.md). It failed `permitted-sends` 2,201 times and `removal-ends-news` 597 times too. The first notes of both name one community peer, which the checker took for a relay, and for removed. That has not been traced.
-The checker is a suspect: its `Relay` overlooks a host that only the roster keeps, and it dates a host's removal from the cut, where the product goes by the next roster.
+The second run also found that [`who` hid a leaving host](who-hides-a-leaving-host.md). It failed `permitted-sends` 2,201 times and `removal-ends-news` 597 times too. The first notes of both name one community peer, which the checker took for a relay, and for removed.
+
+**That was the checker's fault, and no leak.** By rule 19 a dismissed host is a host until the next roster, and is then sent that roster. The checker took a member with no live grant for a relay, and dated a host's removal from the cut.
+The same workload and seed failed both checks again. That one history was then judged by both checkers:
+
+| Violations | Before | With rule 19 in both places |
+|---|---|---|
+| `permitted-sends` | 136 | 0 |
+| `removal-ends-news`, of 1,259 examined | 657 | 0 |
+| `saved-means-two`, where such a host had the second copy | 1 | 0 |
+
+Two shorter runs that paused hosts, where this one destroys them, failed neither check. `load/check/roster_test.go` has the history written out, and shows that a digest, a grant or a roster from after that roster still fails.
 
 ## A light device was "in sync" without a saved document
 
