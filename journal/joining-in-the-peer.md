@@ -33,6 +33,14 @@ Passing the edits on would show a guest who typed what. Deriving them on each si
 A passed version now says only whether it was typed, and when it first revised a sentence. The two sides are then judged like colleagues: writing on always joins, and a revision joins within 15 s, with a notice.
 The join takes one difference for each side, with the team's words first. Ordering by the words themselves was built first and dropped, since the team's editors put their own first, and another order would move words under their carets.
 
-Changes to the same characters are a conflict, as are older revisions: those people have not seen each other's work. Two guests of one document are still merged by paragraphs.
+Changes to the same characters are a conflict, as are older revisions: those people have not seen each other's work. Two guests are joined like a guest and a colleague, the earlier first. A save that two admins took in is told from two guests' saves by its date, which twins keep.
 
-In 5 of 20 runs in browsers, two people who both began with "The" lost one of them. The share had taken the colleague's save for the twin of the guest's, since their bytes were the same. A typed save now gets a twin of its own, and 3 of 20 runs still lose the letters. The likely cause is that an open editor merges two heads with one text, in `Story.Settle`.
+In 5 of 20 runs in browsers, two people who both began with "The" lost one of them. The share had taken the colleague's save for the twin of the guest's, since their bytes were the same. A typed save now gets a twin of its own, but 3 of 20 runs still lost the letters. An open editor merged the texts of two such heads in `Story.Settle`, and a merge takes two like changes for one. It now leaves what was typed at one point to the join at the next pause.
+
+That alone still failed 3 of 20 runs, two of them with one run inside the other. Three more changes were made together, so their shares are not known:
+
+- A share also waits for a pause once a passed version lies beside typing, and looks again after its own wait for the hosts.
+- One run of letters is one change. The difference of "The" and "TheThe" can be on either side, so the team's is taken to be in front.
+- Where both sides have joined the same words, one of those joins is the base of the next.
+
+Then 27 of 28 runs passed, seven at once on four cores. In the other, both pages stalled for over 3 s in mid-sentence. One device joined two heads while another made a conflict of the same two, and typing that follows a conflict is not joined. Its history shows two conflicts, and no merge that dropped words. The browser test is not in CI for that reason.

@@ -188,3 +188,61 @@ func TestAGuestsEditorMakesNoConflictOfWhatWasJustPassedOn(t *testing.T) {
 		}
 	}
 }
+
+// openEditor returns what saves one text after another, as an editor does that has yet to hear of anyone else's.
+func openEditor(t *testing.T, p *testnet.Peer, name string) func(text string) {
+	t.Helper()
+	held := must(p.Typed(t.Context(), client.TypedRequest{Doc: testnet.Doc(name)}))(t)
+	doc := client.Doc{Scope: held.Document.Scope, Resource: held.Document.Resource}
+	return func(text string) {
+		t.Helper()
+		save := client.TypedSave{Doc: doc, Base: held.Base, Origin: held.Origin, Text: text, Update: []byte(text), Whole: true, Since: time.Now()}
+		held.Base = []string{must(p.SaveTyped(t.Context(), save))(t).Version}
+		must(p.Typed(t.Context(), client.TypedRequest{Doc: doc, Base: held.Base, Origin: held.Origin}))(t)
+	}
+}
+
+func TestAnOpenEditorDoesNotTakeTwoPeoplesLettersForOne(t *testing.T) {
+	t.Parallel()
+	for _, meetIn := range []string{"the copy", "the original"} {
+		t.Run(meetIn, func(t *testing.T) {
+			t.Parallel()
+			s, begun := shareStory(t, client.Write), sharedText+"The "
+			guest, colleague := openEditor(t, s.gus, s.copy), openEditor(t, s.reporter, storyDoc)
+			if meetIn == "the copy" {
+				colleague(begun)
+				s.gus.AwaitText(s.copy, begun)
+				guest(begun)
+			} else {
+				guest(begun)
+				s.reporter.AwaitText(storyDoc, begun)
+				colleague(begun)
+			}
+			s.gus.AwaitText(s.copy, begun+"The ")
+			s.reporter.AwaitText(storyDoc, begun+"The ")
+		})
+	}
+}
+
+func TestTwoGuestsWhoTypeInOneSentenceKeepTheirWords(t *testing.T) {
+	t.Parallel()
+	s, text := shareStory(t, client.Write), sharedText
+	ida := testnet.Device(t, "ida", s.hosts...)
+	befriend(t, s.editor, ida)
+	shared := must(s.editor.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "ida", Level: client.Write}))(t)
+	must(ida.Join(t.Context(), shared.Link))(t)
+	idasCopy := shared.Group + ":story.md"
+	ida.AwaitText(idasCopy, text)
+	for _, words := range [][2]string{{"Four boats ", "Six ships "}, {"came ", "came "}} {
+		his, hers := openEditor(t, s.gus, s.copy), openEditor(t, ida, idasCopy)
+		his(text + words[0])
+		ida.AwaitText(idasCopy, text+words[0])
+		hers(text + words[1])
+		text += words[0] + words[1]
+		s.gus.AwaitText(s.copy, text)
+		ida.AwaitText(idasCopy, text)
+	}
+	if got := s.teamsTexts(t); !slices.Equal(got, []string{text}) {
+		t.Errorf("the team has %q", got)
+	}
+}

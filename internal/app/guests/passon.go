@@ -87,7 +87,7 @@ func (r *round) successorOf(theirs []vault.Revision) (*vault.Reader, error) {
 		}
 	}
 	for _, v := range theirs {
-		_, within, errWithin := r.twin(v, func(ours vault.Revision) bool { return included[ours.Version] })
+		_, within, errWithin := r.twin(v, func(ours vault.Revision) bool { return included[ours.Version] && !r.onlyAlike(v, ours) })
 		_, beside, errBeside := r.twin(v, func(ours vault.Revision) bool { return !included[ours.Version] && !ours.SetAside })
 		if err := errors.Join(errWithin, errBeside); err != nil || beside && !within {
 			return nil, err

@@ -22,7 +22,8 @@ func (r *round) awaitsPause(settled map[item.ID]bool) (bool, error) {
 	}
 	heads := r.settler().Heads(r.team, r.Resource)
 	ours := slices.DeleteFunc(slices.Clone(r.ours), func(v vault.Revision) bool { return !slices.Contains(heads, v.Version) })
-	waits := r.hasUntaken(settled) && r.isBeingTyped(r.Resource, ours)
+	waits := r.hasUntaken(settled) && (r.isBeingTyped(r.Resource, ours) || r.justChanged(r.Resource) && slices.ContainsFunc(ours, r.isOtherGuests))
+	waits = waits || haveMet(ours) && r.isBeingTyped(r.Resource, ours) || (haveMet(ours) || haveMet(r.heads())) && r.isBeingTyped(r.copyID(), r.heads())
 	if !waits && r.isBeingTyped(r.copyID(), r.heads()) {
 		for _, head := range ours {
 			sent, err := r.wasInCopy(head)
@@ -39,16 +40,39 @@ func (r *round) awaitsPause(settled map[item.ID]bool) (bool, error) {
 	return len(orphans) == 0, err
 }
 
+// haveMet reports whether a version from the other side lies beside another head.
+func haveMet(heads []vault.Revision) bool {
+	return len(heads) > 1 && slices.ContainsFunc(heads, func(head vault.Revision) bool { return head.Action == document.Mirrored })
+}
+
+// pauseIfTypedMeanwhile asks [round.awaitsPause] again if a colleague's editor has saved since the round began.
+func (r *round) pauseIfTypedMeanwhile(settled map[item.ID]bool) error {
+	err, seen := r.loadOurs(), r.seenAtFirst()
+	if err != nil || !slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Typed && !seen[v.Version] }) {
+		return err
+	}
+	waits, err := r.awaitsPause(settled)
+	if waits && err == nil {
+		return errTyping
+	}
+	return err
+}
+
+func (r *round) seenAtFirst() map[item.ID]bool {
+	seen := map[item.ID]bool{}
+	for _, v := range r.oursAtFirst {
+		seen[v.Version] = true
+	}
+	return seen
+}
+
 // lateEditAwaitsPause reports whether the team has edited the original since the round began, while a guest is typing.
 // [round.awaitsPause] has not seen that edit, so it is left to the next round. The round's own versions are mirrored or joins.
 func (r *round) lateEditAwaitsPause(settled map[item.ID]bool) (bool, error) {
 	if r.justChanged == nil || !r.isBeingTyped(r.copyID(), r.heads()) {
 		return false, nil
 	}
-	seen := map[item.ID]bool{}
-	for _, v := range r.oursAtFirst {
-		seen[v.Version] = true
-	}
+	seen := r.seenAtFirst()
 	if !slices.ContainsFunc(r.ours, func(v vault.Revision) bool {
 		return !seen[v.Version] && v.Action != document.Mirrored && len(v.Parents) < 2
 	}) {

@@ -196,6 +196,8 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 	}
 	if !took {
 		return nil
+	} else if err := r.pauseIfTypedMeanwhile(settled); err != nil {
+		return err
 	}
 	if err := r.join(r.team, r.Resource, r.settler().Heads(r.team, r.Resource)); err != nil {
 		return err
@@ -219,8 +221,7 @@ func (r *round) take(v vault.Revision) error {
 // writeOn writes a version of the copy into the original, unless it is there. It keeps its date, by which the later of two edits wins.
 func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	_, found, err := r.twin(v, func(ours vault.Revision) bool {
-		bothTyped := v.Typed && ours.Typed // Two people may begin with the same word.
-		return !ours.SetAside && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents) && !bothTyped)
+		return !ours.SetAside && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents) && !r.onlyAlike(v, ours))
 	})
 	if found || err != nil {
 		return err

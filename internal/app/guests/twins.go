@@ -59,7 +59,7 @@ func (p placing) place(v vault.Revision) (item.ID, error) {
 		return item.ID{}, err
 	}
 	twin, found, err := p.twin(v, func(ours vault.Revision) bool {
-		if v.Typed && ours.Typed { // A colleague has only typed the same.
+		if p.onlyAlike(v, ours) {
 			return false
 		}
 		return !ours.SetAside && !slices.ContainsFunc(later, func(child item.ID) bool { return !p.history.Includes([]item.ID{child}, []item.ID{ours.Version}) })
@@ -72,6 +72,24 @@ func (p placing) place(v vault.Revision) (item.ID, error) {
 	}
 	p.placed[v.Version] = twin
 	return twin, err
+}
+
+// onlyAlike reports whether two versions, if they have the same bytes, have them because two people typed the same.
+func (r *round) onlyAlike(theirs, ours vault.Revision) bool {
+	if theirs.Action == document.Mirrored {
+		return r.cameFromCopy(ours)
+	}
+	return theirs.Typed && (ours.Typed || r.isOtherGuests(ours))
+}
+
+// cameFromCopy reports whether a version of the original was taken in from this share. It has then kept its date.
+func (r *round) cameFromCopy(ours vault.Revision) bool {
+	return ours.Action == document.Mirrored &&
+		slices.ContainsFunc(r.theirs, func(v vault.Revision) bool { return v.Action != document.Mirrored && v.Time.Equal(ours.Time) })
+}
+
+func (r *round) isOtherGuests(ours vault.Revision) bool {
+	return ours.Action == document.Mirrored && !r.cameFromCopy(ours)
 }
 
 // twinsOfChildren returns what a version's children were passed on from, or taken in as. One that was taken in has kept its date.

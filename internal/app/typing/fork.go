@@ -38,6 +38,9 @@ func (s *Story) Settle(ctx context.Context) (*Story, error) {
 	var err error
 	if slices.ContainsFunc(s.heads(), s.isBeingTyped) || s.crossesShare() {
 		// A conflict would clash with their next save, and that one with the next. It waits for a pause.
+		if s.meetAcrossShare(ctx) {
+			return s, nil
+		}
 		texts := s.settler
 		texts.Combine = nil // The open editors do that.
 		err = texts.Merge(ctx, in, resource)

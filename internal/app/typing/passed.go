@@ -30,6 +30,8 @@ type manner struct {
 	Revised int64
 	// Mixed is set if a revision was joined with other changes to its paragraph, which a person should check.
 	Mixed bool
+	// Adds is set if anything was typed, and not only joined.
+	Adds bool
 }
 
 func parseManner(edits []byte) (m manner, typed bool) {
@@ -38,7 +40,7 @@ func parseManner(edits []byte) (m manner, typed bool) {
 }
 
 func (m manner) and(other manner) manner {
-	return manner{Revised: min(cmp.Or(m.Revised, other.Revised), cmp.Or(other.Revised, m.Revised)), Mixed: m.Mixed || other.Mixed}
+	return manner{Revised: min(cmp.Or(m.Revised, other.Revised), cmp.Or(other.Revised, m.Revised)), Mixed: m.Mixed || other.Mixed, Adds: m.Adds || other.Adds}
 }
 
 // Passed returns the [vault.Write.Edits] with which a version goes to the other side of a share, which has some earlier ones.
@@ -63,9 +65,9 @@ func (s *Story) mannerOf(tip *version, others []*version) (all manner, typed, pa
 			m, typed = parseManner(v.entry.Edits)
 			passed = true
 		case v.record != nil && v.record.Revises:
-			m.Revised, typed = v.record.Since, !v.record.Alone
+			m.Revised, m.Adds, typed = v.record.Since, true, !v.record.Alone
 		default:
-			m.Mixed, typed = s.isMixed(v), v.record != nil || v.entry.Action == document.Joined
+			m.Mixed, m.Adds, typed = s.isMixed(v), v.entry.Action != document.Joined, v.record != nil || v.entry.Action == document.Joined
 		}
 		if all = all.and(m); !typed {
 			return ancestry.Stop
@@ -84,39 +86,131 @@ func (s *Story) isMixed(v *version) bool {
 	return m.Mixed
 }
 
-// acrossShare returns the text with the words of two heads, if a guest and the team typed them and no revision among them is old.
+// acrossShare returns the text with the words of two heads, if they were typed on two sides of a share and no revision among them is old.
 func (s *Story) acrossShare(ctx context.Context, a, b *version) (text []byte, mixed, ok bool) {
+	c, ok := s.crossingOf(ctx, a, b)
+	if !ok {
+		return nil, false, false
+	}
+	text, ok = withAll(c.base, slices.Concat(c.first, c.second))
+	return text, c.revised, ok
+}
+
+// crossing is what was typed on two sides of a share, each without the other.
+type crossing struct {
+	base          string
+	first, second []ytext.Change
+	revised       bool
+}
+
+func (s *Story) crossingOf(ctx context.Context, a, b *version) (_ crossing, ok bool) {
 	ofA, typedA, passedA := s.mannerOf(a, []*version{b})
 	ofB, typedB, passedB := s.mannerOf(b, []*version{a})
-	both := ofA.and(ofB)
-	switch {
-	case !typedA || !typedB || s.crossedErasure(a) || s.crossedErasure(b):
-		return nil, false, false
-	case passedA == passedB: // They may be the same words, from two admins' devices.
-		return nil, false, false
-	case both.Revised != 0 && (s.age(time.UnixMilli(both.Revised)) > othersApart || !s.clash(a, b)):
-		return nil, false, false
+	if !typedA || !typedB || !passedA && !passedB || s.crossedErasure(a) || s.crossedErasure(b) {
+		return crossing{}, false
 	}
-	bases := s.find(s.history.Bases([]item.ID{a.ID}, []item.ID{b.ID}))
-	if len(bases) != 1 {
-		return nil, false, false
+	both, oldest := ofA.and(ofB), s.version(s.history.Oldest())
+	inCopy := oldest != nil && s.open(oldest) == nil && oldest.entry.Action == document.Mirrored
+	switch {
+	case passedA && passedB && (inCopy || s.takenTwice(a, b)): // They may be the same words, from two admins' devices.
+		return crossing{}, false
+	case both.Revised != 0 && (s.age(time.UnixMilli(both.Revised)) > othersApart || !s.clash(a, b)):
+		return crossing{}, false
+	}
+	base := s.baseOf(a, b)
+	if base == nil {
+		return crossing{}, false
 	}
 	// The team's words go first on both sides of the share. Its editors put them there too, so their carets stay.
-	first := s.version(s.history.Oldest())
-	if inCopy := first != nil && s.open(first) == nil && first.entry.Action == document.Mirrored; passedA != inCopy {
+	// To the later of two guests, the other's words are the team's.
+	swap := passedA != inCopy
+	if passedA && passedB {
+		swap = cmp.Or(a.entry.Written.Compare(b.entry.Written), codec.CompareIDs(a.ID, b.ID)) > 0
+	}
+	if swap {
 		a, b = b, a
 	}
 	var texts [3]string
-	for i, v := range []*version{bases[0], a, b} {
+	for i, v := range []*version{base, a, b} {
 		text, err := s.textOf(v)
 		if err != nil {
-			return nil, false, false
+			return crossing{}, false
 		}
 		texts[i] = string(text)
 	}
-	base := texts[0]
-	text, ok = withAll(base, slices.Concat(ytext.Changes(base, confined.Diff(ctx, base, texts[1])), ytext.Changes(base, confined.Diff(ctx, base, texts[2]))))
-	return text, both.Revised != 0, ok
+	return crossing{texts[0], typedChanges(ctx, texts[0], texts[1], true), typedChanges(ctx, texts[0], texts[2], false), both.Revised != 0}, true
+}
+
+// baseOf returns the version with all that two heads share, or nil. Where both sides of a share have joined the same words, it is one of those joins.
+func (s *Story) baseOf(a, b *version) (base *version) {
+	bases := s.find(s.history.Bases([]item.ID{a.ID}, []item.ID{b.ID}))
+	if len(bases) == 1 {
+		return bases[0]
+	}
+	s.walk([]*version{a, b}, bases, func(v *version) ancestry.Next {
+		if len(bases) > 1 && s.includes([]*version{v}, bases) && s.includes(bases, s.find(v.Parents)) {
+			if m, typed, _ := s.mannerOf(v, bases); typed && !m.Adds {
+				base = v
+				return ancestry.Stop
+			}
+		}
+		return ancestry.Follow
+	})
+	return base
+}
+
+// typedChanges returns what turns one text into another. One run of letters stays one change, whatever words it shares with its
+// surroundings. If it repeats the words before it, it could be on either side of them, and is put in front if it goes first.
+func typedChanges(ctx context.Context, before, after string, first bool) []ytext.Change {
+	old, now := []rune(before), []rune(after)
+	at, run := 0, len(now)-len(old)
+	for run > 0 && at < len(old) && old[at] == now[at] {
+		at++
+	}
+	if run <= 0 || !slices.Equal(old[at:], now[at+run:]) {
+		return ytext.Changes(before, confined.Diff(ctx, before, after))
+	}
+	for i := at - 1; first && i >= 0 && now[i] == now[i+run]; i-- {
+		if i == 0 || unicode.IsSpace(now[i-1]) && !unicode.IsSpace(now[i]) {
+			at = i
+		}
+	}
+	start := len(utf16.Encode(old[:at]))
+	return []ytext.Change{{Start: start, End: start, Text: string(now[at : at+run])}}
+}
+
+// takenTwice reports whether two heads each have their own twin of one save by a guest. Twins keep its date.
+func (s *Story) takenTwice(a, b *version) bool {
+	dates := func(side, other *version) (taken []time.Time) {
+		s.walk([]*version{side}, []*version{other}, func(v *version) ancestry.Next {
+			if s.open(v) == nil && v.entry.Action == document.Mirrored {
+				taken = append(taken, v.entry.Time)
+			}
+			return ancestry.Follow
+		})
+		return taken
+	}
+	ofB := dates(b, a)
+	return slices.ContainsFunc(dates(a, b), func(date time.Time) bool { return slices.ContainsFunc(ofB, date.Equal) })
+}
+
+// meetAcrossShare reports whether two heads may have been typed at one point, on two sides of a share.
+// A merge of their texts would take like letters for one change.
+func (s *Story) meetAcrossShare(ctx context.Context) bool {
+	heads := s.heads()
+	for i, head := range heads[:min(len(heads), settle.MaxHeads)] {
+		for _, other := range heads[:i] {
+			c, _ := s.crossingOf(ctx, head, other) // Without one there are no changes.
+			for _, change := range c.first {
+				if slices.ContainsFunc(c.second, func(with ytext.Change) bool {
+					return change.Start <= with.Start && with.Start <= change.Start+len(change.Text)
+				}) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // withAll makes some changes, unless two overlap. At one point, what goes on from the words before it comes first.
