@@ -1,6 +1,6 @@
 # Wrong verdicts on a departed writer's work
 
-**Fixed,** but for [two schedules](#still-open). Found by the fault schedules, and by reading. Each cause has a test that needs no seed.
+**Fixed.** Found by the fault schedules, and by reading. Each cause has a test that needs no seed.
 
 ## A saved write was called late
 
@@ -17,7 +17,7 @@
 | Shown by | Cause | Fix |
 |---|---|---|
 | Reading | With no lease, a peer took itself to have every confirmed cut | Such a space renews as any other, and only serves without it |
-| Schedule 20303 | The saver had never compared its clock with a voter's, which was 30 s ahead and 2% slow. The faces put the edit first. The offsets did too, by 87 ms, once the case had been heard long enough | The lead must exceed what the faces differ by, or any drift |
+| Schedule 20303 | The saver had never compared its clock with a voter's, which was 30 s ahead and 2% slow. The faces put the edit first. The offsets did too, by 87 ms, once the case had been heard long enough | The lead must exceed [what the two can have drifted](#clocks-that-drift-together) |
 
 ## A write was disputed though its order could be known
 
@@ -27,6 +27,7 @@
 | Schedule 1517 | Both other voters had left, so their clocks could not be compared again | The judge uses its last comparisons, at the worst drift |
 | Schedule 20124 | A date that was worked out after the write came was only in memory | It is stored once its author is cut |
 | Schedule 370 | A dispute became final when its judge restarted, though votes were still to come | It is heard again on a new vote |
+| Schedule 40173 | A lone host's lease began as it took in the removal. Storing its first vouch then dropped the dates that the lease had followed, before they had become evidence | No date is dropped while records are being applied |
 
 ## A device called itself current without a version
 
@@ -34,17 +35,23 @@
 |---|---|---|
 | Schedule 1799 | A leaving host erased first and could sign no report, so a newcomer got neither the version nor the reason | Only a host that can report goes first |
 | Schedule 20525 | The device had refused the version for want of room. Its acknowledgement was lost, so the host took the version to be on its way and left it out | "No room" makes the sender forget what is in flight |
+| Schedules 754 and 40045 | A learner was sent items without their blobs, and was a host when it came to them. It asked for them whole, but counted the comparison as done. So did a device whose listing had a damaged signature | Turning such an item away puts the scope's comparisons with all hosts in doubt |
 
-## Still open
+I also suspected an item that is dropped while a late cut is undecided. With the votes held back, a device still stored it, because a host names the void records before it sends them.
 
-These two failed among 2,250 further schedules, and did so before the fixes too. Neither is traced.
+## Clocks that drift together
 
-| Schedule | What its frames show |
+If a saver had never compared its clock with a voter's, the judge took what the two differ by now for the most that they can have drifted. That is no bound.
+In `TestClocksThatDriftTogetherGiveNoWrongVerdict` they are 8 s apart at the removal and agree at the heal. An edit from 3 s after the removal counted, and one from 3 s before was late.
+
+| Option | Result |
 |---|---|
-| 40045 with erasures | A learner that had a preview becomes a host, asks for the versions, and is sent them. It says that it is current 22 ms later, and has not stored one of them |
-| 40173 with erasures | The colleague who saved four writes is removed before their author. The only host had restarted, and weighs no receipt of its own. They end up set aside |
+| Always allow for the worst drift | Safe, but it disputes ordinary saved writes. Three cases of `TestAColleagueSavesOnlyWhatCameBeforeTheRemoval` failed |
+| Measure the rate after the heal, and work back | Not built. A clock that is being steered stops drifting once it is right |
+| The judge remembers the range of each clock's lead, over all connections of a run | Chosen. If the range began before the vote, it bounds the drift. Otherwise the worst drift does |
 
-Replay one with `go test ./sim -run TestFaultSchedules -first SEED -seeds 1 -frames -v`, with `HARBORLINE_SHOW_KNOWN_FAILURE=1` set.
+So after a restart of the judge or of either clock's host, a write within a fifteenth of the time since the vote is disputed, even if the clocks agreed all along. Clocks that drifted together leave the same readings.
+A clock that drifts away and back between two comparisons leaves no trace in them.
 
 ## What was not built
 
