@@ -174,15 +174,6 @@ func (d *decoder) recordIDs(most int) []authority.RecordID {
 	return ids
 }
 
-func (d *decoder) records() *RawRecords {
-	m := &RawRecords{List: make([][]byte, d.Count(4))}
-	d.limit("records", len(m.List), MaxRecords)
-	for i := range m.List {
-		m.List[i] = d.Bytes()
-	}
-	return m
-}
-
 func (d *decoder) item() *item.Item {
 	it, err := item.Parse(d.Bytes())
 	if err != nil {

@@ -120,22 +120,6 @@ func (m *Heads) encode(b []byte) ([]byte, [][]byte) {
 	return flat.AppendKeys(flat.AppendKeys(b, m.Heads), m.Landmarks), nil
 }
 
-func (m *Records) encode(b []byte) ([]byte, [][]byte) {
-	raw := RawRecords{List: make([][]byte, len(m.List))}
-	for i, r := range m.List {
-		raw.List[i] = r.Bytes()
-	}
-	return raw.encode(b)
-}
-
-func (m *RawRecords) encode(b []byte) ([]byte, [][]byte) {
-	b = binary.BigEndian.AppendUint16(b, uint16(len(m.List)))
-	for _, raw := range m.List {
-		b = flat.AppendBytes(b, raw)
-	}
-	return b, nil
-}
-
 func (m *Item) encode(b []byte) ([]byte, [][]byte) {
 	b = binary.BigEndian.AppendUint32(append(b, byte(m.Flags)), uint32(len(m.Item.Raw)))
 	return b, [][]byte{m.Item.Raw, m.Payload}

@@ -8,6 +8,9 @@ const (
 	MaxPreviewedHeads = 64
 	// MaxRecords bounds the authority records in one message.
 	MaxRecords = 256
+	// maxUnpacked bounds what packed ones take once unpacked, in bytes. Fewer than minPacked are not worth packing.
+	maxUnpacked = 128 << 10
+	minPacked   = 4
 	// MaxVotes bounds the votes in one message, and the marks.
 	MaxVotes = 256
 	// MaxUnheard bounds the devices that a Checked names.

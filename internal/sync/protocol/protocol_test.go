@@ -79,13 +79,19 @@ func TestBadFramesAreRefused(t *testing.T) {
 	}
 }
 
-// FuzzDecode checks that no message has two encodings.
+// FuzzDecode checks that no message has two encodings, but that records may be packed.
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples(f) {
 		f.Add(encode(1, m))
 	}
+	f.Add(encode(1, &protocol.Records{List: admissions(f, 2)}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if ch, m, err := protocol.Decode(frame); err == nil && !bytes.Equal(encode(ch, m), frame) {
+		ch, m, err := protocol.Decode(frame)
+		if _, records := m.(*protocol.RawRecords); err == nil && records && frame[len(packedHeader())-1] == 1 {
+			if _, again, err := protocol.Decode(encode(ch, m)); err != nil || !reflect.DeepEqual(again, m) {
+				t.Fatalf("%x holds what no plain frame can: %v", frame, err)
+			}
+		} else if err == nil && !bytes.Equal(encode(ch, m), frame) {
 			t.Fatalf("%x encodes again as %x", frame, encode(ch, m))
 		}
 	})

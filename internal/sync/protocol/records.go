@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/flat"
+)
+
+// Two thirds of a record are IDs. Most are the same as its neighbours', which S2 finds. One is usually the
+// ID of the record before it, which is left out, since the receiver can work it out. See journal/records-once.md.
+
+var errPacking = errors.New("badly packed records")
+
+func (m *Records) encode(b []byte) ([]byte, [][]byte) {
+	raw, size := RawRecords{List: make([][]byte, len(m.List))}, 0
+	for i, r := range m.List {
+		raw.List[i] = r.Bytes()
+		size += len(r.Bytes())
+	}
+	if len(m.List) < minPacked || size > maxUnpacked/2 {
+		return raw.encode(b)
+	}
+	gaps := make([]byte, 0, 2*len(m.List))
+	for i, before := range m.List[:len(m.List)-1] {
+		id, whole := before.ID(), raw.List[i+1]
+		at := max(0, bytes.Index(whole, id[:]))
+		if gaps = binary.BigEndian.AppendUint16(gaps, uint16(at)); at > 0 {
+			raw.List[i+1] = slices.Concat(whole[:at], whole[at+len(id):])
+		}
+	}
+	return flat.AppendBool(b, true), [][]byte{s2.Encode(nil, append(raw.appendTo(make([]byte, 0, size)), gaps...))}
+}
+
+func (m *RawRecords) encode(b []byte) ([]byte, [][]byte) {
+	return m.appendTo(flat.AppendBool(b, false)), nil
+}
+
+func (m *RawRecords) appendTo(b []byte) []byte {
+	b = binary.BigEndian.AppendUint16(b, uint16(len(m.List)))
+	for _, raw := range m.List {
+		b = flat.AppendBytes(b, raw)
+	}
+	return b
+}
+
+func (d *decoder) records() *RawRecords {
+	if packed := d.Bool(); !packed {
+		return d.plainRecords()
+	}
+	m, err := unpackRecords(d.Rest())
+	d.err = err
+	return m
+}
+
+func (d *decoder) plainRecords() *RawRecords {
+	m := &RawRecords{List: make([][]byte, d.Count(4))}
+	d.limit("records", len(m.List), MaxRecords)
+	for i := range m.List {
+		m.List[i] = d.Bytes()
+	}
+	return m
+}
+
+func unpackRecords(packed []byte) (*RawRecords, error) {
+	if size, err := s2.DecodedLen(packed); err != nil || size > maxUnpacked {
+		return nil, errPacking
+	}
+	plain, err := s2.Decode(nil, packed)
+	if err != nil {
+		return nil, errPacking
+	}
+	d := decoder{Reader: flat.NewReader(plain)}
+	m := d.plainRecords()
+	for i := 1; i < len(m.List) && d.err == nil; i++ {
+		if at, rest := int(d.Uint16()), m.List[i]; at > 0 {
+			id, err := authority.IDOf(m.List[i-1])
+			if err != nil || at > len(rest) {
+				return nil, errPacking
+			}
+			m.List[i] = slices.Concat(rest[:at], id[:], rest[at:])
+		}
+	}
+	if d.err != nil || !d.Done() {
+		return nil, errPacking
+	}
+	return m, nil
+}
