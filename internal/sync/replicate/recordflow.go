@@ -9,7 +9,8 @@ import (
 )
 
 // recordFlow is how far the two ends of a channel have got with the space's records.
-// After one exchange of heads, each pushes every record that it adds.
+// After one exchange of heads, each pushes every record that it adds. But a host offers a device a long run
+// by its heads, and sends it when the device answers with its own. The device answers one host at a time.
 type recordFlow struct {
 	channel *channel
 	// heard is set once the other end has announced its heads.
@@ -18,6 +19,8 @@ type recordFlow struct {
 	announce bool
 	// announced is how many records this end had when it last sent its heads.
 	announced int
+	// offered is set while the records from next on wait for the other end's answer.
+	offered bool
 	// keptOut is the first late record from the other end that was not taken, for want of a verdict. Nor is what builds on it.
 	keptOut *authority.Record
 	// far is set if this node is far behind the other end, and has yet to tell it so.
@@ -66,7 +69,7 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 		if f.heard && c.membership != authority.Member {
 			f.replan(0)
 		}
-		c.membership, f.removal, f.announce = membership, slices.Clone(removal), true
+		c.membership, f.removal, f.announce, f.offered = membership, slices.Clone(removal), true, false
 	}
 	if len(f.missing) > 0 {
 		if f.missing = c.space.absent(f.missing); len(f.missing) == 0 {
@@ -75,6 +78,28 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 			f.pruneBacklog()
 			f.afterAgreeing()
 		}
+	}
+	if f.pushes() && f.worthOffering(c.space.recordCount()-f.next) {
+		f.offered, f.announce = true, true
+	}
+}
+
+// worthOffering reports whether the other end is a device that is to be asked before it is sent so many records.
+func (f *recordFlow) worthOffering(count int) bool {
+	c := f.channel
+	return count > recordsPerFrame && f.heard && c.space.host && !c.host && !c.opener && c.membership == authority.Member
+}
+
+// pushes reports whether new records may go. They are held back while the other end's are awaited: it may have them all.
+func (f *recordFlow) pushes() bool { return len(f.missing) == 0 && !f.offered }
+
+// takeAnswer plans to send what the other end lacks of an offer. If many more have come since, those are offered in their turn.
+func (f *recordFlow) takeAnswer() {
+	from := max(f.next, f.announced)
+	f.replan(f.next)
+	i, _ := slices.BinarySearch(f.backlog, from)
+	if f.offered = f.worthOffering(len(f.backlog) - i); f.offered {
+		f.backlog, f.next, f.announce = f.backlog[:i], from, true
 	}
 }
 
@@ -109,7 +134,7 @@ func (f *recordFlow) pruneBacklog() {
 func (f *recordFlow) sendHeads() {
 	c := f.channel
 	f.announce, c.ours = false, c.standing()
-	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !f.heard}
+	m := &protocol.Heads{Standing: c.ours &^ protocol.Declined, Ask: !f.heard || f.offered}
 	c.ours = m.Standing
 	if c.membership != authority.Stranger {
 		g := c.space.graph
@@ -161,10 +186,15 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 	if f.missing = s.absent(f.missing); len(f.missing) > 0 && (c.opener || c.host) {
 		s.fresh.Expect(s.n.now)
 	}
+	if c.opener && (first || m.Ask && c.host) {
+		f.far = len(s.absent(m.Landmarks)) >= farBehind
+	}
+	if f.offered {
+		f.takeAnswer()
+	}
 	if first {
 		if c.opener {
 			c.link.liveness.observeRoundTrip(s.n.now.Sub(c.opened))
-			f.far = len(s.absent(m.Landmarks)) >= farBehind
 		}
 		f.replan(0)
 		for _, set := range s.sets[:len(c.compare.sets)] {
@@ -226,8 +256,7 @@ func (f *recordFlow) sendFrame() bool {
 		return false
 	}
 	var list []*authority.Record
-	// While its own records are awaited, new ones are held back: it may have them all.
-	more := func() bool { return len(f.backlog) > 0 || (f.next < s.recordCount() && len(f.missing) == 0) }
+	more := func() bool { return len(f.backlog) > 0 || f.next < s.recordCount() && f.pushes() }
 	for size := 0; more() && len(list) < recordsPerFrame && size < batchBytes; {
 		var r *authority.Record
 		if len(f.backlog) > 0 {
@@ -309,7 +338,7 @@ func (f *recordFlow) owesMany() bool {
 		return false
 	}
 	owed := len(f.backlog)
-	if len(f.missing) == 0 {
+	if f.pushes() {
 		owed += c.space.recordCount() - f.next
 	}
 	return owed > recordsPerFrame && !f.leftToHosts() && !c.space.recordTurn.awaitsRun()
