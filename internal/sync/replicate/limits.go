@@ -86,6 +86,8 @@ const (
 	// farBehind is how many landmarks a node must lack to take records from one peer at a time.
 	// They double in distance, so that is 16 records.
 	farBehind = 5
+	// veryFarBehind is as many as make it worth calling another host for them: 1,024 records.
+	veryFarBehind = 11
 	// maxLapses is how many peers may go first in vain before nobody waits, or they could take turns for ever.
 	maxLapses = 2
 	// turnBytesPerSecond is the pace at which a peer that goes first must bring news.

@@ -187,7 +187,10 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 		s.fresh.Expect(s.n.now)
 	}
 	if c.opener && (first || m.Ask && c.host) {
-		f.far = len(s.absent(m.Landmarks)) >= farBehind
+		lacked := len(s.absent(m.Landmarks))
+		if f.far = lacked >= farBehind; lacked >= veryFarBehind && c.host {
+			s.recordTurn.chooseSource()
+		}
 	}
 	if f.offered {
 		f.takeAnswer()
@@ -380,7 +383,7 @@ func (f *recordFlow) waitsToAnnounce() bool {
 func (f *recordFlow) mayAnnounce() bool {
 	c := f.channel
 	if f.waitsToAnnounce() {
-		if c.space.recordTurn.taken(c) {
+		if c.space.recordTurn.keepsWaiting(c) {
 			return false
 		}
 		c.space.recordTurn.takeOver(c)
@@ -392,7 +395,7 @@ func (f *recordFlow) mayAnnounce() bool {
 // tickAnnounce looks again at heads that were held back.
 func (f *recordFlow) tickAnnounce() {
 	c := f.channel
-	if f.announce && (f.far || c.space.recordTurn.awaitsRun()) && !c.space.recordTurn.taken(c) {
+	if f.announce && (f.far || c.space.recordTurn.awaitsRun()) && !c.space.recordTurn.keepsWaiting(c) {
 		c.wake()
 	}
 }

@@ -105,6 +105,7 @@ func (rt *routes) choose() {
 		rt.toCarrier()
 		rt.toConfirmedHosts()
 		s.unchecked.call()
+		s.recordTurn.callSource()
 	}
 	if s.graph != nil && s.graph.IsOwner(s.n.self) {
 		// A former host cannot dial a device, and may hold the last copy of a write.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
@@ -54,6 +56,31 @@ type recordTurn struct {
 	turn
 	// arrivingUntil is set while a node that has yet to get the space's records is getting a long run of them.
 	arrivingUntil time.Time
+	// source is the host that this device would take a very long run from. The turn is kept for it until sourceBy.
+	source   identity.DeviceID
+	sourceBy time.Time
+}
+
+// chooseSource spreads a very long run over all the hosts, even in a space whose devices all prefer the same one.
+func (t *recordTurn) chooseSource() {
+	s := t.space
+	if t.source != nobody || t.holder != nil || s.host || s.membership != authority.Member || len(s.graph.Hosts()) < 2 {
+		return
+	}
+	t.source, t.sourceBy = rankedFor(s.n.self[:], s.graph.Hosts())[0], s.wakeIn(grace)
+	s.reroute()
+}
+
+// callSource keeps a channel to the source.
+func (t *recordTurn) callSource() {
+	if t.source != nobody {
+		t.space.routes.reach(t.source, protocol.Quiet, hostBackoff)
+	}
+}
+
+// keepsWaiting reports whether the turn is another channel's, or is kept for one.
+func (t *recordTurn) keepsWaiting(c *channel) bool {
+	return t.taken(c) || t.holder == nil && t.source != nobody && t.source != c.link.peer && !t.space.due(t.sourceBy)
 }
 
 // takeOver is take for a peer that is about to be asked. The last holder would go on sending the same
@@ -87,6 +114,10 @@ func (t *recordTurn) endRun() {
 func (t *recordTurn) tickRun() {
 	if t.space.due(t.arrivingUntil) {
 		t.endRun()
+	}
+	if t.source != nobody && !slices.ContainsFunc(t.space.channels, func(c *channel) bool { return c.host && len(c.records.missing) > 0 }) {
+		t.source = nobody
+		t.space.reroute()
 	}
 }
 
