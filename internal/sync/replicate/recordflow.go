@@ -9,8 +9,8 @@ import (
 )
 
 // recordFlow is how far the two ends of a channel have got with the space's records.
-// After one exchange of heads, each pushes every record that it adds. But a host offers a device a long run
-// by its heads, and sends it when the device answers with its own. The device answers one host at a time.
+// After one exchange of heads, each pushes every record that it adds. But a host offers a long run by its heads,
+// and sends what the heads that come back do not cover. A device answers one host at a time, and a host at once.
 type recordFlow struct {
 	channel *channel
 	// heard is set once the other end has announced its heads.
@@ -84,10 +84,10 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 	}
 }
 
-// worthOffering reports whether the other end is a device that is to be asked before it is sent so many records.
+// worthOffering reports whether to ask the other end before sending it so many records.
 func (f *recordFlow) worthOffering(count int) bool {
 	c := f.channel
-	return count > recordsPerFrame && f.heard && c.space.host && !c.host && !c.opener && c.membership == authority.Member
+	return count > recordsPerFrame && f.heard && c.space.host && c.membership == authority.Member
 }
 
 // pushes reports whether new records may go. They are held back while the other end's are awaited: it may have them all.
@@ -186,7 +186,7 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 	if f.missing = s.absent(f.missing); len(f.missing) > 0 && (c.opener || c.host) {
 		s.fresh.Expect(s.n.now)
 	}
-	if c.opener && (first || m.Ask && c.host) {
+	if c.opener && (first || m.Ask && c.host && !s.host) {
 		lacked := len(s.absent(m.Landmarks))
 		if f.far = lacked >= farBehind; lacked >= veryFarBehind && c.host {
 			s.recordTurn.chooseSource()
