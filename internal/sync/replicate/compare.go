@@ -284,7 +284,7 @@ func (cs *comparisons) nameLatest(sc *scope) {
 // pollDelay is how long a comparison that cannot start waits before it looks again.
 func (cs *comparisons) pollDelay() time.Duration {
 	c := cs.channel
-	if c.answered() && !c.records.allSent() && !c.records.leftToHosts() && c.records.pushes() && c.link.well() {
+	if c.answered() && !c.records.allSent() && !c.records.leftToHosts() && !c.records.offered && c.link.well() {
 		return 5 * time.Millisecond // Records are on their way out, and nothing announces the last.
 	}
 	return retryEvery

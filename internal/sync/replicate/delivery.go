@@ -78,6 +78,11 @@ func (d channelDelivery) resend(e *entry) { d.c.queue.resend(e) }
 // sendStored sends items from the store, ahead of any backlog.
 func (d channelDelivery) sendStored(list []*entry) { d.c.queue.addStored(storedLane, list, 0) }
 
+// busy reports whether content, or a message about it, waits to be sent.
+func (d channelDelivery) busy() bool {
+	return slices.ContainsFunc(d.c.queue.lanes[liveLane:], func(queue []*outgoing) bool { return len(queue) > 0 })
+}
+
 // lastUnsent returns the message at the end of a lane, which may still be added to, or nil.
 func (d channelDelivery) lastUnsent(lane laneID) protocol.Message {
 	if queue := d.c.queue.lanes[lane]; len(queue) > 0 {

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
@@ -32,6 +33,9 @@ type recordFlow struct {
 	// Still to be sent are the records at the positions in backlog, and from next on.
 	backlog []int
 	next    int
+	// The records from next up to secondHand are admissions that this device had from another host. They wait until passOnAt.
+	secondHand int
+	passOnAt   time.Time
 	// removal is what the other end may know of, if it is a former member.
 	removal []authority.RecordID
 }
@@ -91,7 +95,44 @@ func (f *recordFlow) worthOffering(count int) bool {
 }
 
 // pushes reports whether new records may go. They are held back while the other end's are awaited: it may have them all.
-func (f *recordFlow) pushes() bool { return len(f.missing) == 0 && !f.offered }
+func (f *recordFlow) pushes() bool { return len(f.missing) == 0 && !f.offered && !f.awaitsCopies() }
+
+// awaitsCopies reports whether the other end is a host that will most likely send the very records that it is owed.
+// No cut, check or content waits for that.
+func (f *recordFlow) awaitsCopies() bool {
+	c := f.channel
+	return f.next < f.secondHand && f.secondHand == c.space.recordCount() && !c.space.due(f.passOnAt) && !c.checks.due && !c.delivery().busy()
+}
+
+// holdSecondHand follows the records that the other end has brought, from a position on.
+func (f *recordFlow) holdSecondHand(from int) {
+	s := f.channel.space
+	if s.host || !f.channel.host {
+		return
+	}
+	for i := from; i < s.recordCount(); i++ {
+		if r := s.graph.At(i); r.Kind() != authority.KindDevice && (!isGrant(r) || r.Level() == authority.Hold) {
+			return
+		}
+	}
+	for _, c := range s.channels {
+		other := &c.records
+		if other.next == from && c.host && c.theirs&protocol.Current != 0 {
+			other.secondHand, other.passOnAt = from, s.n.now.Add(copyPatience)
+		}
+		if other.secondHand == from {
+			other.secondHand = s.recordCount()
+		}
+	}
+}
+
+// skip follows a record that the other end has sent, though it was here already.
+func (f *recordFlow) skip(id authority.RecordID) {
+	if c := f.channel; c.membership == authority.Member && f.heard && f.next < c.space.recordCount() && c.space.graph.At(f.next).ID() == id {
+		f.next++
+		c.wake()
+	}
+}
 
 // takeAnswer plans to send what the other end lacks of an offer. If many more have come since, those are offered in their turn.
 func (f *recordFlow) takeAnswer() {
@@ -309,6 +350,8 @@ func (f *recordFlow) unknown(raws [][]byte, ids []authority.RecordID) [][]byte {
 	for i, raw := range raws {
 		if !g.Has(ids[i]) {
 			kept = append(kept, raw)
+		} else {
+			f.skip(ids[i])
 		}
 	}
 	return kept
@@ -331,6 +374,10 @@ func (f *recordFlow) onRecords(records []*authority.Record) error {
 		records = slices.Concat(allRecords(c.admission.offer.graph), records)
 		c.admission.dropOffer()
 	}
+	for _, r := range records { // Another peer may have brought it while it was being verified.
+		f.skip(r.ID())
+	}
+	defer f.holdSecondHand(s.recordCount())
 	return s.apply(records, c)
 }
 
@@ -392,9 +439,13 @@ func (f *recordFlow) mayAnnounce() bool {
 	return true
 }
 
-// tickAnnounce looks again at heads that were held back.
+// tickAnnounce looks again at heads and records that were held back.
 func (f *recordFlow) tickAnnounce() {
 	c := f.channel
+	if f.next < f.secondHand && c.space.due(f.passOnAt) {
+		f.secondHand = 0
+		c.wake()
+	}
 	if f.announce && (f.far || c.space.recordTurn.awaitsRun()) && !c.space.recordTurn.keepsWaiting(c) {
 		c.wake()
 	}

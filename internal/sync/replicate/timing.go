@@ -90,6 +90,8 @@ const (
 	compareYield = time.Second
 	// compareTimeout restarts a comparison that has made no progress.
 	compareTimeout = 5 * time.Second
+	// copyPatience is how long a device waits for one host to show that it has a grant which another has sent.
+	copyPatience = 200 * time.Millisecond
 	// turnPatience is how long other peers wait for one that goes first and brings nothing.
 	turnPatience = 2 * time.Second
 	// compareEvery, and up to as long again, repeats the comparison of a scope that has changed.
