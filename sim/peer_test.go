@@ -172,7 +172,7 @@ func (p *peer) start() {
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
 	w.must(err)
-	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, ExportDir: filepath.Join(w.exports, fmt.Sprint(p.name, "-", p.life)), Observe: p.checkAnnounced})
+	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, NeverWait: true, ExportDir: filepath.Join(w.exports, fmt.Sprint(p.name, "-", p.life)), Observe: p.checkAnnounced})
 	for _, in := range p.invitations {
 		w.must(p.node.Join(in.space, in.hosts))
 	}

@@ -196,7 +196,9 @@ func (tr *trial) edit(author *trialDevice, doc int, chunks []vault.Chunk) *timed
 	tr.edits, author.unsaved = append(tr.edits, e), append(author.unsaved, e.write)
 	var try func()
 	try = func() {
-		if err := tr.commit(e.write, doc, chunks); errors.Is(err, replicate.ErrHistoryToCome) {
+		if author.vault.KeyIsComing(tr.scopeOf(doc)) {
+			tr.w.after(5*time.Millisecond, try)
+		} else if err := tr.commit(e.write, doc, chunks); errors.Is(err, replicate.ErrHistoryToCome) {
 			tr.w.after(50*time.Millisecond, try)
 		} else {
 			tr.w.must(err)
@@ -206,13 +208,16 @@ func (tr *trial) edit(author *trialDevice, doc int, chunks []vault.Chunk) *timed
 	return e
 }
 
+func (tr *trial) scopeOf(doc int) vault.Scope {
+	if tr.isClosed(doc) {
+		return vault.Scope{Space: tr.id, ID: tr.closed}
+	}
+	return vault.Scope{Space: tr.id, ID: tr.root}
+}
+
 func (tr *trial) commit(wr *write, doc int, chunks []vault.Chunk) (err error) {
 	defer wr.author.settle()
-	scope := vault.Scope{Space: tr.id, ID: tr.root}
-	if tr.isClosed(doc) {
-		scope.ID = tr.closed
-	}
-	if wr.entry, err = wr.author.vault.Commit(tr.w.t.Context(), scope, vault.Write{Path: fmt.Sprint("doc", doc)}, chunks); err != nil {
+	if wr.entry, err = wr.author.vault.Commit(tr.w.t.Context(), tr.scopeOf(doc), vault.Write{Path: fmt.Sprint("doc", doc)}, chunks); err != nil {
 		return err
 	}
 	id := wr.entry.Version

@@ -239,6 +239,7 @@ func (v *Vault) recordsAdded(space authority.SpaceID, records []*authority.Recor
 		if cut && v.level(s.Scope, v.me) == authority.Hold {
 			v.drop(s.Scope)
 		} else if !s.public {
+			s.expectKey(records)
 			s.admitted(records)
 			s.accessChanged()
 			s.horizonsAdded(records)

@@ -16,6 +16,9 @@ const (
 	maxNewcomers = 64
 	// maxWaiting bounds the items of one scope that are remembered as waiting for a key.
 	maxWaiting = 1024
+	// nextKeyPatience is how long after a cut a writer waits for its maker's key, looking every nextKeyPoll.
+	nextKeyPatience = 150 * time.Millisecond
+	nextKeyPoll     = 5 * time.Millisecond
 	// keyExpectedFor is how long a key that is missing is worth waiting for.
 	keyExpectedFor = 3 * time.Second
 )

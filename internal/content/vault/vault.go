@@ -60,8 +60,10 @@ type Config struct {
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
-	Now           func() time.Time
-	Log           *slog.Logger
+	// NeverWait is for a caller that drives the clock itself, and so does any waiting for [Vault.KeyIsComing].
+	NeverWait bool
+	Now       func() time.Time
+	Log       *slog.Logger
 }
 
 // Vault is one device's documents and keys.
@@ -108,6 +110,8 @@ type scope struct {
 	public bool
 
 	keys keyring
+	// cutAt is when a cut last came from another device that can make keys here.
+	cutAt atomic.Pointer[time.Time]
 	// making is held while an epoch is made, so that writers share one.
 	making sync.Mutex
 	// bequeathing is held while a bequest is made.

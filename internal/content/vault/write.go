@@ -143,6 +143,9 @@ func (v *Vault) begin(ctx context.Context, in Scope) (*edit, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.awaitNextKey(ctx); err != nil {
+		return nil, err
+	}
 	stamp, err := v.node.Stamp(in.Space, in.ID, authority.Write)
 	if err != nil {
 		return nil, err
