@@ -162,19 +162,19 @@ func playGrants(tr *trial) {
 }
 
 // grantsUnder returns a grant to an editor, and many from the editor to people who have no devices.
-func (tr *trial) grantsUnder(editor *identity.Device, count int) (records []*authority.Record) {
-	w, own := tr.w, tr.owner.graphs[tr.id]
+func (s *space) grantsUnder(editor *identity.Device, count int) (records []*authority.Record) {
+	w, own := s.w, s.owner.graphs[s.id]
 	g, err := own.Revised(own.IsVoid, nil)
 	w.must(err)
 	grant := func(by *identity.Device, to identity.Card) {
-		_, all, err := g.GrantCard(by, to, authority.Terms{Scope: tr.root, Level: authority.Write, CanShare: true})
+		_, all, err := g.GrantCard(by, to, authority.Terms{Scope: s.root, Level: authority.Write, CanShare: true})
 		w.must(err)
 		for _, r := range all {
 			w.must(g.Add(r))
 		}
 		records = append(records, all...)
 	}
-	grant(tr.owner.device, editor.Card())
+	grant(s.owner.device, editor.Card())
 	for range count {
 		grant(editor, identity.Card{Person: identity.NewRecovery().Person()})
 	}

@@ -111,7 +111,7 @@ func (c *channel) collectUrgent() {
 		c.put(&protocol.SetMode{Mode: c.mode})
 	}
 	c.votes.explain()
-	if c.records.announce && c.records.mayAnnounce() {
+	if c.records.offerIfMany(); c.records.announce && c.records.mayAnnounce() {
 		c.records.sendHeads()
 	}
 	if !c.records.owesMany() && c.records.sendFrame() {

@@ -33,7 +33,7 @@ type recordFlow struct {
 	// Still to be sent are the records at the positions in backlog, and from next on.
 	backlog []int
 	next    int
-	// The records from next up to secondHand are admissions that this device had from another host. They wait until passOnAt.
+	// The records from next up to secondHand are admissions that this device had from another host. They wait until passOnAt, if that is set.
 	secondHand int
 	passOnAt   time.Time
 	// removal is what the other end may know of, if it is a former member.
@@ -83,7 +83,11 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 			f.afterAgreeing()
 		}
 	}
-	if f.pushes() && f.worthOffering(c.space.recordCount()-f.next) {
+}
+
+// offerIfMany holds a long run of new records back until the other end has said what it lacks.
+func (f *recordFlow) offerIfMany() {
+	if s := f.channel.space; s != nil && f.worthOffering(s.recordCount()-f.next) && f.pushes() {
 		f.offered, f.announce = true, true
 	}
 }
@@ -91,14 +95,14 @@ func (f *recordFlow) reassess(membership authority.Membership) {
 // worthOffering reports whether to ask the other end before sending it so many records.
 func (f *recordFlow) worthOffering(count int) bool {
 	c := f.channel
-	return count > recordsPerFrame && f.heard && c.space.host && c.membership == authority.Member
+	return count > recordsPerFrame && f.heard && (c.space.host || c.withRelay()) && c.membership == authority.Member
 }
 
 // pushes reports whether new records may go. They are held back while the other end's are awaited: it may have them all.
 func (f *recordFlow) pushes() bool { return len(f.missing) == 0 && !f.offered && !f.awaitsCopies() }
 
-// awaitsCopies reports whether the other end is a host that will most likely send the very records that it is owed.
-// No cut, check or content waits for that.
+// awaitsCopies reports whether the other end most likely has all the records that it is owed.
+// No cut, check or content waits for it to show that.
 func (f *recordFlow) awaitsCopies() bool {
 	c := f.channel
 	return f.next < f.secondHand && f.secondHand == c.space.recordCount() && !c.space.due(f.passOnAt) && !c.checks.due && !c.delivery().busy()
@@ -117,7 +121,11 @@ func (f *recordFlow) holdSecondHand(from int) {
 	}
 	for _, c := range s.channels {
 		other := &c.records
-		if other.next == from && c.host && c.theirs&protocol.Current != 0 {
+		switch {
+		case other.next != from:
+		case c.withRelay(): // It has its own host, and sends no copies.
+			other.secondHand, other.passOnAt = from, time.Time{}
+		case c.host && c.theirs&protocol.Current != 0:
 			other.secondHand, other.passOnAt = from, s.n.now.Add(copyPatience)
 		}
 		if other.secondHand == from {
@@ -276,12 +284,12 @@ func (f *recordFlow) afterAgreeing() {
 	c.space.review.share(c)
 }
 
-// leftToHosts reports whether the other end is a new host or relay that lacks many records, which
+// leftToHosts reports whether the other end is a new host, or a relay, that lacks many records, which
 // another host can give it. If every member sent them too, it would be swamped.
 func (f *recordFlow) leftToHosts() bool {
 	c := f.channel
 	s := c.space
-	return len(f.backlog) > manyRecords && (c.host || c.withRelay()) && c.theirs&protocol.Witness == 0 && !s.host && !s.graph.IsOwner(s.n.self) &&
+	return len(f.backlog) > manyRecords && (c.host && c.theirs&protocol.Witness == 0 || c.withRelay()) && !s.host && !s.graph.IsOwner(s.n.self) &&
 		slices.ContainsFunc(s.channels, func(other *channel) bool { return other.host && other.usable() && other.theirs&protocol.Witness != 0 })
 }
 
@@ -417,6 +425,7 @@ func (f *recordFlow) broughtAll() {
 		t.arrivingUntil = c.space.wakeIn(0)
 	}
 	t.end(c)
+	f.announce = f.announce || c.space.relaying && !c.host // A reader may have left them to the hosts.
 }
 
 // waitsToAnnounce reports whether the other end would answer this node's heads with a long run of records.

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+	"harborline/internal/sync/protocol"
+)
+
+// countRecords counts the records that are sent from now on, by receiver and then by sender.
+func (w *world) countRecords() map[*peer]map[*peer]int {
+	counts := map[*peer]map[*peer]int{}
+	for _, p := range w.peers {
+		counts[p] = map[*peer]int{}
+	}
+	w.onFrame = func(from, to *peer, m protocol.Message, _ int) {
+		if m, ok := m.(*protocol.RawRecords); ok {
+			counts[to][from] += len(m.List)
+		}
+	}
+	return counts
+}
+
+// giveGrants gives some hosts the same grants at once.
+func (n newsroom) giveGrants(count int, hosts ...*peer) []*authority.Record {
+	grants := n.grantsUnder(identity.NewDevice(identity.NewRecovery()), count-1)
+	for _, host := range hosts {
+		n.w.must(host.node.AddRecords(grants))
+		host.settle()
+	}
+	return grants
+}
+
+func allHave(records []*authority.Record, peers ...*peer) func() bool {
+	return func() bool {
+		for _, p := range peers {
+			if !p.everHeld[records[len(records)-1].ID()] {
+				return false
+			}
+		}
+		return true
+	}
+}
+
+func TestALongRunOfRecordsReachesEachDeviceOnceAndAllHostsSendIt(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	var readers []*peer
+	for i := range 12 {
+		readers = append(readers, w.person(fmt.Sprint("reader", i)))
+	}
+	n.staff(readers...)
+	w.run(15 * time.Second)
+	counts, grants := w.countRecords(), n.giveGrants(1100, n.hosts...)
+	w.within(time.Second, "everyone has them", allHave(grants, w.peers...))
+	w.run(5 * time.Second)
+	senders := map[*peer]bool{}
+	for _, p := range readers {
+		for from, count := range counts[p] {
+			if senders[from] = true; count != len(grants) || len(counts[p]) > 1 {
+				t.Errorf("%s was sent %d of %d records by %s, one of %d senders", p, count, len(grants), from, len(counts[p]))
+			}
+		}
+	}
+	if len(senders) < 2 {
+		t.Error("one host sent every copy")
+	}
+	for _, host := range n.hosts {
+		if len(counts[host]) > 0 {
+			t.Errorf("%s was sent records that it had: %v", host, counts[host])
+		}
+	}
+}
+
+func TestACutBehindALongRunArrivesThoughAHostFreezes(t *testing.T) {
+	for _, after := range []time.Duration{0, 30 * time.Millisecond} { // Before its offer, and before the answer.
+		for frozen := range 3 {
+			t.Run(fmt.Sprintf("host %d after %v", frozen, after), func(t *testing.T) {
+				w, n := newNewsroom(t, 3)
+				w.run(15 * time.Second)
+				n.giveGrants(1100, n.hosts...)
+				w.run(after)
+				n.hosts[frozen].pause(time.Minute)
+				w.must(n.remove(n.owner, n.cam, n.root))
+				g := n.owner.graphs[n.id]
+				w.within(3*time.Second, "everyone has the cut", allHave([]*authority.Record{g.At(g.Len() - 1)}, n.ada, n.ben))
+				w.within(3*time.Second, "a write is delivered", n.write(n.ada, n.root, "story").savedAndReaches(n.ben, n.owner))
+			})
+		}
+	}
+}
+
+func TestADeviceSendsAHostAGrantOnlyIfThatLacksIt(t *testing.T) {
+	w, n := newNewsroom(t, 2)
+	w.run(15 * time.Second)
+	counts := w.countRecords()
+	w.within(time.Second, "everyone has it", allHave(n.giveGrants(1, n.hosts[0]), w.peers...))
+	w.run(time.Second)
+	if got := counts[n.hosts[1]]; len(got) != 1 || got[n.hosts[0]] != 1 {
+		t.Errorf("the second host was sent %v", got)
+	}
+	w.net.link(n.hosts[0], n.hosts[1], false)
+	w.within(300*time.Millisecond, "a device has carried one across", allHave(n.giveGrants(1, n.hosts[0]), n.hosts[1]))
+}
