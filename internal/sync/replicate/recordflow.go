@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"slices"
-	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
@@ -18,10 +17,10 @@ type recordFlow struct {
 	heard bool
 	// announce is set while this end owes its own.
 	announce bool
-	// announced is how many records this end had when it last sent its heads.
-	announced int
 	// offered is set while the records from next on wait for the other end's answer.
 	offered bool
+	// announced is how many records this end had when it last sent its heads.
+	announced int
 	// keptOut is the first late record from the other end that was not taken, for want of a verdict. Nor is what builds on it.
 	keptOut *authority.Record
 	// far is set if this node is far behind the other end, and has yet to tell it so.
@@ -33,9 +32,6 @@ type recordFlow struct {
 	// Still to be sent are the records at the positions in backlog, and from next on.
 	backlog []int
 	next    int
-	// The records from next up to secondHand are admissions that this device had from another host. They wait until passOnAt, if that is set.
-	secondHand int
-	passOnAt   time.Time
 	// removal is what the other end may know of, if it is a former member.
 	removal []authority.RecordID
 }
@@ -99,39 +95,8 @@ func (f *recordFlow) worthOffering(count int) bool {
 }
 
 // pushes reports whether new records may go. They are held back while the other end's are awaited: it may have them all.
-func (f *recordFlow) pushes() bool { return len(f.missing) == 0 && !f.offered && !f.awaitsCopies() }
-
-// awaitsCopies reports whether the other end most likely has all the records that it is owed.
-// No cut, check or content waits for it to show that.
-func (f *recordFlow) awaitsCopies() bool {
-	c := f.channel
-	return f.next < f.secondHand && f.secondHand == c.space.recordCount() && !c.space.due(f.passOnAt) && !c.checks.due && !c.delivery().busy()
-}
-
-// holdSecondHand follows the records that the other end has brought, from a position on.
-func (f *recordFlow) holdSecondHand(from int) {
-	s := f.channel.space
-	if s.host || !f.channel.host {
-		return
-	}
-	for i := from; i < s.recordCount(); i++ {
-		if r := s.graph.At(i); r.Kind() != authority.KindDevice && (!isGrant(r) || r.Level() == authority.Hold) {
-			return
-		}
-	}
-	for _, c := range s.channels {
-		other := &c.records
-		switch {
-		case other.next != from:
-		case c.withRelay(): // It has its own host, and sends no copies.
-			other.secondHand, other.passOnAt = from, time.Time{}
-		case c.host && c.theirs&protocol.Current != 0:
-			other.secondHand, other.passOnAt = from, s.n.now.Add(copyPatience)
-		}
-		if other.secondHand == from {
-			other.secondHand = s.recordCount()
-		}
-	}
+func (f *recordFlow) pushes() bool {
+	return len(f.missing) == 0 && !f.offered && !f.channel.space.secondHand.withheldFrom(f.channel)
 }
 
 // skip follows a record that the other end has sent, though it was here already.
@@ -385,7 +350,7 @@ func (f *recordFlow) onRecords(records []*authority.Record) error {
 	for _, r := range records { // Another peer may have brought it while it was being verified.
 		f.skip(r.ID())
 	}
-	defer f.holdSecondHand(s.recordCount())
+	defer s.secondHand.note(c, s.recordCount())
 	return s.apply(records, c)
 }
 
@@ -448,13 +413,9 @@ func (f *recordFlow) mayAnnounce() bool {
 	return true
 }
 
-// tickAnnounce looks again at heads and records that were held back.
+// tickAnnounce looks again at heads that were held back.
 func (f *recordFlow) tickAnnounce() {
 	c := f.channel
-	if f.next < f.secondHand && c.space.due(f.passOnAt) {
-		f.secondHand = 0
-		c.wake()
-	}
 	if f.announce && (f.far || c.space.recordTurn.awaitsRun()) && !c.space.recordTurn.keepsWaiting(c) {
 		c.wake()
 	}

@@ -64,6 +64,7 @@ type space struct {
 	tightenings tightenings
 	expiries    expiries
 	recordTurn  recordTurn
+	secondHand  secondHand
 
 	// Whom it talks to.
 	routes   routes
@@ -208,6 +209,7 @@ func (s *space) tick() {
 		s.routes.choose()
 	}
 	s.recordTurn.tickRun()
+	s.secondHand.tick(s)
 	for _, c := range s.channels {
 		c.records.tickAnnounce()
 		c.compare.tickAnswer()
