@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"harborline/tools/crashfs"
 )
 
-// missGrants makes records while a device is off, and returns their size.
+// missGrants makes records while a device is off, and returns their size on the wire.
 func (n newsroom) missGrants(p *peer, count int) (size int) {
 	p.node.Commit()
 	p.crash()
@@ -20,8 +21,12 @@ func (n newsroom) missGrants(p *peer, count int) (size int) {
 		n.w.must(n.grant(n.owner, n.cam, n.root, authority.Read))
 	}
 	n.w.run(2 * time.Second)
+	var records []*authority.Record
 	for i := from; i < g.Len(); i++ {
-		size += len(g.At(i).Bytes())
+		records = append(records, g.At(i))
+	}
+	for frame := range slices.Chunk(records, 64) {
+		size += len(slices.Concat(protocol.Encode(1, &protocol.Records{List: frame})...))
 	}
 	return size
 }

@@ -10,7 +10,7 @@ const (
 	MaxRecords = 256
 	// maxUnpacked bounds what packed ones take once unpacked, in bytes. Fewer than minPacked are not worth packing.
 	maxUnpacked = 128 << 10
-	minPacked   = 4
+	minPacked   = 16
 	// MaxVotes bounds the votes in one message, and the marks.
 	MaxVotes = 256
 	// MaxUnheard bounds the devices that a Checked names.

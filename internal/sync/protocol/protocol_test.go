@@ -84,7 +84,7 @@ func FuzzDecode(f *testing.F) {
 	for _, m := range samples(f) {
 		f.Add(encode(1, m))
 	}
-	f.Add(encode(1, &protocol.Records{List: admissions(f, 2)}))
+	f.Add(encode(1, &protocol.Records{List: admissions(f, 8)}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		ch, m, err := protocol.Decode(frame)
 		if _, records := m.(*protocol.RawRecords); err == nil && records && frame[len(packedHeader())-1] == 1 {

@@ -41,7 +41,7 @@ func TestARunOfRecordsArrivesWholeInFewerBytes(t *testing.T) {
 	run := admissions(t, 32)
 	backwards := slices.Clone(run) // None names the one before it.
 	slices.Reverse(backwards)
-	for _, list := range [][]*authority.Record{run[:1], run[:4], run, backwards, admissions(t, protocol.MaxRecords/2)} {
+	for _, list := range [][]*authority.Record{run[:1], run[:15], run[:16], run, backwards, admissions(t, protocol.MaxRecords/2)} {
 		frame, size := encode(1, &protocol.Records{List: list}), 0
 		_, m, err := protocol.Decode(frame)
 		if err != nil {
