@@ -6,13 +6,13 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 )
 
-// Two thirds of a record are IDs. Most are the same as its neighbours', which S2 finds. One is usually the
+// Two thirds of a record are IDs. Most are the same as its neighbours', which Snappy finds. One is usually the
 // ID of the record before it, which is left out, since the receiver can work it out. See journal/records-once.md.
 
 var errPacking = errors.New("badly packed records")
@@ -34,7 +34,7 @@ func (m *Records) encode(b []byte) ([]byte, [][]byte) {
 			raw.List[i+1] = slices.Concat(whole[:at], whole[at+len(id):])
 		}
 	}
-	return flat.AppendBool(b, true), [][]byte{s2.Encode(nil, append(raw.appendTo(make([]byte, 0, size)), gaps...))}
+	return flat.AppendBool(b, true), [][]byte{snappy.Encode(nil, append(raw.appendTo(make([]byte, 0, size)), gaps...))}
 }
 
 func (m *RawRecords) encode(b []byte) ([]byte, [][]byte) {
@@ -68,10 +68,10 @@ func (d *decoder) plainRecords() *RawRecords {
 }
 
 func unpackRecords(packed []byte) (*RawRecords, error) {
-	if size, err := s2.DecodedLen(packed); err != nil || size > maxUnpacked {
+	if size, err := snappy.DecodedLen(packed); err != nil || size > maxUnpacked {
 		return nil, errPacking
 	}
-	plain, err := s2.Decode(nil, packed)
+	plain, err := snappy.Decode(nil, packed)
 	if err != nil {
 		return nil, errPacking
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -65,7 +65,7 @@ func packedHeader() []byte { return append(encode(1, &protocol.RawRecords{})[:5]
 func TestBadlyPackedRecordsAreRefused(t *testing.T) {
 	pack := func(gaps []byte, list ...[]byte) []byte {
 		plain := encode(1, &protocol.RawRecords{List: list})[len(packedHeader()):]
-		return append(packedHeader(), s2.Encode(nil, append(plain, gaps...))...)
+		return append(packedHeader(), snappy.Encode(nil, append(plain, gaps...))...)
 	}
 	record := make([]byte, 100)
 	good := pack([]byte{0, 100}, record, record)

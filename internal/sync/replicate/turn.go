@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
@@ -68,13 +67,7 @@ func (t *recordTurn) chooseSource() {
 	if t.source != nobody || t.holder != nil || s.host || s.membership != authority.Member || len(s.graph.Hosts()) < 2 {
 		return
 	}
-	hosts, place := s.graph.Hosts(), 0
-	for _, member := range s.graph.Members() { // A hash would deal a few devices unevenly.
-		if codec.CompareIDs(member, s.n.self) < 0 && s.graph.DeviceLevel(member, s.id.Root()) != authority.Hold {
-			place++
-		}
-	}
-	t.source, t.sourceBy = hosts[place%len(hosts)], s.wakeIn(grace)
+	t.source, t.sourceBy = rankedFor(s.n.self[:], s.graph.Hosts())[0], s.wakeIn(grace)
 	s.reroute()
 }
 
