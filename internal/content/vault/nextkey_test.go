@@ -27,7 +27,9 @@ func TestAWriterWaitsBrieflyForTheKeyThatFollowsACut(t *testing.T) {
 		if !writer.KeyIsComing(r.root) {
 			t.Fatal("it expects no key")
 		}
-		writer.put(r.root, "second", "text")
+		if writer.put(r.root, "second", "text"); len(ok(writer.scope(r.root)).ownTips()) > 0 {
+			t.Error("the writer made a key")
+		}
 		if r.settle(); r.host.count(r.root, item.Epoch) != 2 {
 			t.Errorf("there are %d keys after one cut", r.host.count(r.root, item.Epoch))
 		}
