@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/flate"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 )
 
-// Two thirds of a record are IDs. Most are the same as its neighbours', which Snappy finds. One is usually the
+// Two thirds of a record are IDs. Most are the same as its neighbours', which DEFLATE finds. One is usually the
 // ID of the record before it, which is left out, since the receiver can work it out. See journal/records-once.md.
 
 var errPacking = errors.New("badly packed records")
@@ -34,7 +35,9 @@ func (m *Records) encode(b []byte) ([]byte, [][]byte) {
 			raw.List[i+1] = slices.Concat(whole[:at], whole[at+len(id):])
 		}
 	}
-	return flat.AppendBool(b, true), [][]byte{snappy.Encode(nil, append(raw.appendTo(make([]byte, 0, size)), gaps...))}
+	packed := bytes.NewBuffer(flat.AppendBool(b, true))
+	_ = flate.StatelessDeflate(packed, append(raw.appendTo(make([]byte, 0, size)), gaps...), true, nil) // Only its writer can fail.
+	return packed.Bytes(), nil
 }
 
 func (m *RawRecords) encode(b []byte) ([]byte, [][]byte) {
@@ -68,11 +71,9 @@ func (d *decoder) plainRecords() *RawRecords {
 }
 
 func unpackRecords(packed []byte) (*RawRecords, error) {
-	if size, err := snappy.DecodedLen(packed); err != nil || size > maxUnpacked {
-		return nil, errPacking
-	}
-	plain, err := snappy.Decode(nil, packed)
-	if err != nil {
+	unread := bytes.NewReader(packed)
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(unread), maxUnpacked+1))
+	if err != nil || len(plain) > maxUnpacked || unread.Len() > 0 {
 		return nil, errPacking
 	}
 	d := decoder{Reader: flat.NewReader(plain)}

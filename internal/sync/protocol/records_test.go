@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/flate"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -65,7 +65,11 @@ func packedHeader() []byte { return append(encode(1, &protocol.RawRecords{})[:5]
 func TestBadlyPackedRecordsAreRefused(t *testing.T) {
 	pack := func(gaps []byte, list ...[]byte) []byte {
 		plain := encode(1, &protocol.RawRecords{List: list})[len(packedHeader()):]
-		return append(packedHeader(), snappy.Encode(nil, append(plain, gaps...))...)
+		frame := bytes.NewBuffer(packedHeader())
+		if err := flate.StatelessDeflate(frame, append(plain, gaps...), true, nil); err != nil {
+			t.Fatal(err)
+		}
+		return frame.Bytes()
 	}
 	record := make([]byte, 100)
 	good := pack([]byte{0, 100}, record, record)
@@ -74,6 +78,7 @@ func TestBadlyPackedRecordsAreRefused(t *testing.T) {
 	}
 	for name, frame := range map[string][]byte{
 		"empty":                  packedHeader(),
+		"trailing":               append(bytes.Clone(good), 0),
 		"truncated":              good[:len(good)-1],
 		"a gap past the end":     pack([]byte{0, 101}, record, record),
 		"the ID of no record":    pack([]byte{0, 1}, record[:3], record),
