@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"harborline/internal/authority"
 )
@@ -17,5 +18,19 @@ type Clock struct {
 func (*Clock) tag() tag { return tagClock }
 
 func (m *Clock) encode(b []byte) ([]byte, [][]byte) {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(m.Now)), uint64(m.Ended)), nil
+	b = binary.BigEndian.AppendUint64(b, uint64(m.Now))
+	if m.Ended != 0 {
+		b = binary.BigEndian.AppendUint64(b, uint64(m.Ended))
+	}
+	return b, nil
+}
+
+func (d *decoder) clock() Message {
+	m := &Clock{Now: int64(d.Uint64())}
+	if d.Len() > 0 {
+		if m.Ended = authority.EndDate(d.Uint64()); m.Ended == 0 {
+			d.err = errors.New("an end date of zero")
+		}
+	}
+	return m
 }

@@ -136,7 +136,7 @@ func (d *decoder) message(t tag) Message {
 	case tagForward:
 		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
 	case tagClock:
-		return &Clock{Now: int64(d.Uint64()), Ended: authority.EndDate(d.Uint64())}
+		return d.clock()
 	case tagAskLoad:
 		return &AskLoad{}
 	case tagLoad:
