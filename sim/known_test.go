@@ -9,9 +9,7 @@ import (
 )
 
 // knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
-var knownFailures = map[string]string{
-	"866 with previews": "lacks the blobs",
-}
+var knownFailures = map[string]string{}
 
 // showsFailure is set in the environment of the process that plays one of them.
 const showsFailure = "HARBORLINE_SHOW_KNOWN_FAILURE"

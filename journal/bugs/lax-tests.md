@@ -19,7 +19,7 @@ The last rule lets twice the needed carriers see a space's records, and left the
 
 ## A capacity that is far too low
 
-`TestAWronglyLowCapacityIsLeftWithinOneWrite` had accepted 0.2 of the uplink in place of 0.9. Three of its four cases miss, with 0.41, 0.71 and 0.32. **This is open.** Each is now expected to miss, and held to what it reaches.
+`TestAWronglyLowCapacityIsLeftWithinOneWrite` had accepted 0.2 of the uplink in place of 0.9. Three of its four cases missed, with 0.41, 0.71 and 0.32. That has since been [fixed](../sudden-fall.md#the-reverse): the next write goes at full speed in all four.
 They once passed because the gauge presumed 100 Mbit/s, which is the test's own rate. That overflowed slower routers, and so did [going back to no pace](../pace.md#wrong-guesses).
 One write of 44 KB is too short to prove that rate, and echoes that all come 40 ms later look like a queue.
 

@@ -66,7 +66,7 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	q.add(lane, o)
 }
 
-func (q *sendQueue) uplinkFull() bool { return !q.channel.link.n.uplink.Next().IsZero() }
+func (q *sendQueue) uplinkFull() bool { return q.channel.link.n.uplink.Full() }
 
 // onWant queues items that were asked for by ID. The gate decides about each, so
 // one that is forbidden gets the same silence as one that does not exist.

@@ -19,6 +19,8 @@ type burst struct {
 	spare int
 	// closely is set if it is marked from its start.
 	closely bool
+	// watched is set if it may be marked at all, beyond the marks that its paths need.
+	watched bool
 	points  []point
 	judged  bool
 	// The echoes so far show that proved bytes of it had left the uplink by leftAt.

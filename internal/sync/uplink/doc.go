@@ -10,6 +10,8 @@
 //   - The [Scheduler] is the uplink that all paths share. It gives the next turn to the most urgent.
 //     It paces small writes at the capacity that it has measured, and the rest a little below.
 //
+// The capacity is read from short bursts, or after a steep fall from the jams that it causes.
+//
 // The package does no I/O and reads no clock, so a simulation can drive it.
 // Nothing in it is safe for concurrent use.
 package uplink

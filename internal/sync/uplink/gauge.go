@@ -20,6 +20,12 @@ type gauge struct {
 	agreed, passed, calm            int
 	restartedAt, sampledAt, probeAt time.Time
 	fall                            fall
+	// checked is set once a probe has met a queue at about this estimate.
+	checked bool
+	// raisedFrom is the estimate before the last restart, if that raised it.
+	raisedFrom float64
+	// bold counts the rises in a row by probes that went through whole. Each makes the next probe faster.
+	bold int
 	// jitter and disorder are running averages of the readings'.
 	jitter, disorder time.Duration
 }
@@ -51,7 +57,7 @@ func (g *gauge) least() float64 {
 
 // gain is how much faster than the capacity a probe goes. The queue that it makes must stand out from the jitter.
 func (g *gauge) gain() float64 {
-	return min(probeGain+g.unevenness().Seconds()/burstLength.Seconds(), mostGain)
+	return min(probeGain+float64(max(g.bold-1, 0))*boldGain+g.unevenness().Seconds()/burstLength.Seconds(), mostGain)
 }
 
 // doubtful reports whether the capacity may be far too low: it has had no sample
@@ -63,15 +69,22 @@ func (g *gauge) doubtful(now time.Time) bool {
 // prove takes so many bytes that have left in so long, from start on. A provider's limit may let a short burst through faster.
 func (g *gauge) prove(now, start time.Time, bytes int, took time.Duration) {
 	rate := float64(bytes) / (took + spareQueue).Seconds()
+	was := g.estimate
+	if start.Before(g.restartedAt) && g.raisedFrom > 0 {
+		was = g.raisedFrom
+	}
 	switch {
 	case took+spareQueue <= 0: // The clock has gone back, so this is no rate.
 	case !g.full:
 		if bytes >= firstWindow { // Fewer would say how little was offered.
 			g.estimate = max(g.estimate, rate)
 		}
+	case g.doubtful(now) && float64(bytes) > mostGain*was*(took+providerBurst).Seconds(): // It was no guide at all.
+		*g = gauge{estimate: rate, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
 	case float64(bytes) > probeGain*g.estimate*(took+providerBurst).Seconds(),
 		start.Before(g.restartedAt) && rate > g.estimate: // It is more of the evidence for the last restart.
 		g.restart(now, rate)
+		g.raisedFrom = was
 	}
 }
 
@@ -82,7 +95,7 @@ func (g *gauge) begin(now time.Time, capacity float64) {
 }
 
 func (g *gauge) restart(now time.Time, capacity float64) {
-	*g = gauge{full: true, estimate: capacity, passed: g.passed, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
+	*g = gauge{full: true, estimate: capacity, passed: g.passed, bold: g.bold, restartedAt: now, jitter: g.jitter, disorder: g.disorder}
 	for i := range g.samples {
 		g.samples[i] = capacity
 	}
@@ -100,24 +113,34 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 	queued := ours && paced && r.growth >= minGrowth
 	// Of many uneven readings, some are high by chance.
 	sure := float64(r.bytes) / (max(r.took, offeredFor, time.Microsecond) + g.unevenness()/2).Seconds()
-	passed := paced && r.probe && (sure > agreement*g.estimate || sure > g.estimate && r.growth < minGrowth)
+	// A fast probe is soon over, and is long enough if a usual one would have been.
+	long := paced || r.held && g.doubtful(now) && seconds(r.bytes, probeGain*g.capacity()) >= shortestReading
+	passed := long && r.probe && (sure > agreement*g.estimate || sure > g.estimate && r.growth < minGrowth)
 	if g.fall.best = max(g.fall.best, min(sure, float64(r.bytes)/shortestReading.Seconds())); agreement*g.fall.best >= g.estimate {
 		g.fall = fall{}
 	}
 	switch {
+	case r.start.Before(g.restartedAt):
+	case !g.full && !g.restartedAt.IsZero() && r.shared && r.growth >= overrunGrowth && r.disorder == 0:
+		// It has erred low before, perhaps from a delay on all paths. That lowers a proof, but not the spacing of orderly echoes.
+		g.begin(now, max(rate, g.estimate))
 	case !g.full && overrun:
 		g.begin(now, max(min(rate, agreement*g.estimate), r.proved, g.least()))
 	case !g.full && g.estimate > 0 && r.shared && r.warm && r.queue >= foreign+shortestReading:
 		// TCP mixes the writes of an unpaced burst, which then end together and show no rate.
 		g.begin(now, g.estimate)
-	case !g.full || r.start.Before(g.restartedAt):
+	case !g.full:
 	case g.disorder >= overrunGrowth && rate < g.estimate: // The queues are the receivers' own, and a lower pace would not shorten them.
-	case overrun || queued && r.probe && !passed:
+	case (overrun || queued && r.probe) && !passed:
 		g.add(now, rate)
 	case passed:
 		// The first of them may only have used up a provider's allowance.
 		if g.passed, g.probeAt = g.passed+1, now; g.doubtful(now) || g.jitter >= overrunGrowth/2 || float64(g.passed)*(probeGain-1) > providerBurst.Seconds()/burstLength.Seconds() {
-			g.restart(now, min(sure, g.gain()*g.estimate))
+			was, offered := g.estimate, g.gain()*g.estimate
+			g.restart(now, min(sure, offered))
+			if g.bold, g.raisedFrom = g.bold+1, was; agreement*sure < offered {
+				g.bold = 0
+			}
 		}
 	case paced && r.probe && r.growth >= minGrowth && !g.doubtful(now): // It made a queue, though it cannot tell where.
 		g.probeAt = now.Add(mostPatience / 4)
@@ -129,7 +152,7 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 			g.samples[i] = max(sample, min(rate, spareGain*g.estimate))
 		}
 	}
-	if g.full && r.probe && r.held && !paced && g.doubtful(now) && !r.start.Before(g.restartedAt) { // It has settled nothing.
+	if g.full && r.probe && r.held && !long && g.doubtful(now) && !r.start.Before(g.restartedAt) { // It has settled nothing.
 		g.probeAt = now
 	}
 	if r.shared && r.queue >= minGrowth {
@@ -139,7 +162,14 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 
 // add takes a sample, and probes again the sooner, the fewer have agreed.
 func (g *gauge) add(now time.Time, rate float64) {
-	g.passed, g.calm, g.sampledAt = 0, 0, now
+	if g.sampledAt.IsZero() && g.raisedFrom > 0 && rate < g.estimate && g.jitter < overrunGrowth/2 { // The last rise went too far.
+		g.restart(now, max(rate, g.raisedFrom))
+	}
+	if g.doubtful(now) && !g.checked && spareGain*g.estimate < rate { // One such sample may be jitter.
+		g.checked, g.probeAt = true, now
+		return
+	}
+	g.passed, g.calm, g.bold, g.sampledAt = 0, 0, 0, now
 	if agreement*rate < g.estimate {
 		g.addLow(now, rate)
 		return
@@ -150,7 +180,11 @@ func (g *gauge) add(now time.Time, rate float64) {
 	g.probeAt = now.Add(min(time.Duration(g.agreed)*probeEvery, mostPatience))
 	copy(g.samples[:], g.samples[1:])
 	g.samples[sampleCount-1] = max(min(rate, probeGain*g.estimate), minCapacity)
-	g.estimate = slices.Sorted(slices.Values(g.samples[:]))[sampleCount/2]
+	sorted := slices.Sorted(slices.Values(g.samples[:]))
+	// Only a probe that seems to make a queue gives a sample, so jitter leaves out the high ones.
+	if g.estimate = sorted[sampleCount/2]; g.jitter >= minGrowth/2 {
+		g.estimate = (g.estimate + sorted[sampleCount/2+1]) / 2
+	}
 }
 
 func (g *gauge) addLow(now time.Time, rate float64) {

@@ -38,6 +38,10 @@ const (
 	upstreamQueue = 3 * pathQueue
 	// yieldFor is how long a path stays at minWindow before it takes the delay for normal.
 	yieldFor = 3 * time.Second
+	// An echo that takes shortestStall longer than the one before has stalled. For stallMemory, the path then rides out stalls of up to longestStall.
+	shortestStall = 100 * time.Millisecond
+	longestStall  = 700 * time.Millisecond
+	stallMemory   = 10 * time.Second
 	// A window is written in partsPerWindow parts or more, of at most partTime and maxPart bytes.
 	partTime       = 50 * time.Millisecond
 	partsPerWindow = 4
@@ -88,6 +92,8 @@ const (
 	maxMarks  = 48
 	minPaths  = 4
 	markEvery = 5 * time.Millisecond
+	// While no queue shows, one burst in each watchEvery is measured.
+	watchEvery = 500 * time.Millisecond
 	// A reading of less than shortestReading says more about its receivers than about the uplink.
 	shortestReading = 30 * time.Millisecond
 	// providerBurst is how far a provider's limit may let a burst run ahead.
@@ -104,6 +110,10 @@ const (
 	agreement    = 1.12
 	probeEvery   = 500 * time.Millisecond
 	mostPatience = 8 * time.Second
+	// If only small writes are going, one that gives no reading is followed by the next after idleProbeEvery.
+	idleProbeEvery = 2 * time.Second
+	// Each probe in a row that raises the capacity adds boldGain to the next.
+	boldGain = 0.3
 	// A capacity that has had no sample for staleAfter is doubtful.
 	staleAfter = 2 * mostPatience
 	// The capacity is the median of sampleCount samples. It falls far only after fallAfter.
@@ -111,4 +121,24 @@ const (
 	fallAfter   = 1500 * time.Millisecond
 	// minCapacity is 64 kbit/s.
 	minCapacity = 8e3
+)
+
+// Finding that it has become far slower.
+const (
+	// A mark follows each vouchBytes on all paths together, or an eighth of that after vouchEvery.
+	vouchBytes = 256 << 10
+	vouchEvery = 250 * time.Millisecond
+	// In a jam every echo is late by jamQueue. It counts if that grows by jamGrowth.
+	jamQueue  = 50 * time.Millisecond
+	jamGrowth = 100 * time.Millisecond
+	// Jams that add up to jamAfter show a fall by the factor steepFall. A lesser one takes a longJam.
+	jamAfter  = 400 * time.Millisecond
+	steepFall = 2.5
+	longJam   = 1600 * time.Millisecond
+	// No jam counts while mostOvertaken of about the last overtakenEchoes were overtaken.
+	mostOvertaken   = 0.15
+	overtakenEchoes = 128
+	// Turns then wait for the queue to drain, for up to longestHold. If the next trialEchoes are late too, the old capacity is taken back.
+	longestHold = 3 * time.Second
+	trialEchoes = 4
 )

@@ -8,6 +8,8 @@ type Path struct {
 	// Of the bytes sent, those up to marked are followed by a mark, and those up to arrived are off the network.
 	sent, marked, arrived uint64
 	wroteAt               time.Time
+	// last is the size of the last write.
+	last int
 	// marks have had no echo yet, oldest first.
 	marks  []mark
 	echoes int
@@ -26,6 +28,9 @@ type Path struct {
 	carried int
 	// upstream is set if that was the class of the last write, of those that do not go first.
 	upstream bool
+	stalls   stalls
+	// shut is set if Room last found the window full, for a class that does not go first.
+	shut bool
 }
 
 type mark struct {
@@ -33,6 +38,11 @@ type mark struct {
 	// offset is the bytes sent before it, and flight how many of those were on their way.
 	offset uint64
 	flight int
+	// The last echo before it came at heardAt, after heardTrip.
+	heardAt   time.Time
+	heardTrip time.Duration
+	// vouches is the bytes on all paths that its echo is taken to stand for, and sent all that they had been given by then.
+	vouches, sent int
 	// If it helps to measure the shared uplink, it is this point of this burst.
 	burst *burst
 	point int
@@ -44,6 +54,8 @@ type round struct {
 	// best is the mark that had the shortest trip.
 	best mark
 	trip time.Duration
+	// afterStall is set if the last round was late, and put down to a stall.
+	afterStall bool
 }
 
 func (p *Path) limit() int {
@@ -91,7 +103,12 @@ func (p *Path) Room(now time.Time, class Class) int {
 		}
 		window += smallAllowance
 	}
-	if p.Flight() >= window {
+	full := p.Flight() >= window
+	if full {
+		at := p.opensAt(window)
+		full = at.IsZero() || at.After(now)
+	}
+	if p.shut = full && !class.first(); full {
 		return 0
 	}
 	return part
@@ -100,7 +117,7 @@ func (p *Path) Room(now time.Time, class Class) int {
 // wrote counts bytes that are being written. It reports whether a mark must follow them.
 func (p *Path) wrote(now time.Time, bytes int, class Class) (mark bool) {
 	p.forget(now)
-	p.sent, p.wroteAt = p.sent+uint64(bytes), now
+	p.sent, p.wroteAt, p.last = p.sent+uint64(bytes), now, bytes
 	unmarked, window := int(p.sent-p.marked), p.limit()
 	if class.first() {
 		return unmarked >= min(window+smallAllowance/2, 3*window) || p.Flight() >= window+smallAllowance
@@ -116,7 +133,7 @@ func (p *Path) Stuck() bool { return len(p.marks) == 0 && p.Flight() >= p.limit(
 func (p *Path) Mark(now time.Time) {
 	p.forget(now)
 	p.marked = p.sent
-	p.marks = append(p.marks, mark{at: now, offset: p.sent, flight: p.Flight()})
+	p.marks = append(p.marks, mark{at: now, offset: p.sent, flight: p.Flight(), heardAt: p.stalls.heardAt, heardTrip: p.stalls.trip})
 }
 
 // OldestMark returns when the oldest mark that has had no echo was written, or zero.
@@ -145,6 +162,7 @@ func (p *Path) echo(now time.Time) (m mark, trip time.Duration) {
 	if p.echoes++; p.echoes == 1 || trip < p.base {
 		p.base = trip
 	}
+	p.noteStall(now, m, trip)
 	arrived := int(m.offset - p.arrived)
 	p.arrived, p.carried = m.offset, max(p.carried, m.flight*3/2, tcpFirstWindow)
 	if p.round.trip == 0 || trip < p.round.trip {
@@ -155,8 +173,12 @@ func (p *Path) echo(now time.Time) (m mark, trip time.Duration) {
 		p.rate = float64(m.flight) / max(trip, nearby).Seconds()
 	}
 	if m.offset >= p.round.end {
-		p.shrink(now, p.round.best.flight, p.round.trip)
-		p.shortest, p.round = p.round.trip, round{end: p.sent + 1}
+		// One lost packet can make a whole round late.
+		excused := !p.round.afterStall && p.stalls.beganAt.After(p.round.best.at) && now.Sub(p.stalls.endedAt) < stallMemory
+		if !excused {
+			p.shrink(now, p.round.best.flight, p.round.trip)
+		}
+		p.shortest, p.round = p.round.trip, round{end: p.sent + 1, afterStall: excused && p.round.trip > p.base+p.target()+shortestStall}
 	}
 	return m, trip
 }

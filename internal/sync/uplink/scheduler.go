@@ -12,16 +12,22 @@ type Scheduler struct {
 	waiting []*Sender
 	// next is when the first of them should have room.
 	next time.Time
+	// stalled have full windows that will open with time, the first no sooner than opening.
+	stalled []*Sender
+	opening time.Time
 	// ahead is the bytes by which the turns had run ahead of the capacity at aheadAt.
 	ahead   float64
 	aheadAt time.Time
 	gauge   gauge
 	brake   brake
+	watch   watch
 	burst   *burst
 	// crowdedAt is when a burst last had minPaths spare senders.
 	crowdedAt time.Time
 	// untriedAt is when a path was last given more than TCP's window may hold.
 	untriedAt time.Time
+	// watchedAt is when a burst last had enough marks for a reading.
+	watchedAt time.Time
 	// swift is set if the last sizeable write crossed at swiftRate or more.
 	swift bool
 	// far is set once a peer beyond the router has echoed.
@@ -40,6 +46,8 @@ type Sender struct {
 	since   time.Time
 	// paid is the bytes of its turns that it has yet to write.
 	paid int
+	// listed is set while it is among the stalled.
+	listed bool
 	// spareIn is the last burst that had a write of its which could have waited.
 	spareIn *burst
 }
@@ -126,17 +134,37 @@ func (s *Scheduler) Leave(from *Sender) {
 		s.waiting = slices.DeleteFunc(s.waiting, func(other *Sender) bool { return other == from })
 	}
 	from.state, from.request = idle, Request{}
+	if at := from.opensAt(from.limit()); from.shut && !at.IsZero() {
+		if s.opening = sooner(s.opening, at); !from.listed {
+			s.stalled, from.listed = append(s.stalled, from), true
+		}
+	}
 }
 
 // Tick wakes the senders whose turn has come.
-func (s *Scheduler) Tick(now time.Time) { s.call(now, nil) }
+func (s *Scheduler) Tick(now time.Time) {
+	if !now.Before(s.opening) {
+		s.wakeStalled(now)
+	}
+	s.call(now, nil)
+}
 
-// Next returns when to call Tick, or zero if nobody is waiting.
+// Full reports whether a sender is waiting for a turn.
+func (s *Scheduler) Full() bool { return len(s.waiting) > 0 }
+
+func sooner(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Next returns when to call Tick, or zero if there is no need.
 func (s *Scheduler) Next() time.Time {
 	if len(s.waiting) == 0 {
-		return time.Time{}
+		return s.opening
 	}
-	return s.next
+	return sooner(s.next, s.opening)
 }
 
 // call gives turns for as long as the router has room. One sender is awake already.
@@ -199,7 +227,7 @@ func (s *Scheduler) few(now time.Time) bool { return now.Sub(s.crowdedAt) >= dra
 
 // probing reports whether a probe is under way, or due.
 func (s *Scheduler) probing(now time.Time) bool {
-	return !s.burst.over(now) && s.burst.probe || !now.Before(s.gauge.probeAt)
+	return s.watch.trial == nil && (!s.burst.over(now) && s.burst.probe || !now.Before(s.gauge.probeAt))
 }
 
 // charge counts bytes for the less, the faster their class may go.
@@ -208,6 +236,8 @@ func (s *Scheduler) charge(now time.Time, bytes int, class Class) {
 	switch {
 	case !s.gauge.full:
 		gain = searchGain * s.brake.factor(now)
+	case s.watch.trial != nil:
+		gain = hardestBrake
 	case s.probing(now):
 		gain = s.gauge.gain()
 	case !class.first():
@@ -228,11 +258,14 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	measures := false
 	if !from.near() {
 		s.charge(now, bytes-from.paid, class)
+		marked = s.watch.wrote(now, bytes) || marked
 		measures = s.extendBurst(now, from, bytes, class, marked) && from.echoes > 0
 	}
 	from.paid = 0
 	if marked || measures {
-		from.Mark(now)
+		if from.Mark(now); !from.near() {
+			s.watch.vouch(&from.marks[len(from.marks)-1], bytes)
+		}
 	}
 	if measures {
 		b, m := s.burst, &from.marks[len(from.marks)-1]
@@ -241,8 +274,15 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 		if m.flight > from.carried {
 			s.untriedAt = now
 		}
+		if len(b.points) == minMarks {
+			s.watchedAt = now
+		}
 		if count := len(b.points); b.closely && count <= minMarks { // Unless its reading says otherwise.
-			s.gauge.probeAt = now.Add(probeEvery * time.Duration(count) / minMarks)
+			wait := probeEvery
+			if !s.gauge.doubtful(now) && b.spare == 0 {
+				wait = idleProbeEvery
+			}
+			s.gauge.probeAt = now.Add(wait * time.Duration(count) / minMarks)
 		}
 	}
 	return marked || measures
@@ -254,13 +294,14 @@ func (s *Scheduler) Spend(now time.Time, from *Sender, bytes int, marked bool) {
 	s.usage.sent += float64(bytes)
 	if marked {
 		from.Mark(now)
+		s.watch.vouch(&from.marks[len(from.marks)-1], 0)
 	}
 }
 
 // extendBurst reports whether a mark after these bytes should help to measure the uplink.
 func (s *Scheduler) extendBurst(now time.Time, from *Sender, bytes int, class Class, marked bool) bool {
 	if probe := s.gauge.full && s.probing(now); s.burst.over(now) || probe && !s.burst.probe || s.burst.start.Before(s.gauge.restartedAt) {
-		s.burst = &burst{start: now, probe: probe, closely: s.probing(now)}
+		s.burst = &burst{start: now, probe: probe, closely: s.probing(now), watched: s.brake.trim > 0 || now.Sub(s.watchedAt) >= watchEvery}
 	}
 	b, capacity := s.burst, s.gauge.capacity()
 	b.bytes, b.end = b.bytes+bytes, now
@@ -279,6 +320,8 @@ func (s *Scheduler) extendBurst(now time.Time, from *Sender, bytes int, class Cl
 		return false
 	case marked:
 		return b.unmarked() >= max(min(b.bytes/16, spacing/2), minTurn/2)
+	case !b.closely && !b.watched && b.spare == 0:
+		return false
 	case b.closely || !s.gauge.full && b.bytes >= 2*spacing: // Marks start close together, since the capacity may be far less than it was.
 		return bytes >= minTurn/2 && b.bytes >= min(2*spacing, firstWindow/2) && b.unmarked() >= max(min(b.bytes/6, spacing), minTurn)
 	}
@@ -297,15 +340,20 @@ func (s *Scheduler) Echo(now, heard time.Time, from *Sender) (trip time.Duration
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
 	}
-	if b := m.burst; b != nil && !b.judged && trip > base-minGrowth { // A base that was wrong hides the queue.
-		s.settle(now)
+	if from.near() || from.echoes == 1 || trip <= base-minGrowth { // A base that was wrong hides the queue.
+		return trip, true
+	}
+	s.settle(now)
+	s.watchEcho(now, &from.Path, m, trip-from.base)
+	if b := m.burst; b != nil && !b.judged && s.watch.trial == nil {
 		bytes, took := b.echo(m.point, trip-from.base)
 		s.gauge.prove(now, b.start, bytes, took)
+		s.watch.prove(float64(bytes) / (max(took, 0) + providerBurst).Seconds())
 		if b != s.burst || b.over(now) {
 			s.judge(now, b)
 		}
-		s.call(now, nil) // The pace may have risen.
 	}
+	s.call(now, nil) // The pace may have risen.
 	return trip, true
 }
 
@@ -321,6 +369,6 @@ func (s *Scheduler) judge(now time.Time, b *burst) {
 	r.warm = b.start.Sub(s.untriedAt) > r.queue
 	s.gauge.take(now, r, s.brake.foreign)
 	if b.spare > 0 && !b.probe && r.shared && !r.untried {
-		s.brake.take(now, max(r.queue-seconds(minTurn, s.gauge.capacity()), 0)) // An echo waits for its own write too.
+		s.brake.take(now, max(r.queue-seconds(minTurn, s.gauge.capacity())-s.gauge.jitter/2, 0)) // An echo waits for its own write, and for its receiver.
 	}
 }

@@ -23,6 +23,10 @@ type bench struct {
 	// late is the most by which it delays the scheduler's own timer.
 	late time.Duration
 	rand *rand.Rand
+	// holds is the length of the router's queue, or zero for no limit. Connections take turns at a full one, as under TCP.
+	holds time.Duration
+	// loss is the share of marks that wait 200 to 600 ms for a lost packet.
+	loss float64
 	// queues has the router's queue at each write.
 	queues []time.Duration
 }
@@ -82,6 +86,13 @@ type reader struct {
 	downlink        float64
 	drained, echoAt time.Time
 	left, got       int
+	// socket has the writes that have yet to enter the router.
+	socket []unsent
+}
+
+type unsent struct {
+	bytes  int
+	marked bool
 }
 
 func (b *bench) reader(class Class, flow *Flow) *reader {
@@ -112,15 +123,34 @@ func (r *reader) pump() {
 
 func (r *reader) write(bytes int, mark bool) {
 	b := r.b
-	b.empty = later(b.empty, b.now)
-	b.queues = append(b.queues, b.empty.Sub(b.now))
-	b.empty = b.empty.Add(seconds(bytes, b.rate))
-	if r.drained = later(later(r.drained, b.now), b.empty.Add(-b.allowance)); r.downlink > 0 {
-		r.drained = r.drained.Add(seconds(bytes, r.downlink))
+	b.queues = append(b.queues, max(b.empty.Sub(b.now), 0))
+	if r.socket = append(r.socket, unsent{bytes, b.Wrote(b.now, &r.Sender, bytes, r.request.Class, mark)}); len(r.socket) == 1 {
+		r.transmit()
 	}
-	if b.Wrote(b.now, &r.Sender, bytes, r.request.Class, mark) {
-		r.echoAt = later(r.echoAt, r.drained.Add(r.trip+time.Duration(b.rand.Int64N(int64(b.noise)+1))))
-		b.at(r.echoAt, func() { b.Echo(b.now, b.now, &r.Sender); r.pump() })
+}
+
+func (r *reader) transmit() {
+	for b := r.b; len(r.socket) > 0; r.socket = r.socket[1:] {
+		u := &r.socket[0]
+		bytes := u.bytes
+		if b.holds > 0 {
+			bytes = min(bytes, 3000)
+		}
+		b.empty = later(b.empty, b.now).Add(seconds(bytes, b.rate))
+		if r.drained = later(later(r.drained, b.now), b.empty.Add(-b.allowance)); r.downlink > 0 {
+			r.drained = r.drained.Add(seconds(bytes, r.downlink))
+		}
+		if u.bytes -= bytes; u.bytes > 0 {
+			b.at(later(b.now, b.empty.Add(-b.holds)), r.transmit)
+			return
+		}
+		if u.marked {
+			r.echoAt = later(r.echoAt, r.drained.Add(r.trip+time.Duration(b.rand.Int64N(int64(b.noise)+1))))
+			if b.loss > 0 && b.rand.Float64() < b.loss {
+				r.echoAt = later(r.echoAt, r.drained.Add(r.trip+time.Duration(200+b.rand.IntN(400))*time.Millisecond))
+			}
+			b.at(r.echoAt, func() { b.Echo(b.now, b.now, &r.Sender); r.pump() })
+		}
 	}
 }
 
@@ -343,15 +373,12 @@ func TestOrderOfClasses(t *testing.T) {
 	}
 }
 
-// One write should bring the estimate to 0.9 of the uplink. The cases that miss that are one of the README's
-// known issues: each is expected to miss, and to reach what it does today.
+// After one write, the next must go at 0.9 of the uplink or more.
 func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
-	const wanted = 0.9
 	for _, c := range []struct {
 		readers int
 		delay   time.Duration
-		reaches float64
-	}{{1, 0, 0.4}, {3, 0, 0.7}, {20, 0, wanted}, {20, 40 * time.Millisecond, 0.3}} {
+	}{{1, 0}, {3, 0}, {20, 0}, {20, 40 * time.Millisecond}} {
 		b := newBench(3)
 		readers := b.readers(20, Small)
 		for range 10 {
@@ -370,12 +397,12 @@ func TestAWronglyLowCapacityIsLeftWithinOneWrite(t *testing.T) {
 			r.trip += c.delay
 		}
 		b.fanOut(readers[:c.readers], 1)
-		if got := b.Load(b.now).Capacity / b.rate; got < c.reaches {
-			t.Errorf("after a write to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
-		} else if got >= wanted && c.reaches < wanted {
-			t.Errorf("a write to %d readers, who are %v late, no longer misses, so ask for that here and narrow the README's known issue", c.readers, c.delay)
+		began := b.now
+		b.fanOut(readers, 1)
+		if got := float64(len(readers)*44_000) / b.empty.Sub(began).Seconds() / b.rate; got < 0.9 {
+			t.Errorf("after a write to %d readers, who are %v late, the next uses %.2f of the uplink", c.readers, c.delay, got)
 		}
-		b.fanOut(readers, 10)
+		b.fanOut(readers, 9)
 		if got := b.Load(b.now).Capacity / b.rate; got < 0.9 {
 			t.Errorf("ten writes after one to %d readers, who are %v late, the estimate is %.2f of the uplink", c.readers, c.delay, got)
 		}
