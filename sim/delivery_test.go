@@ -19,6 +19,8 @@ var (
 	trialRate   = flag.Float64("rate", 1, "multiplies its rates of writes")
 	trialLoss   = flag.Float64("loss", 0, "the share of its packets that need a retransmission")
 	trialLatest = flag.Bool("latest", false, "have its writes keep the chunks of the latest version")
+	trialPool   = flag.Bool("pool", false, "give it a full pool, of a relay for every six readers")
+	trialHosts  = flag.Float64("hosts-uplink", 1, "multiplies the uplinks of its hosts")
 	trialMixed  = flag.Bool("mixed", false, "give its relays uplinks of 0.2, 1 and 1.8 times the usual")
 )
 
@@ -57,6 +59,9 @@ func TestDelivery(t *testing.T) {
 	for _, sc := range scenarios {
 		t.Run(sc.name, func(t *testing.T) {
 			sc.readers, sc.relays = scaled(sc.readers), scaled(sc.relays)
+			if *trialPool {
+				sc.relays = sc.readers / 6
+			}
 			sc.rate, sc.latest = sc.rate**trialRate, sc.latest || *trialLatest
 			tr := newTrial(newWorld(t, *trialSeed), sc)
 			sc.play(tr)

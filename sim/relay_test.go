@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/tree"
 	"harborline/tools/slow"
 )
 
@@ -147,7 +147,7 @@ func spreadAndGather(t *testing.T, seed uint64) {
 		t.Error("the whole pool has the records, though only some of it was needed")
 	}
 
-	w.run(fanout.QuietAfter + fanout.ShrinkAfter + time.Minute)
+	w.run(tree.QuietAfter + tree.ShrinkAfter + time.Minute)
 	if s.edit(70*time.Millisecond, s.readers...); s.sentBy(s.relays) < 20 {
 		t.Errorf("of a large audience's first write after a quiet spell, the relays send %d copies", s.sentBy(s.relays))
 	}
@@ -155,7 +155,7 @@ func spreadAndGather(t *testing.T, seed uint64) {
 		p.crash()
 	}
 	s.readers = s.readers[:16]
-	w.run(fanout.QuietAfter + fanout.ShrinkAfter + time.Minute)
+	w.run(tree.QuietAfter + tree.ShrinkAfter + time.Minute)
 	if slices.ContainsFunc(s.relays, func(p *peer) bool { return len(p.ends) > 0 }) {
 		t.Error("a relay is still connected long after the last write")
 	}
@@ -310,7 +310,7 @@ func TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast(t *testing.T) {
 		return s.sentBy(slices.Concat(s.hosts, s.relays)) > s.copies[s.busiest(s.hosts)]
 	}
 	// Carriers stand by until it has seen that, which takes a few writes, and not the wait that follows a lull.
-	for began := s.w.now; s.w.now.Sub(began) < fanout.ShrinkAfter/4; {
+	for began := s.w.now; s.w.now.Sub(began) < tree.ShrinkAfter/4; {
 		if !spread() {
 			break
 		}

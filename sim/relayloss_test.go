@@ -33,21 +33,17 @@ func TestRelaysAreUsedAgainAsSoonAsTheyAnswer(t *testing.T) {
 func TestNoRelayIsBlamedForWhatItsHostLacks(t *testing.T) {
 	slow.Test(t)
 	w, s := newStory(t, 60, 4)
-	var primary *peer
-	w.onSend = func(from, _ *peer, m protocol.Message) {
-		switch m := m.(type) {
-		case *protocol.AskLoad:
-			primary = from
-		case *protocol.FeedFrom:
-			if m.Failed != (identity.DeviceID{}) {
-				t.Errorf("%s gives up its carrier", from.name)
-			}
+	count := w.onSend
+	w.onSend = func(from, to *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.FeedFrom); ok && m.Failed != (identity.DeviceID{}) {
+			t.Errorf("%s gives up its carrier", from.name)
 		}
+		count(from, to, m)
 	}
-	s.breaks()
-	if primary == nil {
+	if s.breaks(); s.sentBy(s.relays) == 0 {
 		t.Fatal("no host uses carriers")
 	}
+	primary := s.primary()
 	w.net.withhold = func(from *end, frame []byte) bool { return from.other.owner == primary && len(frame) > 10_000 }
 	s.edit(10*time.Second, s.readers...)
 }
@@ -55,15 +51,8 @@ func TestNoRelayIsBlamedForWhatItsHostLacks(t *testing.T) {
 // Readers forget their carriers when they turn to another host, so the first must name them again when they come back.
 func TestReadersThatReturnToAHostAreHandedToCarriersAgain(t *testing.T) {
 	slow.Test(t)
-	w, s := newStory(t, 60, 12)
-	var primary *peer
-	count := w.onSend
-	w.onSend = func(from, to *peer, m protocol.Message) {
-		if _, asks := m.(*protocol.AskLoad); asks && primary == nil {
-			primary = from
-		}
-		count(from, to, m)
-	}
+	_, s := newStory(t, 60, 12)
+	primary := s.primary()
 	s.breaks()
 	s.breaks()
 	before := s.copies[primary]

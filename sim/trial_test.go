@@ -94,7 +94,9 @@ func newTrial(w *world, sc scenario) *trial {
 			p.restartWith(0) // It forgets what it took its uplink to be.
 			p.uplink.rate, p.downlink.rate = mbit(payloadShare*sc.community), mbit(payloadShare*sc.community)
 		}
-		if *trialMixed && p.community && !slices.Contains(tr.appointed, p) {
+		if slices.Contains(tr.appointed, p) {
+			p.uplink.rate *= *trialHosts
+		} else if *trialMixed && p.community {
 			p.uplink.rate *= 0.2 + 0.8*float64(i%3)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/net/mesh"
-	"harborline/internal/sync/fanout"
+	"harborline/experiments/steering/fanout"
 )
 
 var designs = []struct {

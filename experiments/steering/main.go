@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/sync/fanout"
+	"harborline/experiments/steering/fanout"
 )
 
 const (

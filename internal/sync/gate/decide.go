@@ -126,7 +126,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(v.membership(to) == authority.Former && v.isRoster(m.Roster))
 	case *protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.Receipt, *protocol.Dated:
 		return allow(v.known(to)) // These repeat IDs that the receiver has named.
-	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.AskLoad, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
+	case *protocol.NoBlobs, *protocol.FeedFrom, *protocol.Carry, *protocol.Load, *protocol.Clock, *protocol.Votes, *protocol.Dismiss:
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Forward:
 		return allow(v.Graph != nil && v.Graph.IsRelay(to) && v.leased())

@@ -63,7 +63,7 @@ func TestARelayGetsOnlyDocumentsAndOnlyUnderALease(t *testing.T) {
 
 func TestOnlyMembersHearOfCarriersAndTheirLoad(t *testing.T) {
 	s := newStory(t)
-	for _, m := range []protocol.Message{&protocol.FeedFrom{Carrier: s.host.ID()}, &protocol.Clock{}, &protocol.AskLoad{}, &protocol.Load{}} {
+	for _, m := range []protocol.Message{&protocol.FeedFrom{Carrier: s.host.ID()}, &protocol.Clock{}, &protocol.Carry{}, &protocol.Load{}} {
 		s.expect(m, s.host, s.reporter, s.colleague)
 	}
 }

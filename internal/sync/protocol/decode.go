@@ -137,8 +137,8 @@ func (d *decoder) message(t tag) Message {
 		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
 	case tagClock:
 		return d.clock()
-	case tagAskLoad:
-		return &AskLoad{}
+	case tagCarry:
+		return &Carry{Copies: d.Uint32()}
 	case tagLoad:
 		return &Load{Capacity: d.Uint64(), Taken: d.Uint64(), Copies: d.Uint32(), StandingBy: d.Uint32()}
 	case tagAbsent:

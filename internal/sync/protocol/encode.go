@@ -41,7 +41,7 @@ const (
 	tagVoids
 	tagDismiss
 	tagFeedFrom
-	tagAskLoad
+	tagCarry
 	tagLoad
 	tagWantBlobs
 	tagNoBlobs

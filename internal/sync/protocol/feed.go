@@ -24,15 +24,16 @@ type Forward struct {
 	IDs      []item.ID
 }
 
-// AskLoad is a host's question to a carrier. The answer is Load.
-type AskLoad struct{}
+// Carry tells a carrier how many copies of each write a host's tree has it send.
+// It answers the first with a Load, and sends another whenever that has changed much.
+type Carry struct{ Copies uint32 }
 
 // Load says how much more of a space a peer could send.
 type Load struct {
 	// Capacity is its uplink in bytes a second, or zero if it has never found the limit.
 	// Taken is how much of that the live writes of other spaces use.
 	Capacity, Taken uint64
-	// Copies is how many it sends of each of this space's.
+	// Copies is how many it sends of each of this space's, beside those for the host that is told.
 	Copies uint32
 	// StandingBy is how many readers it is ready to carry to in other spaces, which are quiet.
 	StandingBy uint32
@@ -40,14 +41,16 @@ type Load struct {
 
 func (*FeedFrom) tag() tag { return tagFeedFrom }
 func (*Forward) tag() tag  { return tagForward }
-func (*AskLoad) tag() tag  { return tagAskLoad }
+func (*Carry) tag() tag    { return tagCarry }
 func (*Load) tag() tag     { return tagLoad }
 
 func (m *FeedFrom) encode(b []byte) ([]byte, [][]byte) {
 	return flat.AppendKey(flat.AppendKey(b, m.Carrier), m.Failed), nil
 }
 
-func (*AskLoad) encode(b []byte) ([]byte, [][]byte) { return b, nil }
+func (m *Carry) encode(b []byte) ([]byte, [][]byte) {
+	return binary.BigEndian.AppendUint32(b, m.Copies), nil
+}
 
 func (m *Forward) encode(b []byte) ([]byte, [][]byte) {
 	return flat.AppendKeys(append(flat.AppendKey(b, m.To), byte(m.Priority)), m.IDs), nil

@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
@@ -170,6 +171,8 @@ func (a *asking) patience(c *channel) time.Duration {
 		return min(c.link.liveness.hedgeTime(hintPatience), wants.OverdueAfter)
 	case busy && c != primary && primary.theirs&protocol.Lagging != 0:
 		return parkFor
+	case busy && c != primary: // The primary takes this long to say that it is behind.
+		return freshness.LagAfter + tickEvery
 	case busy:
 		return c.link.liveness.hedgeTime(feedQueued)
 	case carried:

@@ -1,36 +1,43 @@
 package replicate
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"harborline/internal/identity"
-	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/tree"
 )
 
-// This file is how a host finds, calls and judges its carriers.
+// This file is how a host finds, calls, tests and judges its carriers.
 
-// recruit is a relay, when it was called or last answered, and when it was last needed.
+// recruit is a relay, and when it was called or last answered.
 type recruit struct {
-	id             identity.DeviceID
-	called, needed time.Time
+	id     identity.DeviceID
+	called time.Time
 }
 
 // carrier is a peer that a host could hand readers to.
 type carrier struct {
+	tree.Carrier
 	id identity.DeviceID
 	// channel is nil while there is none.
 	channel *channel
 	readers []*channel
 }
 
-func (k *carrier) ready() bool { return k.channel.canCarry() && k.channel.knowsLoad() }
+// testCarriers follows a write. One question to each carrier finds out for all its readers whether it is there.
+func (st *steering) testCarriers() {
+	for _, c := range st.space.channels {
+		if lv := &c.link.liveness; c.feed.taken.copies > 0 && c.link.n.now.Sub(lv.echoAt) >= sampleEvery {
+			lv.suspect()
+		}
+	}
+}
 
 // judgeCarriers shuns a carrier that has just failed more readers than it serves, if the others serve most of theirs.
 // What fails everywhere is not the carriers' fault, and the host needs them most just then.
-func (st *steering) judgeCarriers(readers []*channel) {
+func (st *steering) judgeCarriers(readers []*channel, working map[identity.DeviceID]bool) {
 	now := st.space.n.now
 	failures, served, balance := map[identity.DeviceID]int{}, map[identity.DeviceID]int{}, 0
 	for _, c := range readers {
@@ -39,11 +46,11 @@ func (st *steering) judgeCarriers(readers []*channel) {
 			balance++
 		}
 		for carrier, at := range c.feed.steered.failed {
-			if since := now.Sub(at); since < carrierPatience {
+			if since := now.Sub(at); since >= 2*shunFor || !working[carrier] { // The host will see for itself when that one is back.
+				delete(c.feed.steered.failed, carrier)
+			} else if since < carrierPatience {
 				failures[carrier]++
 				balance--
-			} else if since >= 2*shunFor {
-				delete(c.feed.steered.failed, carrier)
 			}
 		}
 	}
@@ -58,42 +65,96 @@ func (st *steering) shun(carrier identity.DeviceID, d time.Duration) {
 	put(&st.shunned, carrier, st.space.n.now.Add(d))
 }
 
-// carriers lists the peers that could carry: the hosts, the relays that have been called, and the rest of the pool.
-func (st *steering) carriers(readers []*channel) (list []*carrier) {
+// candidates lists the peers that this host may use. Hosts that each have a crowd divide the pool, and then the shares of those that are out of reach.
+func (st *steering) candidates(channels map[identity.DeviceID]*channel) (list []identity.DeviceID) {
 	s := st.space
 	hosts, pool := s.graph.Hosts(), s.graph.Relays()
-	first := max(0, slices.Index(hosts, s.n.self)) * len(pool) / max(1, len(hosts)) // Each host starts at its own part of the pool.
-	byID := map[identity.DeviceID]*carrier{}
-	if len(pool) > 0 && s.routes.sharesHosts() { // Each has a crowd of its own.
-		hosts = nil
+	if !s.host {
+		return nil
 	}
-	for _, id := range slices.Concat(hosts, pool[first:], pool[:first]) {
-		if _, shunned := st.shunned[id]; !shunned && id != s.n.self {
-			byID[id] = &carrier{id: id}
-			list = append(list, byID[id])
+	shared := s.routes.sharesHosts()
+	if !shared || len(pool) == 0 {
+		list = remove(slices.Clone(hosts), s.n.self)
+	}
+	if !shared || len(pool) < leastShare*len(hosts) {
+		first := slices.Index(hosts, s.n.self) * len(pool) / len(hosts)
+		return slices.Concat(list, pool[first:], pool[:first])
+	}
+	live := slices.DeleteFunc(slices.Clone(hosts), func(id identity.DeviceID) bool {
+		return id != s.n.self && (channels[id] == nil || !channels[id].link.well())
+	})
+	spare := 0
+	for i, relay := range pool {
+		user := hosts[i%len(hosts)]
+		if !slices.Contains(live, user) {
+			user = live[spare%len(live)]
+			spare++
+		}
+		if user == s.n.self || slices.Contains(st.carrying, relay) {
+			list = append(list, relay)
 		}
 	}
+	return list
+}
+
+// carriers describes the candidates, but for those that have failed. A relay that is out of reach is still called, and counts again as soon as it answers.
+func (st *steering) carriers(readers []*channel) (list []*carrier) {
+	s := st.space
+	channels, hop := map[identity.DeviceID]*channel{}, time.Duration(0)
 	for _, c := range s.channels {
-		if k := byID[c.link.peer]; k != nil && !k.channel.canCarry() {
-			k.channel = c
+		if (c.host || c.opener) && !channels[c.link.peer].canCarry() {
+			channels[c.link.peer] = c
+		}
+		if c.host {
+			hop = max(hop, c.link.liveness.leastTrip/2)
+		}
+	}
+	byID := map[identity.DeviceID]*carrier{}
+	for _, id := range st.candidates(channels) {
+		k := &carrier{id: id, channel: channels[id], Carrier: tree.Carrier{Hop: hop, Host: s.graph.IsHost(id)}}
+		if _, shunned := st.shunned[id]; !shunned && st.describe(k) {
+			byID[id], list = k, append(list, k)
 		}
 	}
 	for _, c := range readers {
-		if k := byID[c.feed.feeding.asked]; k != nil {
+		if k := byID[c.feed.feeding.asked]; k != nil && k.Stage == tree.Ready {
 			k.readers = append(k.readers, c)
+			k.Readers++
 		}
 	}
-	rank := func(k *carrier) int {
-		switch {
-		case s.graph.IsHost(k.id):
-			return 1
-		case st.find(k.id) != nil:
-			return 2
-		}
-		return 3
-	}
-	slices.SortStableFunc(list, func(a, b *carrier) int { return rank(a) - rank(b) })
 	return list
+}
+
+// describe fills in a carrier's stage and load, and reports whether to reckon with it.
+func (st *steering) describe(k *carrier) bool {
+	c, r, now := k.channel, st.find(k.id), st.space.n.now
+	within := func(d time.Duration, of time.Time) bool {
+		left := of.Add(d).Sub(now)
+		if left > 0 {
+			st.lookIn(left)
+		}
+		return left > 0
+	}
+	if r != nil && (c.canCarry() && c.feed.taken.answered || c != nil && c.link.well() && len(c.records.backlog) > 0) {
+		r.called = now
+	}
+	if r != nil && c.canCarry() {
+		c.feed.book(c.feed.taken.copies)
+	}
+	switch {
+	case c != nil && c.theirs&protocol.Declined != 0:
+		st.shun(k.id, shunDeclined)
+		return false
+	case c != nil && c.feed.taken.answered: // A stall may be only a lost packet, and the host covers for it meanwhile.
+		k.Stage, k.Load, k.Hop = tree.Ready, loadOf(c.feed.taken.load), c.link.liveness.distance()/2
+		return c.canCarry() || c.link.liveness.stalled && within(coverFor, c.link.liveness.wellSince)
+	case k.Host:
+		return c.canCarry()
+	case r != nil:
+		k.Stage = tree.Called
+		return within(callPatience+st.space.n.slack(), r.called)
+	}
+	return true
 }
 
 func (st *steering) find(relay identity.DeviceID) *recruit {
@@ -103,87 +164,29 @@ func (st *steering) find(relay identity.DeviceID) *recruit {
 	return nil
 }
 
-// with adds carriers to a problem. One that has not said how busy it is counts as the mean of the relays that have, or else as this host.
-func (st *steering) with(problem fanout.Problem, carriers []*carrier) fanout.Problem {
-	usual, hop, known, standingBy := problem.Own, st.usualTrip()/2, 0, 0
-	list := make([]fanout.Carrier, len(carriers))
-	for i, k := range carriers {
-		host, described := st.space.graph.IsHost(k.id), &list[i]
-		if described.Hop = hop; host || len(k.readers) > 0 {
-			described.Readiness = fanout.Fed
-		} else if st.find(k.id) != nil {
-			described.Readiness = fanout.Called
-		}
-		if c := k.channel; c.knowsLoad() {
-			load := c.feed.load.Load
-			load.Capacity = uint64(fanout.Credit(float64(load.Capacity), problem.Own.Capacity))
-			described.Uplink, described.Hop = uplinkOf(load), cmp.Or(c.link.liveness.leastTrip/2, hop)
-			if described.Busy, described.StandingBy = c.feed.load.others, int(load.StandingBy); !host {
-				known, standingBy = known+1, standingBy+described.StandingBy
-				usual.Capacity, usual.Free = usual.Capacity+(described.Capacity-usual.Capacity)/float64(known), usual.Free+(described.Free-usual.Free)/float64(known)
-			}
-		}
-	}
-	for i, k := range carriers {
-		if !k.channel.knowsLoad() {
-			list[i].Uplink, list[i].StandingBy = usual, standingBy/max(known, 1)
-		}
-	}
-	return problem.With(list)
-}
-
-func (st *steering) usualTrip() (trip time.Duration) {
-	for _, c := range st.space.channels {
-		if c.host {
-			trip = max(trip, c.link.liveness.leastTrip)
-		}
-	}
-	return trip
-}
-
-// recruit calls the relays that the best plan would use, and lets go of those that have long been unneeded.
-// One that is out of reach is left out of the plan, and still called: it is used as soon as it answers.
-func (st *steering) recruit(problem fanout.Problem, carriers []*carrier) {
+// call gets a carrier ready. A large graph goes to one relay at a time.
+func (st *steering) call(k *carrier, all []*carrier) {
 	s := st.space
-	now := s.n.now
-	for _, k := range carriers {
-		if k.channel.canCarry() {
-			k.channel.feed.askLoad()
-		}
-		switch r := st.find(k.id); {
-		case r == nil:
-		case k.channel != nil && k.channel.theirs&protocol.Declined != 0:
-			st.shun(k.id, shunDeclined)
-		case k.channel.canCarry(), k.channel != nil && k.channel.link.well() && len(k.channel.records.backlog) > 0:
-			r.called = now
-		}
+	switch {
+	case k.Stage != tree.Uncalled:
+	case k.Host:
+		k.channel.feed.book(0)
+	case s.recordCount() <= manyRecords || !slices.ContainsFunc(all, func(k *carrier) bool { return k.Stage == tree.Called }):
+		k.Stage, st.relays = tree.Called, append(st.relays, recruit{k.id, s.n.now})
+		st.lookIn(callPatience)
+		s.reroute()
 	}
-	carriers = slices.DeleteFunc(slices.Clone(carriers), func(k *carrier) bool {
-		r := st.find(k.id)
-		return s.graph.IsHost(k.id) && !k.channel.canCarry() || r != nil && now.Sub(r.called) >= carrierPatience
-	})
-	plan := st.with(problem, carriers).Solve()
-	for i, k := range carriers {
-		switch r := st.find(k.id); {
-		case s.graph.IsHost(k.id), plan[i] == 0 && len(k.readers) == 0:
-		case r != nil:
-			r.needed = now
-		case st.mayCallRelay(carriers):
-			st.relays = append(st.relays, recruit{k.id, now, now})
-			s.reroute()
-		}
-	}
+}
+
+// release lets go of the relays that have failed their readers, and of all once they have long been unneeded.
+func (st *steering) release() {
+	s := st.space
 	st.relays = slices.DeleteFunc(st.relays, func(r recruit) bool {
 		_, shunned := st.shunned[r.id]
-		done := shunned || !s.graph.IsRelay(r.id) || now.Sub(r.needed) >= relayLinger
+		done := shunned || !s.graph.IsRelay(r.id) || s.n.now.Sub(st.neededAt) >= relayLinger
 		if done {
 			s.reroute()
 		}
 		return done
 	})
-}
-
-// mayCallRelay reports whether the space's records can go to one more relay now. A large graph goes to one at a time.
-func (st *steering) mayCallRelay(carriers []*carrier) bool {
-	return st.space.recordCount() <= manyRecords || !slices.ContainsFunc(carriers, func(k *carrier) bool { return st.find(k.id) != nil && !k.channel.canCarry() })
 }

@@ -163,6 +163,7 @@ func (c *channel) detach() {
 		return
 	}
 	s.channels = remove(s.channels, c)
+	s.steering.noteCarrier(c)
 	s.recordTurn.end(c)
 	for _, set := range s.sets {
 		set.turn.end(c)
@@ -205,7 +206,9 @@ func (c *channel) reassess() {
 			}
 		}
 	}
-	s.steering.noteReader(c)
+	if s.steering.noteReader(c); membership != authority.Member {
+		s.steering.noteCarrier(c)
+	}
 	c.wake()
 }
 
@@ -295,6 +298,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 	if gained(protocol.Overloaded) && c.swamped() {
 		c.leaveToRounds()
 	}
+	if (st^was)&(protocol.Ready|protocol.Declined) != 0 {
+		s.steering.noteCarrier(c)
+	}
 	if gained(protocol.Light) || gained(protocol.NoRoom) {
 		c.backlog.forgetBlobs()
 	}
@@ -336,7 +342,7 @@ func (c *channel) setMode(mode protocol.Mode) {
 	c.restep()
 	if was == protocol.Full {
 		c.queue.dropPushes()
-		c.feed.feeding.asked = nobody // The reader forgets it too.
+		c.feed.feeding.asked, c.feed.steered.kept = nobody, false // The reader forgets it too.
 	}
 	if c.space.steering.noteReader(c); mode == protocol.Full && !c.greeting {
 		for _, set := range c.space.sets[:len(c.compare.sets)] {

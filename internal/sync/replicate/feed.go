@@ -23,7 +23,9 @@ type feed struct {
 	// askedAt is when the host last named another carrier.
 	askedAt time.Time
 	steered steered
-	load    reportedLoad
+	// taken is this host's booking of the other end as a carrier, and given the other end's of this node, or nil.
+	taken booking
+	given *booking
 }
 
 // feeding is what the two ends of a reader's channel to its primary have told each other.
@@ -169,6 +171,25 @@ func (fd *feed) useCarrier(carrier, failed identity.DeviceID) {
 	fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier, Failed: failed})
 	if was != nobody && was != carrier {
 		s.routes.formerFeed = formerFeed{s.routes.openedTo(was), s.n.now.Add(feedOverlap)}
+	}
+}
+
+// notePulse follows a live version's arrival on a device.
+func (rt *routes) notePulse() {
+	rt.lullAt = rt.pulse.Beat(rt.space.n.now)
+	rt.space.wakeAt(rt.lullAt)
+}
+
+// tickPulse tests a device's sources when a busy space falls silent. A partition may have taken every host that would say so.
+func (rt *routes) tickPulse() {
+	if !rt.space.due(rt.lullAt) {
+		return
+	}
+	rt.lullAt = time.Time{}
+	for _, c := range rt.space.channels {
+		if c.opener && c.mode != protocol.Quiet {
+			c.link.liveness.ping(routinePingWait / 2)
+		}
 	}
 }
 

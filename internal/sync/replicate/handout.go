@@ -13,6 +13,10 @@ import (
 
 // steered is what a host remembers about moving one reader.
 type steered struct {
+	// listens is the carrier that it has said it uses. While that does not answer this host, the host pushes all the same.
+	listens identity.DeviceID
+	// kept is set if its place is with the host.
+	kept bool
 	// failed are the carriers that have lately not worked for it, and when it said so.
 	failed map[identity.DeviceID]time.Time
 	// laggedAt is when its carrier was last far behind.
@@ -29,10 +33,10 @@ func (fd *feed) isReader() bool {
 func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 	c := fd.channel
 	f := &fd.feeding
-	if m.Failed != nobody && (m.Failed == f.asked || m.Failed == f.using) {
+	if m.Failed != nobody && (m.Failed == f.asked || m.Failed == fd.steered.listens) {
 		put(&fd.steered.failed, m.Failed, c.link.n.now)
 	}
-	if f.using = m.Carrier; m.Failed != nobody && m.Failed == f.asked {
+	if f.using, fd.steered.listens = m.Carrier, m.Carrier; m.Failed != nobody && m.Failed == f.asked {
 		f.asked = f.using
 	}
 	c.space.steering.lookIn(gatherAnswers)
@@ -51,6 +55,20 @@ func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 	}
 }
 
+// cover has the host push to a reader for as long as its carrier does not work, beginning with what may have been lost there.
+func (fd *feed) cover(works bool) {
+	c := fd.channel
+	if works {
+		fd.feeding.using = fd.steered.listens
+	} else if fd.feeding.using != nobody {
+		fd.feeding.using = nobody
+		for _, e := range c.hints.list {
+			c.queue.add(liveLane, &outgoing{entry: e, flags: protocol.Live, pushed: true, listable: true})
+		}
+		c.hints.list = nil
+	}
+}
+
 // carrier returns a host's working channel to the carrier that a reader uses, or nil.
 func (fd *feed) carrier() *channel {
 	if fd.feeding.using == nobody || !fd.channel.space.host {
@@ -65,7 +83,10 @@ func (fd *feed) carrier() *channel {
 }
 
 func (fd *feed) askToUse(carrier identity.DeviceID) {
-	if fd.feeding.asked != carrier {
+	if fd.feeding.asked != carrier && !fd.mayTry(carrier) {
+		carrier = nobody
+	}
+	if fd.steered.kept = carrier == nobody; fd.feeding.asked != carrier {
 		fd.feeding.asked, fd.askedAt = carrier, fd.channel.link.n.now
 		fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
 	}
@@ -76,7 +97,7 @@ func (fd *feed) inspectCarriedLag() {
 	c := fd.channel
 	if c.lag.reasons&lagCarried != 0 {
 		c.lag.set(lagCarried, c.link.n.now.Sub(fd.steered.laggedAt) < freshness.LagAfter)
-		c.space.steering.lookIn(steerEvery)
+		c.space.steering.lookIn(retryEvery)
 	}
 }
 

@@ -4,23 +4,30 @@ import (
 	"cmp"
 	"time"
 
-	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/tree"
 )
 
-// reportedLoad is a carrier's last answer to AskLoad.
-type reportedLoad struct {
-	protocol.Load
-	// others is how many of its copies were not for this host's readers.
-	others      int
-	askedAt, at time.Time
+// A host tells each carrier how many copies it is to send. The carrier answers with its load,
+// and speaks again only when that has changed. So one that is full or narrow turns readers away.
+
+// booking is what a host and its carrier have told each other. Two hosts may each carry for the other.
+type booking struct {
+	// made is set once the host has sent a Carry, and answered once the carrier has sent a Load.
+	made, answered bool
+	copies         uint32
+	load           protocol.Load
+}
+
+func loadOf(m protocol.Load) tree.Load {
+	return tree.Load{Capacity: float64(m.Capacity), Taken: float64(m.Taken), Copies: int(min(m.Copies, maxBooked)), StandingBy: int(min(m.StandingBy, maxBooked))}
 }
 
 // commitment is what the live writes of some spaces take of a node's uplink.
 type commitment struct {
 	// taken is in bytes a second.
 	taken float64
-	// standingBy counts the readers that a relay carries to in spaces that are quiet.
+	// standingBy counts the copies that a relay is ready to send in spaces that are quiet.
 	standingBy int
 }
 
@@ -31,7 +38,6 @@ type commitments struct {
 }
 
 // others returns what the node's other spaces take.
-// It counts the copies that are owed now, so that a carrier's new readers show before their traffic does.
 func (st *steering) others() commitment {
 	n := st.space.n
 	all := &n.commitments
@@ -46,68 +52,80 @@ func (st *steering) others() commitment {
 }
 
 func (st *steering) commit() {
-	now, copies := st.space.n.now, st.copies()
-	st.committed = commitment{taken: st.traffic.Taken(now, copies)}
-	if len(st.carrying) > 0 {
-		st.committed.taken *= fanout.HostWeight
-	}
-	if st.space.relaying && st.traffic.Traffic(now) == (fanout.Traffic{}) {
-		st.committed.standingBy = copies
+	traffic := st.traffic.Traffic(st.space.n.now)
+	if st.committed = (commitment{}); traffic != (tree.Traffic{}) {
+		st.committed.taken = traffic.Rate * float64(st.copies())
+	} else if st.space.relaying {
+		st.committed.standingBy = st.copies()
 	}
 }
 
-// copies counts those that this node sends of each live version, to readers and relays.
-func (st *steering) copies() (count int) {
+// copies counts those that this node sends of each live version. Booked ones count before their readers have come.
+func (st *steering) copies() int {
+	own, booked := 0.0, 0
 	for _, c := range st.space.channels {
-		if c.feed.takesFeed() || c.feed.isReader() && c.feed.feeding.using == nobody {
-			count++
+		if c.opener && c.feed.takesFeed() || c.feed.isReader() && c.feed.feeding.using == nobody {
+			own++
+		}
+		if c.feed.given != nil && c.host && c.link.well() {
+			booked += int(c.feed.given.copies)
 		}
 	}
-	return count
+	if len(st.carrying) > 0 {
+		own *= tree.HostWeight
+	}
+	return int(own) + booked
 }
 
-// load describes this node's uplink, as one space sees it.
-func (st *steering) load() protocol.Load {
+// load describes this node's uplink, and what other spaces take of it.
+func (st *steering) load() tree.Load {
 	n := st.space.n
-	capacity := st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity))
 	others := st.others()
-	return protocol.Load{Capacity: uint64(capacity), Taken: uint64(others.taken), Copies: uint32(st.copies()), StandingBy: uint32(others.standingBy)}
+	return tree.Load{Capacity: st.capacity.Read(n.now, cmp.Or(n.cfg.Capacity, n.uplink.Load(n.now).Capacity)), Taken: others.taken, StandingBy: others.standingBy}
 }
 
-func uplinkOf(load protocol.Load) fanout.Uplink {
-	return fanout.Uplink{Capacity: float64(load.Capacity), Free: float64(load.Capacity) - float64(load.Taken)}
-}
-
-func (fd *feed) askLoad() {
-	if now := fd.channel.link.n.now; now.Sub(fd.load.askedAt) >= steerEvery/2 {
-		fd.load.askedAt = now
-		fd.channel.sendWithin(waitFor(fd.channel.knowsLoad()), controlLane, &protocol.AskLoad{}) // The routine questions of all spaces go together.
+// reportLoad tells the hosts that have booked this node what has changed.
+func (st *steering) reportLoad() {
+	s := st.space
+	load, copies := st.load(), st.copies()
+	for _, c := range s.channels {
+		b := c.feed.given
+		if b == nil || !c.host {
+			continue
+		}
+		if load.Copies = max(0, copies-int(b.copies)); !b.answered || load.Differs(loadOf(b.load)) {
+			m := &protocol.Load{Capacity: uint64(load.Capacity), Taken: uint64(load.Taken), Copies: uint32(load.Copies), StandingBy: uint32(load.StandingBy)}
+			b.load, b.answered = *m, true
+			c.send(controlLane, m)
+		}
 	}
 }
 
-func (fd *feed) onAskLoad() {
+func (fd *feed) book(copies uint32) {
+	if b := &fd.taken; !b.made || b.copies != copies {
+		b.made, b.copies = true, copies
+		fd.channel.send(controlLane, &protocol.Carry{Copies: copies})
+	}
+}
+
+func (fd *feed) onCarry(m *protocol.Carry) {
 	c := fd.channel
 	if s := c.space; c.host && (s.host || s.relaying) {
-		load := s.steering.load()
-		c.send(controlLane, &load)
+		fd.given = cmp.Or(fd.given, &booking{made: true})
+		fd.given.copies = min(m.Copies, maxBooked)
+		s.steering.reportLoad()
 	}
 }
 
 func (fd *feed) onLoad(m *protocol.Load) {
-	c := fd.channel
-	if now := c.link.n.now; fd.load.askedAt.After(fd.load.at) {
-		first := !c.knowsLoad()
-		fd.load.others = int(m.Copies)
-		for _, reader := range c.space.channels {
-			moving := now.Sub(reader.feed.askedAt) < 2*feedOverlap // It may still listen to this one.
-			if f := reader.feed.feeding; f.asked == c.link.peer || f.using == c.link.peer || moving {
-				fd.load.others = max(0, fd.load.others-1)
-			}
-		}
-		if fd.load.Load, fd.load.at = *m, now; first {
-			c.space.steering.lookIn(gatherAnswers)
-		}
+	b, s := &fd.taken, fd.channel.space
+	if !b.made {
+		return
 	}
+	wait := gatherAnswers
+	if b.answered { // Other hosts have had the same news, and should not all act at once.
+		wait += time.Duration(s.n.jitter.Int64N(int64(2 * commitmentsLast)))
+	}
+	b.load, b.answered = *m, true
+	s.steering.lookIn(wait)
 }
-
-func (c *channel) knowsLoad() bool { return c != nil && c.link.n.now.Sub(c.feed.load.at) < loadLasts }

@@ -85,6 +85,8 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	}
 	if (s.host || s.relaying) && goesByFeed(m) {
 		s.steering.noteLive(m)
+	} else if from != nil && goesByFeed(m) {
+		s.routes.notePulse()
 	}
 	piecesFor := s.streams.finish(relayed, from == nil)
 	for _, c := range s.channels {

@@ -318,8 +318,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.feed.onFeedFrom(m)
 	case *protocol.Forward:
 		c.forwarding.onForward(m)
-	case *protocol.AskLoad:
-		c.feed.onAskLoad()
+	case *protocol.Carry:
+		c.feed.onCarry(m)
 	case *protocol.Load:
 		c.feed.onLoad(m)
 	case *protocol.WantKeys:

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/tree"
 )
 
 // routes is whom a space talks to.
@@ -24,6 +25,9 @@ type routes struct {
 	formerFeed formerFeed
 	// fedAt is when a carrier was last seen to send content.
 	fedAt time.Time
+	// lullAt is when the pulse of live versions will have stopped, or zero.
+	lullAt time.Time
+	pulse  tree.Pulse
 	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
 	hopeful bool
 	// seeds were named by a link or a notice.
@@ -328,10 +332,10 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 	}
 }
 
-// returnAfter is how long a preferred host must be well before this device goes back to it. Readers that
-// have carriers go one by one, since each needs a new one, and its new host serves it until then.
+// returnAfter is how long a preferred host must be well before this device goes back to it. A crowd
+// goes one by one, since each may need a carrier, and its new host serves it until then.
 func (rt *routes) returnAfter() time.Duration {
-	if rt.primary.feed.feeding.using == nobody {
+	if rt.primary.feed.feeding.using == nobody && (!rt.sharesHosts() || rt.primary.narrow()) {
 		return returnAfter
 	}
 	return returnAfter + returnSpread*time.Duration(rt.space.n.self[0])/256

@@ -229,6 +229,7 @@ func (s *space) tick() {
 	}
 	s.tickAges()
 	s.steering.tick()
+	s.routes.tickPulse()
 	s.blobs.tick()
 	s.damage.tick(s)
 	s.blobs.orphans.tick(s)

@@ -6,40 +6,63 @@ import (
 	"time"
 
 	"harborline/internal/identity"
-	"harborline/internal/sync/fanout"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/tree"
 )
 
-// A host that is too slow for its readers hands some of them to carriers: the other hosts, and
-// the relays that an owner has granted. Each host decides for its own readers, by package fanout.
+// A host that is too slow for its readers hands some of them to carriers: the other hosts, and the relays
+// that an owner has granted. Each host has its own tree, by package tree, and looks at it only when something has changed.
 
 // steering is a host's use of carriers in one space.
 type steering struct {
 	space *space
 	// at is when to look at it again, or zero.
-	at    time.Time
-	pacer fanout.Pacer
+	at time.Time
+	// sampledAt is when a write last had the uplink read and the carriers tested.
+	sampledAt time.Time
+	tree      tree.Tree
 	// width says whether devices are told to prefer another host.
-	width fanout.Width
+	width tree.Width
 	// carrying are the carriers that readers use, or have been asked to.
 	carrying []identity.DeviceID
-	// relays are those that have been called.
-	relays []recruit
+	// relays are those that have been called, and neededAt is when the host last had a use for any.
+	relays   []recruit
+	neededAt time.Time
 	// shunned are carriers that have failed, and until when they are left alone.
 	shunned map[identity.DeviceID]time.Time
-	traffic fanout.Gauge
+	traffic tree.Gauge
 	// committed is the space's part of the node's commitments.
 	committed commitment
-	capacity  fanout.Steady
+	capacity  tree.Steady
 }
 
 func (st *steering) lookIn(d time.Duration) { st.at = earlier(st.at, st.space.wakeIn(d)) }
 
 // noteLive follows a live version's arrival on a host or a relay.
 func (st *steering) noteLive(m *protocol.Item) {
-	if st.traffic.Add(st.space.n.now, sizeOf(m)); st.space.host {
-		st.lookIn(steerEvery / 2)
+	s := st.space
+	now := s.n.now
+	if st.traffic.Add(now, sizeOf(m)); now.Sub(st.sampledAt) < sampleEvery {
+		return
 	}
+	st.sampledAt = now
+	st.reportLoad()
+	if s.host && st.tree.Outgrown(st.traffic.Traffic(now), st.own()) {
+		st.lookIn(0)
+	}
+	st.testCarriers()
+}
+
+// own returns the load that a host plans with.
+func (st *steering) own() tree.Load {
+	s, load, was := st.space, st.load(), st.width.Narrow()
+	if st.width.Read(s.n.now, load.Capacity); st.width.Narrow() != was {
+		s.wakeChannels()
+	}
+	if load.Capacity == 0 { // Measuring takes several crowded writes, each of which would be late.
+		load.Capacity = tree.Unmeasured(s.n.uplink.Load(s.n.now).Presumed)
+	}
+	return load
 }
 
 // noteReader follows a change in a channel that may have made it a reader's. Until it has a carrier, the host sends it everything.
@@ -53,6 +76,8 @@ func (st *steering) noteReader(c *channel) {
 func (st *steering) noteCarrier(c *channel) {
 	if slices.Contains(st.carrying, c.link.peer) {
 		st.lookIn(0)
+	} else if !st.at.IsZero() && (c.host || c.opener) {
+		st.lookIn(gatherAnswers)
 	}
 }
 
@@ -68,68 +93,92 @@ func (st *steering) tick() {
 		c.feed.inspectCarriedLag()
 	}
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.feed.isReader() })
-	problem := fanout.Problem{Readers: len(readers), Own: uplinkOf(st.load())}
-	was := st.width.Narrow()
-	if st.width.Read(now, problem.Own.Capacity); st.width.Narrow() != was {
-		s.wakeChannels()
+	problem := tree.Problem{Readers: len(readers)}
+	if s.host {
+		problem.Own, problem.Traffic = st.own(), st.traffic.Traffic(now)
+		problem.Own.Copies = len(s.graph.Hosts()) - 1
 	}
-	if problem.Own.Capacity == 0 { // Measuring takes several crowded writes, each of which would be late.
-		problem.Own = problem.Own.WithCapacity(fanout.Unmeasured(s.n.uplink.Load(now).Presumed))
+	if problem.Crowded() || len(st.carrying) > 0 || slices.ContainsFunc(readers, func(c *channel) bool { return c.feed.steered.listens != nobody }) {
+		st.neededAt = now
+		st.grow(problem, readers)
 	}
-	if s.host && problem.Own.Capacity > 0 {
-		problem.Traffic = st.traffic.Traffic(now)
-		problem = problem.Expecting()
+	if st.release(); now.Sub(st.neededAt) < relayLinger {
+		st.lookIn(reviewTreeEvery)
 	}
-	if len(st.relays) > 0 || problem.Crowded() || slices.ContainsFunc(readers, func(c *channel) bool { return c.feed.feeding != feeding{} }) {
-		st.judgeCarriers(readers)
-		carriers := st.carriers(readers)
-		st.recruit(problem, carriers)
-		st.shareOut(problem, slices.DeleteFunc(carriers, func(k *carrier) bool { return !k.ready() }), readers)
-		st.lookIn(steerEvery)
+}
+
+// grow gives every reader its place.
+func (st *steering) grow(problem tree.Problem, readers []*channel) {
+	working := map[identity.DeviceID]bool{}
+	for _, c := range st.space.channels {
+		if c.feed.taken.made && c.canCarry() {
+			working[c.link.peer] = true
+		}
+	}
+	st.judgeCarriers(readers, working)
+	carriers := st.carriers(readers)
+	for _, k := range carriers {
+		problem.Carriers = append(problem.Carriers, k.Carrier)
+	}
+	for _, c := range readers {
+		if c.feed.steered.kept && c.feed.feeding.asked == nobody {
+			problem.Kept++
+		}
+	}
+	shape, call := st.tree.Grow(st.space.n.now, problem)
+	for _, i := range call {
+		st.call(carriers[i], carriers)
+	}
+	sources := seat(shape, carriers, readers)
+	copies := map[*channel]int{}
+	for i, k := range carriers {
+		copies[k.channel] = shape[i]
+	}
+	for _, c := range st.space.channels {
+		if c.feed.taken.made {
+			c.feed.book(uint32(copies[c]))
+		}
+		if c.feed.isReader() {
+			c.feed.askToUse(sources[c])
+			c.feed.cover(working[c.feed.steered.listens])
+		}
 	}
 	st.orderCopies(readers)
 }
 
-// shareOut moves as few readers as bring each carrier to its share.
-func (st *steering) shareOut(problem fanout.Problem, carriers []*carrier, readers []*channel) {
-	present, placed := make(fanout.Plan, len(carriers)), map[*channel]identity.DeviceID{}
+// seat returns the carrier of each reader that has one in a shape. It moves as few as it can.
+func seat(shape tree.Shape, carriers []*carrier, readers []*channel) map[*channel]identity.DeviceID {
+	placed, wanted := map[*channel]identity.DeviceID{}, make([]int, len(carriers))
 	for i, k := range carriers {
-		present[i] = len(k.readers)
-	}
-	plan := st.pacer.Choose(st.space.n.now, st.space.n.jitter, st.with(problem, carriers), present)
-	for i, k := range carriers {
-		if k.channel.queue.length(liveLane) > fewQueued { // Its readers would miss all that.
-			plan[i] = max(plan[i], present[i])
-		}
-		for _, c := range k.readers[:min(plan[i], present[i])] {
+		wanted[i] = shape[i] - len(k.readers)
+		for _, c := range k.readers[:min(shape[i], len(k.readers))] {
 			placed[c] = k.id
 		}
 	}
-	for i, k := range carriers {
-		wanted := plan[i] - present[i]
-		for _, c := range readers {
-			if wanted > 0 && placed[c] == nobody && c.feed.mayTry(k.id) {
-				placed[c] = k.id
-				wanted--
+	for _, kept := range [...]bool{false, true} {
+		for i, k := range carriers {
+			for _, c := range readers {
+				if wanted[i] > 0 && c.feed.steered.kept == kept && placed[c] == nobody && c.feed.mayTry(k.id) {
+					placed[c] = k.id
+					wanted[i]--
+				}
 			}
 		}
 	}
-	for _, c := range readers {
-		c.feed.askToUse(placed[c])
-	}
+	return placed
 }
 
 // orderCopies notes who carries, and has the copies of a write queued last for the hosts and relays that do not.
 func (st *steering) orderCopies(readers []*channel) {
 	st.carrying = nil
 	for _, c := range readers {
-		for _, carrier := range [...]identity.DeviceID{c.feed.feeding.asked, c.feed.feeding.using} {
+		for _, carrier := range [...]identity.DeviceID{c.feed.feeding.asked, c.feed.steered.listens} {
 			if carrier != nobody && !slices.Contains(st.carrying, carrier) {
 				st.carrying = append(st.carrying, carrier)
 			}
 		}
 	}
-	place := func(c *channel) int {
+	turn := func(c *channel) int {
 		switch {
 		case c.feed.forwards():
 			return 0
@@ -138,5 +187,5 @@ func (st *steering) orderCopies(readers []*channel) {
 		}
 		return 2
 	}
-	slices.SortStableFunc(st.space.channels, func(a, b *channel) int { return place(a) - place(b) })
+	slices.SortStableFunc(st.space.channels, func(a, b *channel) int { return turn(a) - turn(b) })
 }

@@ -56,7 +56,7 @@ const (
 	awayAfter    = 64
 	// returnAfter is how long a preferred host must be well before it is used again.
 	returnAfter = 10 * time.Second
-	// returnSpread is the time over which readers with carriers go back.
+	// returnSpread is the time over which a crowd goes back.
 	returnSpread = 2 * time.Minute
 	// lingerAfterRemoval is how long a removed device listens for a new grant.
 	lingerAfterRemoval = 10 * time.Minute
@@ -152,14 +152,18 @@ const (
 
 // Carriers and their readers.
 const (
-	// steerEvery is how often a crowded host looks at its use of carriers, and gatherAnswers how soon after news.
-	steerEvery    = time.Second
-	gatherAnswers = 50 * time.Millisecond
-	// It asks each carrier for its load at each look, and loadLasts is how long the answer is good for.
-	loadLasts = 6 * steerEvery
+	// gatherAnswers is how soon after news a host looks at its tree. With no news it looks every reviewTreeEvery, to see whether that is still needed.
+	gatherAnswers   = 50 * time.Millisecond
+	reviewTreeEvery = 5 * time.Second
+	// While writes flow, a carrier's load is read and a silent carrier is tested every sampleEvery.
+	sampleEvery = 150 * time.Millisecond
+	// coverFor is how long a host pushes to the readers of a carrier that has stalled, before it gives them another.
+	coverFor = 400 * time.Millisecond
+	// callPatience is how long a relay may take to get ready, before another is called too.
+	callPatience = time.Second
 	// commitmentsLast is how long a sum of all spaces' loads is good for.
 	commitmentsLast = 250 * time.Millisecond
-	// carrierPatience is how long a relay may take to get ready, and a reader to reach its carrier.
+	// carrierPatience is how long a reader may take to reach its carrier.
 	carrierPatience = 4 * time.Second
 	// shunFor is how long a carrier that has failed is left alone, and shunDeclined one whose operator says no.
 	shunFor      = 30 * time.Second
