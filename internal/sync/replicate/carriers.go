@@ -66,7 +66,8 @@ func (st *steering) shun(carrier identity.DeviceID, d time.Duration) {
 }
 
 // candidates lists the peers that this host may use. Hosts that each have a crowd divide the pool, and then the shares of those that are out of reach.
-func (st *steering) candidates(channels map[identity.DeviceID]*channel) (list []identity.DeviceID) {
+// One whose share is too small for its readers looks at the whole pool.
+func (st *steering) candidates(channels map[identity.DeviceID]*channel, readers int) (list []identity.DeviceID) {
 	s := st.space
 	hosts, pool := s.graph.Hosts(), s.graph.Relays()
 	if !s.host {
@@ -76,7 +77,7 @@ func (st *steering) candidates(channels map[identity.DeviceID]*channel) (list []
 	if !shared || len(pool) == 0 {
 		list = remove(slices.Clone(hosts), s.n.self)
 	}
-	if !shared || len(pool) < leastShare*len(hosts) {
+	if share := len(pool) / len(hosts); !shared || share*share < readers {
 		first := slices.Index(hosts, s.n.self) * len(pool) / len(hosts)
 		return slices.Concat(list, pool[first:], pool[:first])
 	}
@@ -110,7 +111,7 @@ func (st *steering) carriers(readers []*channel) (list []*carrier) {
 		}
 	}
 	byID := map[identity.DeviceID]*carrier{}
-	for _, id := range st.candidates(channels) {
+	for _, id := range st.candidates(channels, len(readers)) {
 		k := &carrier{id: id, channel: channels[id], Carrier: tree.Carrier{Hop: hop, Host: s.graph.IsHost(id)}}
 		if _, shunned := st.shunned[id]; !shunned && st.describe(k) {
 			byID[id], list = k, append(list, k)

@@ -185,8 +185,6 @@ const (
 	// maxStreams bounds the versions that a space is passing on in pieces. A channel with fewPieces queued is behind, and gets them whole.
 	maxStreams = 64
 	fewPieces  = 32
-	// leastShare is the fewest relays for each host at which the hosts divide the pool.
-	leastShare = 3
 	// maxBooked bounds the copies that a peer is believed to ask for or to send.
 	maxBooked = 1 << 16
 )
