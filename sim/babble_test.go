@@ -148,7 +148,7 @@ func (b *babbler) next() (protocol.Channel, protocol.Message) {
 		if b.coin() {
 			return ch, &protocol.NoBlobs{IDs: someOf(b, b.id)}
 		}
-		return ch, &protocol.WantBlobs{Priority: protocol.Priority(len(someOf(b, b.id)) % 3), Awaited: uint64(len(someOf(b, b.id))) << 40, IDs: someOf(b, b.id)}
+		return ch, &protocol.WantBlobs{Priority: protocol.Priority(len(someOf(b, b.id)) % 3), IDs: someOf(b, b.id)}
 	case 16:
 		return ch, &protocol.Want{IDs: someOf(b, b.id)}
 	case 17, 18:

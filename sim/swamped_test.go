@@ -74,34 +74,28 @@ func (s *story) awaitAllWrites() {
 	}
 }
 
-func TestAReaderThatTakesWritesInRoundsIsNotCurrentAndOutlastsItsPrimary(t *testing.T) {
+func TestAReaderThatIsFarBehindIsNotCurrentAndOutlastsItsPrimary(t *testing.T) {
 	slow.Test(t)
 	w, n := newNewsroom(t, 3)
 	n.ada.downlink.rate = mbit(0.5)
 	w.run(15 * time.Second)
 	lost := n.primaryOf(n.ada)
 	n.watch()
-	rounds := false
-	w.net.withhold = func(from *end, frame []byte) bool {
-		if m, says := decoded[*protocol.Update](frame); says && from.owner == n.ada {
-			rounds = m.Standing&protocol.Overloaded != 0
-		}
-		return false
-	}
 	for i := range 1200 {
 		n.writeSized(n.ben, fmt.Sprint("doc", i%20), 1500)
 		w.run(10 * time.Millisecond)
 	}
-	if !rounds || n.ada.node.Freshness(n.id, n.root).State.UpToDate() {
-		t.Fatalf("it takes rounds: %t, and calls itself %v", rounds, n.ada.node.Freshness(n.id, n.root).State)
+	if n.ada.node.Freshness(n.id, n.root).State.UpToDate() {
+		t.Fatalf("it calls itself %v", n.ada.node.Freshness(n.id, n.root).State)
 	}
 	lost.crash()
 	w.run(20 * time.Second)
 	lost.start()
 	n.converge(40 * time.Second)
 	w.run(15 * time.Second)
-	if w.within(time.Second, "writes are live again", n.write(n.ben, n.root, "after").reaches(n.ada)); rounds {
-		t.Error("it still takes rounds")
+	w.within(time.Second, "writes are live again", n.write(n.ben, n.root, "after").reaches(n.ada))
+	if state := n.ada.node.Freshness(n.id, n.root).State; !state.Current() {
+		t.Errorf("it still calls itself %v", state)
 	}
 }
 

@@ -208,7 +208,8 @@ func (tr *trial) report() {
 		table += fmt.Sprintf(row, ph.name, len(saved), percentile(saved, 50), percentile(saved, 99), percentile(delivered, 50), percentile(delivered, 99),
 			all.frames, fmt.Sprintf("%.1f", float64(all.bytes)/1e6), fmt.Sprintf("%.0f%%", 100*ph.busiestUplink(end)))
 		if slices.SortStableFunc(list, func(a, b delivery) int { return cmp.Compare(a.took, b.took) }); len(list) > 0 {
-			legs += fmt.Sprintf("the slowest tenth of %s: %s\n", ph.name, tr.mainLegs(list[len(list)*9/10:]))
+			worst := list[len(list)-1]
+			legs += fmt.Sprintf("the slowest tenth of %s, up to %.6s on %s: %s\n", ph.name, worst.edit.entry.Version, worst.last, tr.mainLegs(list[len(list)*9/10:]))
 		}
 	}
 	tr.w.t.Logf("seed %d: %d hosts, %d relays and %d readers. Times are in ms.\n%s%s%s%s",

@@ -123,7 +123,7 @@ func TestACacheDropsTheOldest(t *testing.T) {
 	if has(count/2) || !has(count/2+10) || !has(count-1) {
 		t.Errorf("it holds %d items of %d", len(c.order), count)
 	}
-	if c.Get(authority.SpaceID{9}, c.order[0].id) != nil {
+	if c.Get(authority.SpaceID{9}, c.order[0].Item.Item.ID) != nil {
 		t.Error("it gives one space another's item")
 	}
 	if c.Trim(now.Add(CachedFor)); has(count - 1) {

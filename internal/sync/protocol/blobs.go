@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
-
 	"harborline/internal/base/flat"
 	"harborline/internal/sync/item"
 )
@@ -23,9 +21,7 @@ const (
 // WantBlobs asks for items that the sender holds [Bare], whole and in this order.
 type WantBlobs struct {
 	Priority Priority
-	// Awaited is the bytes of all the live writes whose blobs the sender is waiting for. It is zero with [Later].
-	Awaited uint64
-	IDs     []item.ID
+	IDs      []item.ID
 }
 
 // NoBlobs names those in a WantBlobs that will not come. Absent and forbidden are alike.
@@ -35,7 +31,7 @@ func (*WantBlobs) tag() tag { return tagWantBlobs }
 func (*NoBlobs) tag() tag   { return tagNoBlobs }
 
 func (m *WantBlobs) encode(b []byte) ([]byte, [][]byte) {
-	return flat.AppendKeys(binary.BigEndian.AppendUint64(append(b, byte(m.Priority)), m.Awaited), m.IDs), nil
+	return flat.AppendKeys(append(b, byte(m.Priority)), m.IDs), nil
 }
 
 func (m *NoBlobs) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKeys(b, m.IDs), nil }

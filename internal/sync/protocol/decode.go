@@ -76,7 +76,7 @@ func (d *decoder) message(t tag) Message {
 	case tagWant:
 		return &Want{MayBeBare: d.Bool(), IDs: d.ids()}
 	case tagWantBlobs:
-		return &WantBlobs{Priority: d.priority(), Awaited: d.Uint64(), IDs: d.ids()}
+		return &WantBlobs{Priority: d.priority(), IDs: d.ids()}
 	case tagNoBlobs:
 		return &NoBlobs{IDs: d.ids()}
 	case tagPreview:

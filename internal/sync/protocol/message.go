@@ -66,7 +66,7 @@ const (
 	// Light means that it is a device that holds only some blobs, and asks for those that it wants.
 	Light
 	// Overloaded means that it is a host with more of the space's writes than it can pass on, so the receiver should hold its own.
-	// From a device it means more than it can take, so the receiver should push and hint at no versions.
+	// From a device it means that versions which the receiver has named are long in coming.
 	Overloaded
 	// Roomy means that it is a device with room for gigabytes more than it knows of, so blobs that it has not asked for do it no harm.
 	Roomy

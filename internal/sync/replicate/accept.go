@@ -146,7 +146,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 
 	event := Event{Kind: ItemAdded, Space: s.id, Scope: it.Scope, Item: it, Resource: it.Resource,
 		Early: it.Kind == item.Version && !n.Budget.light && from != nil && (m.Flags&protocol.Bare != 0 || s.blobs.needsBare(it))}
-	if m.Flags&protocol.Bulk == 0 {
+	if m.Flags&(protocol.Bulk|protocol.Bare) == 0 {
 		event.Blobs = m.Payload
 	}
 	if s.byScope[it.Scope].everReadable && (!it.Stub || it.Kind == item.Epoch) { // A host has no use for it, and would wake a goroutine for each.
@@ -173,7 +173,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	}
 	e.early = event.Early
 	awaited := s.asking.stored(e, from)
-	s.blobs.kept(e, m, from, lent, awaited.Hinted || m.Flags&protocol.Live != 0)
+	s.blobs.kept(e, m, from, lent, awaited.Hinted && m.Flags != fedRepair || m.Flags&protocol.Live != 0)
 	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host { // A new write is as urgent whichever way it came.
 		m = &protocol.Item{Flags: protocol.Live, Item: it, Payload: m.Payload}
 	}

@@ -18,10 +18,11 @@ import (
 type asking struct {
 	space *space
 	table wants.Table[*channel]
-	// streaming is set if much came from the source of live versions in the last look, which ended at lookedAt with received in all.
-	streaming bool
-	lookedAt  time.Time
-	received  uint64
+	// received is the bytes that had come from the source of live versions at lookedAt.
+	lookedAt time.Time
+	received uint64
+	// trailing is set while versions that the primary has named are long in coming.
+	trailing bool
 	// starved is set from when every host is slow and more is waiting, until all has come.
 	starved bool
 	// unread counts the times that a reader's blobs were given up.
@@ -41,7 +42,6 @@ func (a *asking) tick() {
 	if !s.due(a.table.Next()) {
 		return
 	}
-	s.swamp.consider()
 	ready := a.table.Ask(s.n.now, a.sources(), s.blobs.absent > 0 && s.fresh.Overall(s.n.now).State.InProgress())
 	s.wakeAt(a.table.Next())
 	a.sendForItems(ready.Items)
@@ -60,6 +60,10 @@ func (a *asking) tick() {
 		if !ready.Missed[r.To].IsZero() {
 			r.To.link.liveness.ping(routinePingWait) // It may be no quicker.
 		}
+	}
+	if trailing := a.table.HintedBy(s.n.now.Add(-freshness.LagAfter), s.routes.primary); trailing != a.trailing {
+		a.trailing = trailing
+		s.wakeChannels()
 	}
 	if ready.OverdueChanged {
 		s.restep()
@@ -88,15 +92,15 @@ func (a *asking) sendForItems(requests []wants.Request[*channel]) {
 }
 
 func (a *asking) sendForBlobs(r wants.Request[*channel]) {
-	priority, awaited := protocol.Later, 0
+	priority := protocol.Later
 	if r.Urgency >= wants.Live {
-		priority, awaited = protocol.Soon, a.table.LiveBytes()
+		priority = protocol.Soon
 	}
 	if r.Again {
 		priority = protocol.Sooner
 	}
 	for ids := range slices.Chunk(r.IDs, protocol.MaxIDs) {
-		r.To.send(controlLane, &protocol.WantBlobs{Priority: priority, Awaited: uint64(awaited), IDs: ids})
+		r.To.send(controlLane, &protocol.WantBlobs{Priority: priority, IDs: ids})
 	}
 }
 
@@ -124,8 +128,7 @@ func (a *asking) look() {
 		return
 	}
 	received := source.link.port.Received()
-	came := func(bytes uint64) bool { return since < 3*wants.LookEvery && received >= a.received+bytes }
-	if a.streaming = came(streamingBytes); source != s.routes.primary && came(movingBytes) {
+	if since < 3*wants.LookEvery && received >= a.received+movingBytes {
 		s.routes.fedAt = s.n.now
 	}
 	a.lookedAt, a.received = s.n.now, received
@@ -144,7 +147,7 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 	s := a.space
 	src := wants.Source[*channel]{Peer: c, Well: c.link.well(), RoundTrip: c.link.liveness.distance(), Received: c.link.port.Received(),
 		Holds:    func(id authority.ScopeID) bool { return c.shares(s.byScope[id].main) },
-		Patience: a.patience(c), Binds: c.hintsBind(),
+		Usual: c == s.routes.primary, Patience: a.patience(c), Binds: c.hintsBind(),
 		Delayed: c.theirs&protocol.Lagging != 0 || slices.ContainsFunc(s.sets, s.isPromised)}
 	switch {
 	case !c.suppliesBlobs():
@@ -161,26 +164,37 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 	return src
 }
 
-// patience is how long an item that a peer hints at may take to come by its usual way. It may be queued behind what keeps
-// coming. While the primary says that it is behind, another host's hint may be any time ahead of the carrier.
+// patience is how long an item that a peer has named may take to come by its usual way. While the source
+// advances, what the primary has named is only queued. What another host has named may be something that the primary lacks.
 func (a *asking) patience(c *channel) time.Duration {
-	s, primary := a.space, a.space.routes.primary
-	carried := s.routes.liveSource() != primary
-	switch busy := carried && s.n.now.Sub(s.routes.fedAt) < feedSilence; {
+	s, primary, lv := a.space, a.space.routes.primary, &c.link.liveness
+	stall := hintPatience
+	if s.routes.liveSource() != primary {
+		stall = feedPatience
+	}
+	switch {
 	case s.host:
-		return min(c.link.liveness.hedgeTime(hintPatience), wants.OverdueAfter)
-	case busy && c != primary && primary.theirs&protocol.Lagging != 0:
-		return parkFor
-	case busy && c != primary: // The primary takes this long to say that it is behind.
-		return freshness.LagAfter + tickEvery
-	case busy:
-		return c.link.liveness.hedgeTime(feedQueued)
-	case carried:
-		return c.link.liveness.hedgeTime(feedPatience)
-	case a.streaming:
+		return min(lv.hedgeTime(stall), wants.OverdueAfter)
+	case primary != nil && primary.isBehind() && s.n.now.Sub(s.routes.fedAt) < freshness.LagAfter:
+		return queuedPatience
+	case primary == nil || s.n.now.Sub(s.routes.fedAt) >= lv.hedgeTime(feedPatience):
+		return lv.hedgeTime(stall)
+	case c == primary && s.routes.liveSource() == primary: // It has left them to a carrier that is no longer in use.
+		return 0
+	case c == primary || a.trailing:
 		return queuedPatience
 	}
-	return c.link.liveness.hedgeTime(hintPatience)
+	return lackingPatience
+}
+
+// isBehind reports whether what the other end sends is long in coming, by its own word or by its echoes.
+func (c *channel) isBehind() bool {
+	return c.theirs&(protocol.Lagging|protocol.Overloaded) != 0 || c.link.liveness.delayed
+}
+
+// awaitsFeed reports whether versions are known to be queued for this device. To compare now would bring them twice.
+func (a *asking) awaitsFeed(c *channel) bool {
+	return c == a.space.routes.primary && (c.isBehind() || a.table.HintedBy(c.link.n.now.Add(-markEvery), c))
 }
 
 // reachesEveryHost reports whether this host has a working channel to each of the others.
@@ -204,7 +218,7 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	s := a.space
 	sc := s.byScope[m.Scope]
 	switch {
-	case sc == nil || !c.shares(sc.main) || s.previews.covers(sc) || s.swamp.on:
+	case sc == nil || !c.shares(sc.main) || s.previews.covers(sc):
 		return
 	case s.room.short():
 		sc.fresh.Refused = sc.fresh.Refused || len(s.entries(m.IDs)) < max(1, len(m.IDs))
@@ -217,8 +231,8 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	for _, id := range m.IDs {
 		switch e := s.item(id); {
 		case e != nil:
-			if e.bare() && a.table.Urgency(id) < wants.Live && s.blobs.hurry([]*entry{e}, wants.Live) {
-				e.announceLacking(true)
+			if c == s.routes.primary && !e.own() {
+				a.table.Overtake(c, s.n.now)
 			}
 		case !a.table.Hint(s.n.now, id, c, c.host && c.theirs&protocol.Lagging != 0):
 			if c.host && s.host {
@@ -245,6 +259,9 @@ func (a *asking) need(id item.ID, from *channel, until time.Time) {
 // So would the usual source, which may have a large item queued though nobody hinted at it.
 func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
 	late := a.table.TakeAbandoned(e.id)
+	if from != nil && from.feed.fromCarrier() {
+		a.table.Pass(e.id, a.space.routes.primary)
+	}
 	was := a.remove(e.id, e.scope, from)
 	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.whole() && e.size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
 		late = append(late, usual)
@@ -262,6 +279,9 @@ func (a *asking) remove(id item.ID, sc *scope, from *channel) wants.Removed[*cha
 	was := a.table.Remove(id)
 	if was.Overdue {
 		a.space.restep()
+	}
+	if e := a.space.items[id]; e != nil && e.bare() { // Whoever has it queued should still send the blobs.
+		return was
 	}
 	if usual := a.space.routes.liveSource(); was.Hinted && len(was.Asked) > 0 && usual != nil && !slices.Contains(was.Asked, usual) {
 		was.Asked = append(was.Asked, usual)

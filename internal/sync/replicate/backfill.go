@@ -76,8 +76,12 @@ func (sb *spaceBlobs) announceNewest() {
 	}
 }
 
-// listed follows the arrival of an item without its blobs.
-func (sb *spaceBlobs) listed(e *entry, live bool) {
+// listed follows the arrival of an item without its blobs. With coming set, those follow unasked.
+func (sb *spaceBlobs) listed(e *entry, live, coming bool) {
+	if s, blobs := sb.space, e.wanted(); coming && e.bare() && !e.erased && e.doc.lacksBlobs() {
+		blobs.Coming = true
+		s.asking.table.Want(s.n.now, blobs, wants.Live)
+	}
 	if !live || !sb.hurry([]*entry{e}, wants.Live) {
 		sb.want()
 	}

@@ -322,8 +322,8 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 		if f.preview != nil {
 			o.queuedAt, o.history = c.link.n.now, history
 		}
-		if (f.large && !f.whole && !c.goesWhole(o) || light) && c.shed.mayList(o) || c.shed.leavesToRelay(o) {
-			c.shed.list(o)
+		if (f.large && !f.whole || light) && c.mayList(o) || c.leavesToRelay(o) {
+			c.list(o)
 		}
 	}
 }
@@ -367,9 +367,6 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 			b.blobs = append(b.blobs, e)
 		}
 	}
-	if m.Priority != protocol.Later {
-		c.shed.noteAwaited(m.Awaited)
-	}
 	if len(forwarded) > 0 {
 		relay.send(controlLane, &protocol.Forward{To: c.link.peer, Priority: m.Priority, IDs: forwarded})
 	}
@@ -384,6 +381,11 @@ func (q *sendQueue) unqueued(ids []item.ID, priority protocol.Priority) []item.I
 	lacking := make(map[item.ID]bool, len(ids))
 	for _, id := range ids {
 		lacking[id] = true
+	}
+	for f := range q.channel.follower.coming() {
+		if f.flags&(protocol.Live|protocol.Bare) == protocol.Live {
+			delete(lacking, f.id())
+		}
 	}
 	var moved []*outgoing
 	for _, queue := range q.lanes[liveLane:] {

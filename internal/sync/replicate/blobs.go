@@ -205,7 +205,7 @@ func (sb *spaceBlobs) kept(e *entry, m *protocol.Item, from *channel, lent, live
 	}
 	sb.space.n.Budget.grew()
 	if m.Flags&protocol.Bare != 0 {
-		sb.listed(e, live)
+		sb.listed(e, live, m.Flags&protocol.Live != 0)
 	}
 	if live {
 		e.announceLacking(true)

@@ -67,7 +67,7 @@ type channel struct {
 	publicNews publicNews
 	lag        lagging
 	pushBack   pushBack
-	shed       shedder
+	follower   follower
 	feed       feed
 	forwarding forwarding
 }
@@ -79,7 +79,7 @@ func (l *Link) newChannel(number protocol.Channel, id authority.SpaceID) *channe
 	c.admission.channel, c.records.channel, c.checks.channel, c.lease.channel = c, c, c, c
 	c.intake.channel, c.receipts.channel, c.remnants.channel, c.keys.channel = c, c, c, c
 	c.compare.channel, c.backlog.channel, c.queue.channel, c.hints.channel = c, c, c, c
-	c.lag.channel, c.pushBack.channel, c.shed.channel, c.feed.channel = c, c, c, c
+	c.lag.channel, c.pushBack.channel, c.follower.channel, c.feed.channel = c, c, c, c
 	c.promises.channel, c.votes.channel = c, c
 	c.forwarding.channel, c.publicNews.channel = c, c
 	put(&l.channels, number, c)
@@ -162,6 +162,7 @@ func (c *channel) detach() {
 	if s == nil {
 		return
 	}
+	c.follower.stop()
 	s.channels = remove(s.channels, c)
 	s.steering.noteCarrier(c)
 	s.recordTurn.end(c)
@@ -294,9 +295,6 @@ func (c *channel) onStanding(st protocol.Standing) {
 	gained := func(claim protocol.Standing) bool { return st&claim != 0 && was&claim == 0 }
 	if (st^was)&protocol.NoRoom != 0 {
 		c.publicNews.restart()
-	}
-	if gained(protocol.Overloaded) && c.swamped() {
-		c.leaveToRounds()
 	}
 	if (st^was)&(protocol.Ready|protocol.Declined) != 0 {
 		s.steering.noteCarrier(c)

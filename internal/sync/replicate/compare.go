@@ -190,7 +190,7 @@ func (cs *comparisons) settled() bool {
 // noteSync follows the end of a comparison. What it brought counts once the observer has heard of it.
 func (cs *comparisons) noteSync() {
 	c := cs.channel
-	if c.mode != protocol.Full || !cs.settled() || c.space.swamp.endRound(c) {
+	if c.mode != protocol.Full || !cs.settled() {
 		return
 	}
 	s := c.space
@@ -246,7 +246,7 @@ func (cs *comparisons) tick() {
 			cs.nameLatest(set.scope)
 			s.wakeIn(retryEvery)
 		case c.view().Content(c.link.peer, set.Scope) != gate.Send || !cs.answerable() || c.theirs&protocol.NoRoom != 0 && v.settled() && c.lag.reasons&lagWithheld != 0,
-			v.settled() && c.backlog.owes(), !cs.mayStart(set):
+			v.settled() && (c.backlog.owes() || s.asking.awaitsFeed(c)), !cs.mayStart(set):
 			s.wakeIn(cs.pollDelay())
 		default:
 			v.due, v.until, v.probed = time.Time{}, s.wakeIn(cs.timeout()), true
@@ -406,7 +406,7 @@ func (e *entry) urgency() uint64 {
 
 // listing reports whether the other end is still telling this node what exists.
 func (cs *comparisons) listing() bool {
-	return !cs.channel.closed && cs.channel.link.well() && cs.underWay() && !cs.settled() && !cs.channel.space.swamp.on
+	return !cs.channel.closed && cs.channel.link.well() && cs.underWay() && !cs.settled()
 }
 
 // awaitAnswer follows a question that a catch-up waits on.

@@ -51,6 +51,7 @@ func (q *sendQueue) advance() {
 	c := q.channel
 	var first front
 	c.backlog.refill()
+	c.follower.refill()
 	for lane := controlLane; lane < laneCount && first.item == nil; lane++ {
 		first = front{q.head(lane), lane}
 	}
@@ -59,6 +60,11 @@ func (q *sendQueue) advance() {
 	}
 	if first.item == nil {
 		c.backlog.refill() // What it held may all have gone just now.
+	}
+	if len(q.lanes[liveLane]) == 0 {
+		if c.follower.refill(); len(q.lanes[liveLane]) > 0 {
+			c.markReady()
+		}
 	}
 	if c.records.owesMany() {
 		first = front{}
@@ -310,9 +316,6 @@ func (wr *writer) takeTurn(w *write) turnResult {
 	}
 	if wr.booked = nil; wr.paced() && !n.uplink.Ask(n.now, &wr.path, c.shared(r)) {
 		wr.booked = c
-		for _, waiting := range wr.laden {
-			waiting.shed.book()
-		}
 		return mustWait
 	}
 	wr.queue.Serve(r)

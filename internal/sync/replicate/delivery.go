@@ -16,6 +16,7 @@ type spaceDelivery struct{ s *space }
 func (s *space) delivery() spaceDelivery { return spaceDelivery{s} }
 
 func (d spaceDelivery) withdraw(unwanted func(*outgoing) bool) {
+	d.s.feed.withdraw(unwanted)
 	for _, c := range d.s.channels {
 		c.queue.drop(unwanted)
 	}
@@ -80,7 +81,7 @@ func (d channelDelivery) sendStored(list []*entry) { d.c.queue.addStored(storedL
 
 // busy reports whether content, or a message about it, waits to be sent.
 func (d channelDelivery) busy() bool {
-	return slices.ContainsFunc(d.c.queue.lanes[liveLane:], func(queue []*outgoing) bool { return len(queue) > 0 })
+	return !d.c.follower.cursor.Idle() || slices.ContainsFunc(d.c.queue.lanes[liveLane:], func(queue []*outgoing) bool { return len(queue) > 0 })
 }
 
 // lastUnsent returns the message at the end of a lane, which may still be added to, or nil.

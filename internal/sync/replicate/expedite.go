@@ -132,8 +132,10 @@ func (b *backlog) aheadOf(lane laneID, concerned func(*entry) bool) map[*entry]b
 			}
 		}
 	}
-	for _, e := range c.hints.list[c.hints.due():] { // They have yet to reach its carrier.
-		set[e] = set[e] || lane == bulkLane
+	for f := range c.follower.coming() {
+		if concerned(f.entry) {
+			set[f.entry] = true
+		}
 	}
 	return set
 }

@@ -88,6 +88,9 @@ func (f *forwarding) onForward(m *protocol.Forward) {
 
 // came follows an item from the host.
 func (f *forwarding) came(m *protocol.Item) {
+	if m.Flags&protocol.Bare != 0 {
+		return
+	}
 	for _, w := range f.waiting[m.Item.ID] {
 		w.reader.queue.forward(m, w.soon)
 	}

@@ -5,7 +5,6 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
 
@@ -19,8 +18,6 @@ type steered struct {
 	kept bool
 	// failed are the carriers that have lately not worked for it, and when it said so.
 	failed map[identity.DeviceID]time.Time
-	// laggedAt is when its carrier was last far behind.
-	laggedAt time.Time
 }
 
 // isReader reports whether the other end is a device whose primary this is.
@@ -40,18 +37,9 @@ func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 		f.asked = f.using
 	}
 	c.space.steering.lookIn(gatherAnswers)
-	if carrier := fd.carrier(); carrier != nil {
-		c.queue.drop(func(o *outgoing) bool { // What has yet to reach the carrier will come that way.
-			twice := o.pushed && o.entry != nil && o.entry.kind.Carried() && len(c.hints.list) < protocol.MaxIDs && carrier.queue.carries(o.entry) &&
-				c.backlog.previewOf(o.entry.scope) == nil // A reader with a preview ignores hints.
-			if twice {
-				c.hints.add(o.entry, o.flags, false)
-			}
-			return twice
-		})
-	}
+	c.follower.wake()
 	if fd.relay() != nil {
-		c.shed.leaveToRelay()
+		c.leaveToRelay()
 	}
 }
 
@@ -62,10 +50,7 @@ func (fd *feed) cover(works bool) {
 		fd.feeding.using = fd.steered.listens
 	} else if fd.feeding.using != nobody {
 		fd.feeding.using = nobody
-		for _, e := range c.hints.list {
-			c.queue.add(liveLane, &outgoing{entry: e, flags: protocol.Live, pushed: true, listable: true})
-		}
-		c.hints.list = nil
+		c.follower.wake()
 	}
 }
 
@@ -89,15 +74,6 @@ func (fd *feed) askToUse(carrier identity.DeviceID) {
 	if fd.steered.kept = carrier == nobody; fd.feeding.asked != carrier {
 		fd.feeding.asked, fd.askedAt = carrier, fd.channel.link.n.now
 		fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier})
-	}
-}
-
-// inspectCarriedLag ends the lag once the last hints have surely arrived.
-func (fd *feed) inspectCarriedLag() {
-	c := fd.channel
-	if c.lag.reasons&lagCarried != 0 {
-		c.lag.set(lagCarried, c.link.n.now.Sub(fd.steered.laggedAt) < freshness.LagAfter)
-		c.space.steering.lookIn(retryEvery)
 	}
 }
 

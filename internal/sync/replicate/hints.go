@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"slices"
 	"time"
 
 	"harborline/internal/sync/item"
@@ -18,26 +17,6 @@ type hinter struct {
 	urgent bool
 	// busyScopes have had bulk traffic since the last hints.
 	busyScopes []*scope
-}
-
-// due counts a reader's first hints whose items have reached its carrier. Told of the rest,
-// it would blame the carrier, and ask for one more copy from a host that is already behind.
-func (h *hinter) due() int {
-	c := h.channel
-	carrier := c.feed.carrier()
-	if carrier == nil {
-		return len(h.list)
-	}
-	due := slices.IndexFunc(h.list, carrier.queue.carries)
-	if due < 0 {
-		return len(h.list)
-	}
-	carrier.link.liveness.suspect() // It may be out of reach, and then the hints are all that the reader will get.
-	if carrier.lag.reasons&lagQueued != 0 {
-		c.feed.steered.laggedAt = c.link.n.now
-		c.lag.set(lagCarried, true)
-	}
-	return due
 }
 
 // add tells of an item shortly. Bulk may rightly be a long time coming, so of
@@ -71,8 +50,7 @@ func (h *hinter) tick() {
 		return
 	}
 	var hints batches[*scope, item.ID]
-	due := h.due()
-	for _, e := range h.list[:due] {
+	for _, e := range h.list {
 		hints.add(e.scope, e.id)
 	}
 	wait := relayedHintDelay
@@ -82,9 +60,6 @@ func (h *hinter) tick() {
 	for _, sc := range h.busyScopes {
 		c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id})
 	}
-	h.list, h.busyScopes, h.at, h.urgent = append([]*entry(nil), h.list[due:]...), nil, time.Time{}, false
-	if len(h.list) > 0 {
-		h.at = c.space.wakeIn(hintDelay)
-	}
+	h.list, h.busyScopes, h.at, h.urgent = nil, nil, time.Time{}, false
 	hints.each(func(sc *scope, ids []item.ID) { c.sendWithin(wait, storedLane, &protocol.Hint{Scope: sc.id, IDs: ids}) })
 }

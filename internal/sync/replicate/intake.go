@@ -140,13 +140,15 @@ func (in *intake) take(m *protocol.Item) error {
 // screenBare is screen for an item that comes without its blobs. Its entry may be nil.
 func (in *intake) screenBare(m *protocol.Item, e *entry) bool {
 	c := in.channel
-	m.Flags = m.Flags&protocol.Live | protocol.Bare | protocol.Bulk | protocol.Repair
+	if m.Flags != fedRepair {
+		m.Flags = m.Flags&protocol.Live | protocol.Bare | protocol.Bulk | protocol.Repair
+	}
 	switch {
-	case !c.host || c.space.host, e != nil && (e.stub || e.damaged && !e.bare()):
+	case !c.host && !c.feed.fromCarrier() || c.space.host, e != nil && (e.stub || e.damaged && !e.bare()):
 		in.askWhole(m.Item)
 		return false
 	case e != nil && !e.damaged:
-		c.space.blobs.listed(e, m.Flags&protocol.Live != 0)
+		c.space.blobs.listed(e, m.Flags&protocol.Live != 0, m.Flags&protocol.Live != 0)
 		return false
 	}
 	return true

@@ -26,8 +26,6 @@ const (
 	lagQueued lag = 1 << iota
 	// lagWithheld is items that were not queued, and that the next comparison will find.
 	lagWithheld
-	// lagCarried is items that have waited long on their way to a reader's carrier.
-	lagCarried
 	// lagRecords is records that have waited long. No item passes them.
 	lagRecords
 )
@@ -78,6 +76,9 @@ func (g *lagging) inspect() {
 	for _, queue := range c.queue.lanes[liveLane:] {
 		i := slices.IndexFunc(queue, (*outgoing).isNews)
 		late = late || i >= 0 && !queue[i].queuedAt.After(lateFrom)
+	}
+	if since := c.follower.owedSince(); !since.IsZero() && !since.After(lateFrom) {
+		late = true
 	}
 	for _, f := range c.backlog.shortfalls {
 		late = late || f.preview != nil && f.preview.late(lateFrom)

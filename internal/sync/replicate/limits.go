@@ -50,11 +50,8 @@ const (
 	noteBytesPerVersion = 128
 	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
 	upkeepShare = 2
-	// A device takes a space's writes in rounds once manyLate are late, or manyParked wait for their parents.
-	manyLate   = 64
-	manyParked = 256
-	// manySwamped is the fewest people whose rounds make a host hold its writers back.
-	manySwamped = 8
+	// manyBehind is the fewest people whose falling behind makes a host hold its writers back.
+	manyBehind = 8
 	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.
@@ -67,9 +64,7 @@ const (
 const (
 	// batchBytes is where a write to a connection stops taking more messages.
 	batchBytes = 256 << 10
-	// streamingBytes is how much must arrive during a wait to suggest that more is queued behind it.
-	streamingBytes = batchBytes / 4
-	// movingBytes is the same for a Pong, which little can be queued ahead of: 100 kbit/s in the shortest wait.
+	// movingBytes is how much must arrive during a wait to suggest that more is queued behind it: 100 kbit/s in the shortest wait.
 	movingBytes = 4 << 10
 	// recordsPerFrame keeps a long run of records from holding up live writes.
 	recordsPerFrame = 64
@@ -118,8 +113,6 @@ const (
 	maxGaps = 65536
 	// listingBytes is the most that an item is without its blobs, unless it lists hundreds of them.
 	listingBytes = 8 << 10
-	// shedSight is how far into a lane a host looks for blobs that it could leave out.
-	shedSight = 64
 	// newestDocuments is how many documents a plan of the backlog has looked at, to learn which history they still use.
 	newestDocuments = 64
 	// maxPushedRepairs is how much of its own backlog a host queues for a reader. The rest is left to a comparison.
@@ -175,6 +168,18 @@ const (
 	markedWriteBytes = 8 << 10
 	// slowUplinkBytesPerSecond is the least that an uplink is assumed to carry until it has echoed: 1 Mbit/s.
 	slowUplinkBytesPerSecond = 1e6 / 8
+)
+
+// The feed.
+const (
+	// A follower that is more than maxFeedEntries behind finds the rest by comparing.
+	maxFeedEntries = 16384
+	// A host keeps maxHostFeedBytes of a space's feed in memory. A relay has no disk to read the rest from.
+	maxHostFeedBytes  = 8 << 20
+	maxRelayFeedBytes = 32 << 20
+	// It takes maxFedRepairs of a host's own backlog in each fedRepairsEvery. The first fewRepairs may go with their blobs.
+	maxFedRepairs = 1024
+	fewRepairs    = 8
 )
 
 // Carriers and their readers.

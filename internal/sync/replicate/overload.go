@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 )
 
@@ -12,6 +13,25 @@ import (
 // its new versions on its own disk, and sends only one now and then, until the host has caught up.
 
 var errOverloaded = errors.New("the space's host is overloaded, so writes wait on this device and are sent as it catches up")
+
+// outrunsReaders reports whether most of a host's readers are far behind, by its feed or by their own word. A few people cannot bring that about.
+func (s *space) outrunsReaders() bool {
+	readers, behind := 0, 0
+	var people map[identity.PersonID]bool
+	for _, c := range s.channels {
+		if !c.feed.isReader() {
+			continue
+		}
+		if readers++; !c.follower.behind() && !c.link.liveness.delayed {
+			continue
+		}
+		if chain, known := s.graph.ChainOf(c.link.peer); known {
+			put(&people, chain.Person(), true)
+			behind++
+		}
+	}
+	return len(people) >= manyBehind && 2*behind > readers
+}
 
 // pushBack holds a writer's versions back from a host that is overloaded.
 type pushBack struct {

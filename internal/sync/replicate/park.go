@@ -140,7 +140,7 @@ func (p *parking) retry() {
 			continue
 		}
 		p.forget(pi)
-		if e := p.space.item(pi.message.Item.ID); e != nil && pi.live && pi.message.Flags&protocol.Live == 0 {
+		if e := p.space.item(pi.message.Item.ID); e != nil && pi.live && pi.message.Flags&protocol.Live == 0 && pi.message.Flags != fedRepair {
 			p.space.blobs.hurry([]*entry{e}, wants.Live)
 			e.announceLacking(true)
 		}

@@ -63,7 +63,7 @@ func (b *backlog) worthPreviewing(f *shortfall) bool {
 	c, sc := b.channel, f.set.scope
 	s := c.space
 	switch {
-	case !s.host || c.host || c.swamped() || c.mode != protocol.Full || sc.id == s.id.Public() || len(sc.documents) > maxPreviewed:
+	case !s.host || c.host || c.follower.behind() || c.mode != protocol.Full || sc.id == s.id.Public() || len(sc.documents) > maxPreviewed:
 		return false
 	case f.sorted == nil:
 		return f.set.digest.Len() > 2*len(sc.documents)
@@ -101,26 +101,12 @@ func (b *backlog) preview(f *shortfall) {
 		}
 	}
 	f.preview, f.large = &previewer{channel: b.channel, lacks: f, old: f.oldKeysOf(b.channel.link.peer), owedSince: b.channel.link.n.now}, true
-	f.preview.takeOverHints()
-}
-
-// takeOverHints owes again the items that were left to a carrier and a hint, since a device heeds no hints during a preview.
-func (p *previewer) takeOverHints() {
-	hints := &p.channel.hints
-	hints.list = slices.DeleteFunc(hints.list, func(e *entry) bool {
-		left := e.set() == p.lacks.set && p.lacks.underWay[e]
-		if left {
-			p.lacks.addLate(e)
-		}
-		return left
-	})
 }
 
 // inherit follows a comparison that ended while the preview was under way, and may have found more keys missing.
 func (p *previewer) inherit(f *shortfall) {
 	p.lacks, f.preview, f.large = f, p, true
 	p.stage, p.nextKey, p.old = sendingKeys, 0, f.oldKeysOf(p.channel.link.peer)
-	p.takeOverHints()
 }
 
 func (b *backlog) previewOf(sc *scope) *previewer {

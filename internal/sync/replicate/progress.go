@@ -35,7 +35,7 @@ func (p spaceProgress) expects(id item.ID) bool {
 }
 
 // swamped reports whether so much is late that the absence of an item says nothing.
-func (p spaceProgress) swamped() bool { return p.s.swamp.on }
+func (p spaceProgress) swamped() bool { return p.s.asking.trailing }
 
 // narrow reports whether this host's uplink is too slow for it to be anyone's first choice.
 func (p spaceProgress) narrow() bool { return p.s.steering.width.Narrow() }
@@ -48,7 +48,7 @@ func (c *channel) progress() channelProgress { return channelProgress{c} }
 // late reports whether the other end may have had items for a while that have not come.
 func (p channelProgress) late() bool {
 	c := p.c
-	return c.compare.awaitsBulk() || c.space.asking.overdueFrom(c) || c.space.swamp.on
+	return c.compare.awaitsBulk() || c.space.asking.overdueFrom(c)
 }
 
 // settled reports whether the two ends have found out what each lacks.
@@ -97,7 +97,7 @@ func (p channelProgress) agreement(sc *scope) freshness.Progress {
 // claims returns what delivery adds to the standing that the other end is told.
 func (p channelProgress) claims(current bool) (st protocol.Standing) {
 	c, s := p.c, p.c.space
-	if s.overloaded && !c.host || s.swamp.on && c.opener {
+	if s.overloaded && !c.host || s.asking.trailing && c == s.routes.primary {
 		st |= protocol.Overloaded
 	}
 	if c.lag.reasons != 0 && c.mode == protocol.Full && (current || s.host == c.host) {

@@ -13,6 +13,8 @@ const (
 	unshared way = iota
 	needless
 	byPush
+	// byFeed is for a follower, which is sent it or a mark.
+	byFeed
 	// byCopy is a push from the author to a host that is not its primary.
 	byCopy
 	// byHint is for one that should get it another way, and byUrgentHint if that way may be dead.
@@ -24,16 +26,13 @@ const (
 
 // wayOf decides that for an item that came on a channel, or with nil is this node's own. A host pushes what a device gave it
 // to everyone, and what another host gave it to its own devices. A device pushes to everyone that it reconciles with.
-func (c *channel) wayOf(m *protocol.Item, from *channel) way {
+func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 	s, it := c.space, m.Item
 	sc := s.byScope[it.Scope]
-	feeds := goesByFeed(m) && c.feed.takesFeed()
-	if it.Kind.Carried() && c.swamped() && c.backlog.previewOf(sc) == nil { // A preview that has begun is kept up to date.
-		return needless
-	}
+	feeds := inFeed && c.feed.takesFeed()
 	if s.relaying {
-		if feeds && c.link.peer != it.Author && s.holds(c.link.peer, sc) {
-			return byPush
+		if feeds && s.holds(c.link.peer, sc) {
+			return byFeed
 		}
 		return unshared
 	}
@@ -47,19 +46,19 @@ func (c *channel) wayOf(m *protocol.Item, from *channel) way {
 	switch {
 	case from == nil && c.mode != protocol.Full && c.host && c.usable() && s.routes.worthCopies(m):
 		return byCopy
-	case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host, feeds && c.link.peer == it.Author, !feeds && c.mode != protocol.Full && c.opener:
+	case from != nil && c.link.peer == from.link.peer, c.mode == protocol.Quiet, fed && c.host, !feeds && c.mode != protocol.Full && c.opener:
 		return needless
 	case feeds:
-		return byPush
+		return byFeed
 	case c.mode == protocol.Full && c.backlog.previewOf(sc) != nil: // A carrier's copy is of no use without its history.
 		return byPreview
-	case s.host && goesByFeed(m) && c.feed.isReader() && c.feed.feeding.using != nobody && len(c.hints.list) < protocol.MaxIDs:
-		return byHint
+	case inFeed && c.feed.isReader() && (m.Flags&protocol.Repair == 0 || c.lacksRepairs(sc)):
+		return byFeed
 	case c.mode != protocol.Full && !onHosts:
 		return byUrgentHint
 	case c.mode != protocol.Full:
 		return byHint
-	case m.Flags&protocol.Repair != 0 && (c.host || !addressed) && !c.lacksRepairs(sc):
+	case m.Flags&protocol.Repair != 0 && (c.host || !addressed) && (it.Kind.Carried() || !c.lacksRepairs(sc)):
 		return byComparison
 	case onHosts && c.host:
 		return byHint
@@ -76,7 +75,7 @@ func (c *channel) lacksRepairs(sc *scope) bool {
 
 // spread passes on an item that has just been stored, or on a relay, where it has no entry, received.
 func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
-	if from != nil && from.feed.fromCarrier() {
+	if from != nil && (from.feed.fromCarrier() || from == s.routes.liveSource()) {
 		s.routes.fedAt = s.n.now
 	}
 	relayed := &protocol.Item{Flags: m.Flags &^ (protocol.WantReceipt | protocol.Copy), Item: m.Item, Payload: m.Payload}
@@ -88,15 +87,26 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	} else if from != nil && goesByFeed(m) {
 		s.routes.notePulse()
 	}
-	piecesFor := s.streams.finish(relayed, from == nil)
+	st, piecesFor := s.streams.finish(relayed, from == nil)
+	inFeed := s.feed.takes(m)
+	if inFeed {
+		passed := &protocol.Item{Flags: m.Flags & (protocol.Live | protocol.Bare), Item: m.Item, Payload: m.Payload}
+		if passed.Flags&protocol.Live == 0 {
+			passed.Flags |= protocol.Repair
+		}
+		s.feed.add(e, passed, passed.Flags, st, from)
+		defer s.feed.trim()
+	}
 	for _, c := range s.channels {
 		c.publicNews.add(m.Item)
-		way := c.wayOf(m, from)
+		way := c.wayOf(m, from, inFeed)
 		if way != unshared && e != nil {
 			c.compare.bookRoutine(e.set())
 		}
 		switch way {
 		case unshared, needless:
+		case byFeed:
+			c.follower.extend()
 		case byPush:
 			pieces := piecesFor(c)
 			for _, p := range pieces {

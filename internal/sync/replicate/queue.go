@@ -33,6 +33,9 @@ func (q *sendQueue) liveBytes() (bytes int) {
 			bytes += o.size()
 		}
 	}
+	if c := q.channel; !c.follower.marked() {
+		bytes += c.space.feed.Behind(c.follower.cursor)
+	}
 	return bytes
 }
 
@@ -40,9 +43,6 @@ func (q *sendQueue) liveBytes() (bytes int) {
 // loses its queue, and finds what it missed by comparing.
 func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	c := q.channel
-	if e == nil && c.link.writer.heldBytes+sizeOf(m) > maxHeldBytes { // A relay has no disk to read it from later.
-		return
-	}
 	lane, limit := storedLane, maxQueuedLive
 	if m.Flags&protocol.Bulk != 0 {
 		lane, limit = bulkLane, maxQueuedBulk
@@ -50,20 +50,29 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 		lane = liveLane
 	}
 	if q.length(lane) >= limit {
-		q.dropPushes()
-		c.lag.withhold()
-		for _, set := range c.space.sets[:len(c.compare.sets)] {
-			c.compare.restart(set)
-		}
+		q.giveUp()
 		return
 	}
 	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
-	if lane != liveLane && c.shed.leavesToRelay(o) || m.Flags&protocol.Repair != 0 && c.shed.mayList(o) && (q.length(lane) > 0 || q.uplinkFull()) {
-		c.shed.list(o)
+	if lane != liveLane && c.leavesToRelay(o) || m.Flags&protocol.Repair != 0 && c.mayList(o) && (q.length(lane) > 0 || q.uplinkFull()) {
+		c.list(o)
 	} else if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {
 		o.message, o.held = m, sizeOf(m)
 	}
 	q.add(lane, o)
+}
+
+// giveUp forgets all that was to be pushed, and has a comparison find it.
+func (q *sendQueue) giveUp() {
+	c := q.channel
+	q.dropPushes()
+	if c.mode != protocol.Full {
+		return
+	}
+	c.lag.withhold()
+	for _, set := range c.space.sets[:len(c.compare.sets)] {
+		c.compare.restart(set)
+	}
 }
 
 func (q *sendQueue) uplinkFull() bool { return q.channel.link.n.uplink.Full() }
@@ -88,12 +97,12 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 			list, moved = c.backlog.expedite(list)
 		}
 		slices.SortFunc(list, bySeq)
-		before, full := len(q.lanes[lane]), q.uplinkFull()
+		before, full := len(q.lanes[lane]), q.uplinkFull() && size > batchBytes
 		q.addStored(lane, list, flags)
 		for _, o := range q.lanes[lane][before:] {
 			// What waits for it may not need its blobs, and a full uplink has room only for the listing.
-			if o.listable = m.MayBeBare; c.shed.mayList(o) && (full || slices.Contains(moved, o.entry)) || c.shed.leavesToRelay(o) {
-				c.shed.list(o)
+			if o.listable = m.MayBeBare; c.mayList(o) && (full || slices.Contains(moved, o.entry)) || c.leavesToRelay(o) {
+				c.list(o)
 			}
 		}
 	}
@@ -139,8 +148,10 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 	if o.leaveOutCopies(); lane == liveLane && (!o.small() || c.pushBack.mayBeHeld(o) || slices.ContainsFunc(q.lanes[largeLane], o.follows)) {
 		lane = largeLane
 	}
-	n.queuedItems++
-	o.queuedAt, o.serial, o.lane = n.now, n.queuedItems, lane
+	if o.lane = lane; !o.isItem() { // What comes from the feed keeps its age.
+		n.queuedItems++
+		o.queuedAt, o.serial = n.now, n.queuedItems
+	}
 	c.link.writer.heldBytes += o.held
 	at := len(q.lanes[lane])
 	if lane == liveLane && o.ofKeys() && c.feed.isReader() {
@@ -184,7 +195,10 @@ func (q *sendQueue) clear(lane laneID) {
 }
 
 // dropPushes forgets the queued items that nobody asked for.
-func (q *sendQueue) dropPushes() { q.drop(func(o *outgoing) bool { return o.pushed }) }
+func (q *sendQueue) dropPushes() {
+	q.channel.follower.stop()
+	q.drop(func(o *outgoing) bool { return o.pushed })
+}
 
 // drop forgets some queued messages, and reports whether there were any.
 func (q *sendQueue) drop(unwanted func(*outgoing) bool) (some bool) {

@@ -21,7 +21,7 @@ func (fd *feed) feedsRelay() bool {
 func (fd *feed) isNewsToRelay(m *protocol.Item) bool {
 	c := fd.channel
 	awaited := c.forwarding.waiting[m.Item.ID] != nil && m.Item.Kind.Carried() && m.Flags&protocol.Bare == 0
-	return fd.feedsRelay() && m.Item.Space == c.space.id && (awaited || goesByFeed(m) && c.link.n.carried.Get(c.space.id, m.Item.ID) == nil)
+	return fd.feedsRelay() && m.Item.Space == c.space.id && (awaited || c.link.n.carried.IsNews(m))
 }
 
 // passOn sends a verified item to the readers that wait for it, or a live one to all.
@@ -34,7 +34,7 @@ func (p *relayer) passOn(m *protocol.Item, from *channel) error {
 	if !s.entitled(m.Item) {
 		return errNotEntitled
 	}
-	news := goesByFeed(m) && s.n.carried.Get(s.id, m.Item.ID) == nil
+	news := s.n.carried.IsNews(m)
 	s.n.carried.Add(s.n.now, m)
 	if from.forwarding.came(m); news {
 		s.spread(nil, m, from)

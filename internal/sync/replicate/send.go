@@ -35,6 +35,8 @@ type outgoing struct {
 	pushed bool
 	// listable marks one that may go without its blobs, since the other end does not have it yet.
 	listable bool
+	// listed marks one that has gone ahead so.
+	listed bool
 	// backfill marks an item that the other end has already, but for its blobs.
 	backfill bool
 	// remnant marks an erased item whose blobs a keeper has asked for.
@@ -108,7 +110,9 @@ func (o *outgoing) awaitsReceipt() bool {
 
 // follows reports whether an item may need an earlier one.
 func (o *outgoing) follows(earlier *outgoing) bool {
-	if o.entry != nil && earlier.entry != nil && o.entry.kind != item.Vouch {
+	if earlier.listed {
+		return false
+	} else if o.entry != nil && earlier.entry != nil && o.entry.kind != item.Vouch {
 		return o.entry.doc == earlier.entry.doc || earlier.entry.doc == nil
 	}
 	it, before := o.item(), earlier.item()

@@ -71,6 +71,7 @@ type space struct {
 	steering steering
 	relay    relayer
 	streams  streams
+	feed     spaceFeed
 
 	// Items on their way in.
 	loader   loader
@@ -79,7 +80,6 @@ type space struct {
 	rations  rations
 	parked   parking
 	asking   asking
-	swamp    swamp
 	previews previews
 	arrivals arrivals
 	evidence evidence
@@ -101,7 +101,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s
 	s.outbox.space, s.inquiries.space, s.reporter.space, s.blobs.space = s, s, s, s
-	s.streams.space, s.swamp.space = s, s
+	s.streams.space, s.feed.space = s, s
 	s.previews.space, s.evidence.space = s, s
 	return s
 }
@@ -225,7 +225,7 @@ func (s *space) tick() {
 		c.compare.tick()
 		c.hints.tick()
 		c.publicNews.tick()
-		c.shed.tick()
+		c.follower.tick()
 	}
 	s.tickAges()
 	s.steering.tick()
@@ -235,7 +235,6 @@ func (s *space) tick() {
 	s.blobs.orphans.tick(s)
 	s.previews.tick()
 	s.parked.tick()
-	s.swamp.tick()
 	s.asking.tick()
 	s.evidence.tick()
 	s.outbox.tick()

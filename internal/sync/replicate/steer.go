@@ -89,9 +89,6 @@ func (st *steering) tick() {
 	}
 	st.at = time.Time{}
 	maps.DeleteFunc(st.shunned, func(_ identity.DeviceID, until time.Time) bool { return s.n.reached(until) })
-	for _, c := range s.channels {
-		c.feed.inspectCarriedLag()
-	}
 	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.feed.isReader() })
 	problem := tree.Problem{Readers: len(readers)}
 	if s.host {

@@ -21,9 +21,18 @@ type streams struct {
 
 type stream struct {
 	id item.ID
-	// takers have been queued its blobs up to the index next.
+	// The feed and the takers have its blobs up to the index next.
 	takers []*channel
 	next   int
+	// done is set once it is whole.
+	done bool
+}
+
+// lastPiece has a version's blobs from an index on.
+func lastPiece(whole *protocol.Item, from int) *protocol.Piece {
+	rest := carry.Rest(whole, from)
+	rest.Flags = protocol.Live
+	return rest
 }
 
 // preparePiece checks a piece. Only the goroutine that reads the link calls it, so the assembler needs no lock.
@@ -79,7 +88,7 @@ func (ss *streams) passOn(p *protocol.Piece, next int, from *channel) {
 	}
 	if p.From == 0 && ss.find(p.ID) < 0 && (s.relaying || s.host && !s.room.short() && from.shares(s.byScope[p.Item.Scope].main)) && s.entitled(p.Item) {
 		takers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool {
-			return c.wayOf(headOf(p), from) != byPush || c.queue.length(liveLane) >= fewPieces
+			return c.wayOf(headOf(p), from, true) != byPush || c.queue.length(liveLane) >= fewPieces
 		})
 		ss.list = append(ss.list[max(0, len(ss.list)+1-maxStreams):], &stream{id: p.ID, takers: takers})
 	}
@@ -92,31 +101,38 @@ func (ss *streams) passOn(p *protocol.Piece, next int, from *channel) {
 	for _, c := range ss.list[i].takers {
 		c.queue.pushPiece(nil, &passed)
 	}
+	s.feed.add(nil, &passed, protocol.Live, ss.list[i], from)
+	head := headOf(p)
+	for _, c := range s.channels {
+		if !c.follower.marked() && c.wayOf(head, from, true) == byFeed {
+			c.follower.extend()
+		}
+	}
+	s.feed.trim()
 }
 
 // finish returns how to push a version that is now whole: in the pieces that a channel has yet to be queued, or with none as it is.
-func (ss *streams) finish(m *protocol.Item, own bool) func(*channel) []*protocol.Piece {
+func (ss *streams) finish(m *protocol.Item, own bool) (*stream, func(*channel) []*protocol.Piece) {
 	if own && goesByFeed(m) && !ss.space.n.uplink.Swift() {
 		pieces := carry.Split(m)
-		return func(c *channel) []*protocol.Piece {
+		return nil, func(c *channel) []*protocol.Piece {
 			if !c.host || c.link.writer.path.Near() || c.pushBack.asked() || c.queue.length(liveLane) >= fewPieces {
 				return nil
 			}
 			return pieces
 		}
 	}
-	var st stream
+	var st *stream
 	if i := ss.find(m.Item.ID); i >= 0 && goesByFeed(m) {
-		st = *ss.list[i]
+		st = ss.list[i]
+		st.done = true
 		ss.list = slices.Delete(ss.list, i, i+1)
 	}
-	return func(c *channel) []*protocol.Piece {
-		if !slices.Contains(st.takers, c) {
+	return st, func(c *channel) []*protocol.Piece {
+		if st == nil || !slices.Contains(st.takers, c) {
 			return nil
 		}
-		rest := carry.Rest(m, st.next)
-		rest.Flags = protocol.Live
-		return []*protocol.Piece{rest}
+		return []*protocol.Piece{lastPiece(m, st.next)}
 	}
 }
 

@@ -72,9 +72,16 @@ const (
 	// still take to come by its usual way.
 	hintDelay    = 250 * time.Millisecond
 	hintPatience = 150 * time.Millisecond
-	// queuedPatience is how long a missing item is taken to be queued behind what keeps arriving.
-	// The sender may be busy and not have it at all.
-	queuedPatience = parkFor / 2
+	// While versions keep arriving, one that is missing is taken to be queued behind them for queuedPatience,
+	// or for lackingPatience if the source may not have it at all.
+	queuedPatience  = 30 * time.Second
+	lackingPatience = parkFor / 2
+	// markEvery gathers the versions that a host names to a reader with a carrier.
+	markEvery = 250 * time.Millisecond
+	// followerLate is the age from which the feed yields to all else that a follower lacks.
+	followerLate = time.Second
+	// fedRepairsEvery is the time over which the repairs in a feed are counted.
+	fedRepairsEvery = 5 * time.Second
 	// relayedHintDelay is added for an item that came from another host, which is then
 	// known to have been alive, so that the hint only guards against a cut link.
 	relayedHintDelay = 450 * time.Millisecond
@@ -124,8 +131,6 @@ const (
 	// backlogPage is how many items are queued, or asked for, at a time. scanPage is how many are looked at under the lock.
 	backlogPage = 4096
 	scanPage    = 32768
-	// shedAfter is how long an item waits for a host's uplink before it goes without its blobs.
-	shedAfter = 300 * time.Millisecond
 	// readAheadParts is how many parts a reader asks for at a time.
 	readAheadParts = 16
 	// quickFor is how long a large backlog goes with its blobs to a device that is near.
@@ -172,10 +177,6 @@ const (
 	relayLinger = 30 * time.Second
 	// feedOverlap is how long a reader listens on to a carrier that it has left.
 	feedOverlap = 500 * time.Millisecond
-	// feedSilence is how long a carrier may bring nothing and still count as busy.
-	feedSilence = 700 * time.Millisecond
-	// feedQueued is how long a hinted version may be taken to be queued at a busy carrier.
-	feedQueued = time.Second
 	// feedPatience is hintPatience for a reader with a carrier.
 	feedPatience = 400 * time.Millisecond
 )

@@ -75,16 +75,15 @@ func (lw *linkWatch) inspectOverload() {
 			if c.link.writer.path.Waiting() {
 				bytes += c.queue.liveBytes()
 			}
-			bytes += c.shed.awaitedBytes()
 		}
-		if capacity > 0 && float64(bytes) >= capacity*tickEvery.Seconds() { // It will still be behind at the next look, though what waited has left its queues bare.
+		if s.overloaded || capacity > 0 && float64(bytes) >= capacity*tickEvery.Seconds() { // It will still be behind at the next look.
 			s.lateUntil = n.now.Add(tickEvery + lateLasts)
 		}
 		limit := overloadedAt
 		if s.overloaded {
 			limit = relievedAt
 		}
-		if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds() || s.swampsReaders(); overloaded != s.overloaded {
+		if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds() || s.outrunsReaders(); overloaded != s.overloaded {
 			s.overloaded = overloaded
 			s.wakeChannels()
 		}

@@ -29,6 +29,8 @@ type Blobs struct {
 	ID    item.ID
 	Scope authority.ScopeID
 	Size  int
+	// Coming is set if they have been sent for already, so that the first request only hurries them.
+	Coming bool
 }
 
 // blobRows are the missing blobs. Each is asked of one source, and a source owes only a window's worth.
@@ -124,17 +126,6 @@ func (t *Table[P]) WantsBlobs(id item.ID) bool { return t.blobs.byID[id] != nil 
 
 // Planned returns about how many items of the backlog have yet to be asked for.
 func (t *Table[P]) Planned() int { return len(t.blobs.queues[Backlog]) }
-
-// LiveBytes returns the size of the live blobs that have yet to come.
-func (t *Table[P]) LiveBytes() (bytes int) {
-	for _, a := range t.blobs.accounts {
-		bytes += a.owes[Live]
-	}
-	for _, row := range t.blobs.queues[Live] {
-		bytes += row.Size
-	}
-	return bytes
-}
 
 // Idle reports whether no blobs are asked for.
 func (t *Table[P]) Idle() bool { return t.blobs.open == 0 }
@@ -259,7 +250,7 @@ func (row *blobRow[P]) rests(now time.Time) bool {
 }
 
 // choose returns a source with room in the lowest tier that offers some blobs, and whether any does.
-// For a backlog that is the first, and otherwise the quickest.
+// For a backlog that is the first, for a live write the usual one, and otherwise the quickest.
 func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (best *account[P], offered bool) {
 	tier := 0
 	for _, a := range b.accounts {
@@ -267,7 +258,7 @@ func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (best *account[P], 
 			continue
 		}
 		offered, tier = true, a.Tier
-		if b.hasRoom(a, row.urgency) && (best == nil || row.urgency >= Live && a.window > best.window) {
+		if b.hasRoom(a, row.urgency) && (best == nil || row.urgency == Live && a.Usual || row.urgency >= Live && a.window > best.window) {
 			best = a
 		}
 	}
@@ -295,5 +286,6 @@ func (b *blobRows[P]) ask(now time.Time, row *blobRow[P], a *account[P], again b
 	row.of, row.askedAs, row.askedAt, row.remindedAt, row.by = a, row.urgency, now, now, a.Relay
 	a.owes[row.urgency] += row.Size
 	b.open++
-	request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.urgency, Again: again}, row.ID)
+	request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.urgency, Again: again || row.Coming && a.Usual}, row.ID)
+	row.Coming = false
 }

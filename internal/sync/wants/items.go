@@ -12,6 +12,9 @@ import (
 type itemRows[P comparable] struct {
 	list []*itemRow[P]
 	byID map[item.ID]*itemRow[P]
+	// What overtaker hinted at before overtaken will not come by its usual way.
+	overtaker P
+	overtaken time.Time
 }
 
 type itemRow[P comparable] struct {
@@ -123,18 +126,28 @@ func (t *Table[P]) Overdue(from P) bool {
 	return t.anyHolder(func(h holder[P]) bool { return h.peer == from && h.overdue })
 }
 
-// HintedBy counts the missing items that certain peers had hinted at by some time.
-func (t *Table[P]) HintedBy(at time.Time, counts func(P) bool) (items int) {
-	for _, row := range t.items.list {
-		if slices.ContainsFunc(row.holders, func(h holder[P]) bool { return !h.hinted.IsZero() && !h.hinted.After(at) && counts(h.peer) }) {
-			items++
-		}
-	}
-	return items
+// HintedBy reports whether an item is missing that a peer had hinted at by some time.
+func (t *Table[P]) HintedBy(at time.Time, peer P) bool {
+	return t.anyHolder(func(h holder[P]) bool { return h.peer == peer && !h.hinted.IsZero() && !h.hinted.After(at) })
 }
 
-// ForgetItems gives up all the missing items.
-func (t *Table[P]) ForgetItems() { t.items = itemRows[P]{} }
+// Overtake follows the arrival of an item that a peer named at some time. What it had named before should have come first, and so is lost.
+func (t *Table[P]) Overtake(by P, named time.Time) {
+	if len(t.items.list) > 0 && (by != t.items.overtaker || named.After(t.items.overtaken)) {
+		t.items.overtaker, t.items.overtaken = by, named
+	}
+}
+
+// Pass is Overtake for an item in the table, which has come by its usual way.
+func (t *Table[P]) Pass(id item.ID, by P) {
+	if row := t.items.byID[id]; row != nil {
+		for _, h := range row.holders {
+			if h.peer == by {
+				t.Overtake(by, h.hinted)
+			}
+		}
+	}
+}
 
 // Holders returns the peers that missing items could be asked of.
 func (t *Table[P]) Holders() (peers map[P]bool) {
@@ -181,7 +194,8 @@ func (t *Table[P]) age(now time.Time, row *itemRow[P], sources map[P]*Source[P],
 		if binds && !h.overdue && now.Sub(h.hinted) >= OverdueAfter {
 			h.overdue, r.OverdueChanged = true, true
 		}
-		if src != nil && !h.missed && !h.needed && !row.parked && now.Sub(h.hinted) >= src.Patience {
+		lost := h.peer == t.items.overtaker && h.hinted.Before(t.items.overtaken)
+		if src != nil && !h.missed && !h.needed && !row.parked && (lost || now.Sub(h.hinted) >= src.Patience) {
 			if h.missed = true; h.hinted.After(r.Missed[h.peer]) {
 				put(&r.Missed, h.peer, h.hinted)
 			}

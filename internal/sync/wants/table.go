@@ -31,6 +31,8 @@ type Source[P comparable] struct {
 
 	// Tier is zero if it sends no blobs. A tier is asked only for what no lower one offers.
 	Tier int
+	// Usual is set if live writes come from it.
+	Usual bool
 	// Holds reports whether it may hold a scope.
 	Holds func(authority.ScopeID) bool
 	// Received counts the bytes that have come from it, and from its relay.

@@ -22,9 +22,9 @@ var rewrite = flag.Bool("rewrite", false, "write what the table does into the tr
 
 // TestTranscripts plays each file in testdata. A line is a command, a comment, or with an indent what the table does about the command above.
 //
-//	source NAME [tier=N] [patience=D] [relay=NAME] [binds] [delayed] [unwell] [busy]   adds a peer, or describes it anew
+//	source NAME [tier=N] [patience=D] [relay=NAME] [usual] [binds] [delayed] [unwell] [busy]   adds a peer, or describes it anew
 //	gone NAME
-//	hint NAME ID...   need NAME D ID...   parked ID   stored ID...
+//	hint NAME ID...   need NAME D ID...   parked ID   passed NAME ID   stored ID...
 //	plan KB ID...   current KB ID...   live KB ID...   read KB ID...   came ID...   refuse NAME ID...   forget
 //	connecting   wait D   overdue NAME
 func TestTranscripts(t *testing.T) {
@@ -120,7 +120,7 @@ func (p *player) describe(verb string, args []string) bool {
 		p.sources = slices.DeleteFunc(p.sources, func(s wants.Source[string]) bool { return s.Peer == args[0] })
 	case "source":
 		has := func(word string) bool { return slices.Contains(args, word) }
-		s := wants.Source[string]{Peer: args[0], Well: !has("unwell"), Binds: has("binds"), Delayed: has("delayed"),
+		s := wants.Source[string]{Peer: args[0], Well: !has("unwell"), Usual: has("usual"), Binds: has("binds"), Delayed: has("delayed"),
 			RoundTrip: 40 * time.Millisecond, Holds: func(authority.ScopeID) bool { return true }}
 		for _, arg := range args {
 			switch key, value, _ := strings.Cut(arg, "="); key {
@@ -155,6 +155,9 @@ func (p *player) aboutItems(verb string, args []string) bool {
 		for _, name := range args[2:] {
 			p.table.Need(p.now, idOf(name), args[0], p.now.Add(must(time.ParseDuration(args[1]))))
 		}
+	case "passed":
+		p.table.Pass(idOf(args[1]), args[0])
+		p.table.Remove(idOf(args[1]))
 	case "parked":
 		p.table.Parked(idOf(args[0]))
 	case "stored":

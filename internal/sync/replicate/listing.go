@@ -1,0 +1,49 @@
+package replicate
+
+import (
+	"maps"
+
+	"harborline/internal/sync/protocol"
+)
+
+// A listing is an item without its blobs, which takes a small part of the bytes. Writes that build on it
+// can then be read, and the device asks for the blobs from whoever has room. So no item is queued on two hosts.
+
+// mayList reports whether a queued item can go without its blobs.
+func (c *channel) mayList(o *outgoing) bool {
+	return c.space.host && !c.host && o.listable && o.entry != nil && o.entry.worthListing() && !o.entry.erased &&
+		o.flags&(protocol.WantReceipt|protocol.Bare) == 0
+}
+
+// leavesToRelay reports whether an item should go without its blobs, so that those come by the reader's relay.
+// A host that needs relays for its own readers takes another host's to have one too.
+func (c *channel) leavesToRelay(o *outgoing) bool {
+	return c.mayList(o) && o.entry.carried() &&
+		(c.feed.relay() != nil || c.mode != protocol.Full && !c.withRelay() && len(c.space.steering.relays) > 0 && c.space.routes.sharesHosts())
+}
+
+// leaveToRelay follows a reader's move to a relay, by which it asks again for the blobs that it was owed.
+func (c *channel) leaveToRelay() {
+	unbegun := func(o *outgoing) bool { return o.lane >= storedLane && c.link.writer.offsetOf(o.lane, o) == 0 }
+	maps.DeleteFunc(c.backlog.owed, func(e *entry, _ bool) bool { return e.carried() })
+	c.queue.drop(func(o *outgoing) bool { return o.backfill && o.entry != nil && o.entry.carried() && unbegun(o) })
+	for _, queue := range c.queue.lanes[storedLane:] {
+		for i, o := range queue {
+			if c.leavesToRelay(o) && unbegun(o) { // The one that it replaces may be being read from disk, so that is left alone.
+				bare := *o
+				c.link.writer.heldBytes -= o.held
+				bare.message, bare.held, queue[i] = nil, 0, &bare
+				c.list(&bare)
+			}
+		}
+	}
+	c.wake()
+}
+
+// list makes an item that is about to be queued go without its blobs.
+func (c *channel) list(o *outgoing) {
+	o.flags |= protocol.Bare
+	if disk := &c.link.n.disk; o.entry != nil && o.entry.ref > disk.durable { // A crash here must not leave an item whose blobs are nowhere.
+		disk.wantSyncTo(o.entry.ref)
+	}
+}
