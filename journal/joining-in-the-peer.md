@@ -43,4 +43,4 @@ That alone still failed 3 of 20 runs, two of them with one run inside the other.
 - One run of letters is one change. The difference of "The" and "TheThe" can be on either side, so the team's is taken to be in front.
 - Where both sides have joined the same words, one of those joins is the base of the next.
 
-Then 27 of 28 runs passed, seven at once on four cores. In the other, both pages stalled for over 3 s in mid-sentence. One device joined two heads while another made a conflict of the same two, and typing that follows a conflict is not joined. Its history shows two conflicts, and no merge that dropped words. The browser test is not in CI for that reason.
+Then 27 of 28 runs passed, seven at once on four cores. In the other, both pages stalled for over 3 s in mid-sentence. One device joined two heads while another made a conflict of the same two, and typing that follows a conflict is not joined. Its history shows two conflicts, and no merge that dropped words. A join now does nothing if its heads have been joined meanwhile, and 20 of 20 runs passed, five at once.

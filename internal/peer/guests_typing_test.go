@@ -246,3 +246,15 @@ func TestTwoGuestsWhoTypeInOneSentenceKeepTheirWords(t *testing.T) {
 		t.Errorf("the team has %q", got)
 	}
 }
+
+func TestHeadsThatWereJoinedMeanwhileMakeNoConflict(t *testing.T) {
+	t.Parallel()
+	s := typeAtOnce(t, sharedText+"\nFour", sharedText+"\nFour ships", sharedText+"\nFour boats")
+	s.tend(t)
+	at := located(t, s.editor, storyDoc)
+	joined := must(s.editor.Running.Guests.Vault.Stat(at.Scope, at.Resource, item.ID{}))(t)
+	must(0, s.editor.Running.Documents.Settler().Join(t.Context(), at.Scope, at.Resource, joined.Parents))(t)
+	if got := s.teamsTexts(t); !slices.Equal(got, []string{sharedText + "\nFour ships boats"}) {
+		t.Errorf("the team has %q", got)
+	}
+}

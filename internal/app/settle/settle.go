@@ -100,7 +100,7 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 			return err
 		} else if rest := s.Heads(in, resource); combined && len(rest) > 1 {
 			return s.join(ctx, in, resource, rest, copies)
-		} else if combined {
+		} else if combined || len(shown.Crossed) == 0 && s.joinedMeanwhile(in, resource, heads, rest) {
 			return nil
 		}
 	}
@@ -115,6 +115,13 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 		}
 	}
 	return j.conclude(joined, losers, heads)
+}
+
+// joinedMeanwhile reports whether one of the present heads follows all of some earlier ones. Their texts may clash though their edits did not.
+func (s Settler) joinedMeanwhile(in vault.Scope, resource item.ResourceID, earlier, present []item.ID) bool {
+	return slices.ContainsFunc(present, func(head item.ID) bool {
+		return !slices.Contains(earlier, head) && ancestry.Of(&s.Node.Reader, in.Space, resource).Includes([]item.ID{head}, earlier)
+	})
 }
 
 // conclude saves the losers as conflict copies, and then makes a draft the successor of some versions.

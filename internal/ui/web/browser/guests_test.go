@@ -3,6 +3,8 @@
 package browser
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 
 	"harborline/client"
@@ -87,4 +89,35 @@ func TestTheTeamSeesOneDocumentAndBothSidesAreCounted(t *testing.T) {
 	a.see("This is a guest’s copy.", "Comments do not pass")
 	a.click("Open the team’s document")
 	a.see("Shared outside.")
+}
+
+func TestAGuestAndAColleagueTypeAtOnePoint(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNewsroom(t), t.Context()
+	lawyer := testnet.Device(t, "Lawyer", n.host)
+	must(n.editor.AddContact(ctx, "Lawyer", lawyer.Self.Card))(t)
+	must(lawyer.AddContact(ctx, "Editor", n.editor.Self.Card))(t)
+	n.editor.Write(draft, "Lead. End.\n", client.Saved)
+	must(n.editor.ShareDocument(ctx, client.ShareRequest{Doc: testnet.Doc(draft), Who: "Lawyer", Level: client.Write}))(t)
+	pages, runs := []*tab{open(t, lawyer), open(t, n.reporter)}, make([]string, 2)
+	for _, page := range pages {
+		page.click("draft.md")
+		page.caretAfter("Lead. ")
+	}
+	for _, phrases := range [][]string{{"The mayor said no, and the ma", "The union will strike, as the un"}, {"yor said it twice. ", "ion has said. "}, {"Nobody asked why. ", "Any day now. "}} {
+		var typing sync.WaitGroup
+		for i, page := range pages {
+			runs[i] += phrases[i]
+			typing.Go(func() { page.write(phrases[i]) })
+		}
+		typing.Wait()
+		testnet.Eventually(t, "both screens to have all that was typed", func() error {
+			if his, hers := pages[0].editorText(), pages[1].editorText(); his != hers || len(his) < len("Lead. End.\n"+runs[0]+runs[1]) {
+				return fmt.Errorf("they have %q and %q", his, hers)
+			}
+			return nil
+		})
+		wantRuns(t, pages[0].editorText(), "Lead. ", "End.\n", runs...)
+	}
+	n.wantNoCopy(t)
 }
