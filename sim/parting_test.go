@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/protocol"
 	"harborline/tools/crashfs"
 )
 
@@ -87,6 +88,30 @@ func TestPartingProvesNoHostThatHasRunSince(t *testing.T) {
 			w.net.heal()
 			w.run(pastLease)
 			n.withholds(n.ben, n.ada)
+		})
+	}
+}
+
+// A lease that the owner got from it and the third host would prove the one that parted, unknown to the one that waits.
+func TestAHostThatWaitsHelpsNobodyToALease(t *testing.T) {
+	for name, c := range map[string]struct {
+		end    func(*peer)
+		renews bool
+	}{"crashed": {(*peer).crash, true}, "parted": {(*peer).stop, false}} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			n.hosts[2].crash()
+			w.run(pastLease)
+			c.end(n.hosts[0])
+			answers, renews := 0, false
+			w.onSend = func(from, to *peer, m protocol.Message) {
+				if m, is := m.(*protocol.Renewed); is && from == n.hosts[1] && to == n.owner {
+					answers, renews = answers+1, renews || m.Usual != protocol.NotRenewed || len(m.Except) > 0
+				}
+			}
+			if w.run(pastLease); answers == 0 || renews != c.renews {
+				t.Errorf("one of its %d answers counts towards a lease: %t", answers, renews)
+			}
 		})
 	}
 }
