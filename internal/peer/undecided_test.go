@@ -63,6 +63,8 @@ func TestAFileWhoseClashIsUndecidedReachesNobodyNew(t *testing.T) {
 				})
 			}
 			wantHeld(true)
+			must(n.ana.CreateGroup(ctx, "news/few"))(t)
+			wantCode(t, errorOf(n.ana.Move(ctx, doc, testnet.Doc("news/few:"+doc.Path), client.WriteOptions{})), client.CodeHeld)
 			n.letInWithoutHistory(dan, draft)
 			wantUnknown()
 

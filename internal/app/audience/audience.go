@@ -62,7 +62,7 @@ type Passage struct {
 	Name string
 	// Publishing means that the user has asked for the public as its audience in so many words.
 	Publishing bool
-	// Doubts are warnings that the content alone does not show.
+	// Doubts are warnings that the content alone does not show. They do not go with it, so they are shown even if nobody gains.
 	Doubts []schema.Warning
 	schema.Consent
 }
@@ -130,7 +130,7 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 		}
 	}
 	out, gain := Passed{Content: content}, g.gainOf(p)
-	if !g.Examines(p.To) && (p.Confirmed || !gain.Any()) {
+	if !g.Examines(p.To) && (p.Confirmed || !gain.Any() && len(p.Doubts) == 0) {
 		return out, nil
 	}
 	out.Anyone = gain.Anyone

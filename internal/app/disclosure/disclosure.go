@@ -221,7 +221,11 @@ func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault
 	if err != nil {
 		return audience.Passed{}, item.ID{}, err
 	}
-	passed, err := c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.Scope}, To: to, Name: content.Entry.Path, Doubts: c.Doubts(ctx, content.Entry), Consent: consent}, content)
+	var doubts []schema.Warning
+	if to != at.Scope {
+		doubts = c.Doubts(ctx, content.Entry)
+	}
+	passed, err := c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.Scope}, To: to, Name: content.Entry.Path, Doubts: doubts, Consent: consent}, content)
 	if held, ok := errors.AsType[*schema.Error](err); ok && held.Disclosure != nil {
 		held.Disclosure.Version = content.Entry.Version.String()
 	}

@@ -50,7 +50,7 @@ func (f *folder) question(batch []*upload) {
 			lately = append(lately, other.replaced.list()...)
 		}
 	}
-	erasedAt := f.erasedByLength(batch)
+	erasedAt, moves := f.erasedByLength(batch), sync.OnceValue(f.findOriginals)
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
 		file := &revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum), Content: func() (data []byte) {
 			if data = u.data; data == nil {
@@ -62,7 +62,7 @@ func (f *folder) question(batch []*upload) {
 			return data
 		}}
 		if u.asked == nil && u.was != nil {
-			u.asked = f.askOfEdit(u, file)
+			u.asked = f.askOfEdit(u, file, moves)
 		}
 		if u.asked == nil {
 			u.asked = f.askOfOthers(u, file, lately)
@@ -83,7 +83,7 @@ func (f *folder) question(batch []*upload) {
 }
 
 // askOfEdit compares a file with the past of its own document.
-func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
+func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom) *revival.Question {
 	was, scope := u.was, f.revival()
 	edit := revival.Edit{Resource: was.Resource, Over: u.parent(), Cut: u.parent()}
 	suspect := u.doubtful || slices.Contains(u.suspects, was.Resource)
@@ -99,6 +99,8 @@ func (f *folder) askOfEdit(u *upload, file *revival.File) *revival.Question {
 		}
 	}
 	if q := scope.Ask(f.ctx, file, edit); q != nil {
+		return q
+	} else if q := f.askOfMoves(file, edit, moves); q != nil {
 		return q
 	} else if erasures := scope.Erasures(was.Resource); !own && (erasures > was.Erasures || erasures > 0 && suspect) {
 		return scope.AskErased(f.ctx, file, edit)
@@ -140,6 +142,9 @@ func (f *folder) askOfOriginal(of original, file *revival.File) *revival.Questio
 		return &revival.Question{Reason: revival.MayBeErased}
 	}
 	now, err := holder.Vault.Stat(of.scope, of.Resource, item.ID{}) // Of a scope that it has lost, the guard asks.
+	if err == nil && f.Moves(of.scope.Space).Settler.Undecided(f.ctx, now) {
+		return &revival.Question{Reason: revival.Undecided}
+	}
 	if err != nil || now.Version == of.Version || now.Author == holder.Device && len(now.Parents) < 2 || there.Equals(file, of.Resource, now.Version) {
 		return nil
 	} else if there.Erasures(of.Resource) > of.Erasures {
