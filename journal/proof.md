@@ -68,7 +68,8 @@ This was first rejected, since B could not know that no other run of A had come 
 | Any of those, before A's farewell had reached B | Has the parting process answer once more |
 
 In the simulation, with C dead and the owner offline, A and B restart in turn and each counts again within 20 s, also on an old or empty disk. Without parting the first does not.
-Letting B give its word twice fails `TestPartingProvesNoHostThatHasRunSince`. Letting it renew devices' leases did not, so the other three rest on reasoning.
+Letting B give its word twice fails `TestPartingProvesNoHostThatHasRunSince`. Each of the other guards fails `TestAHostThatWaitsHelpsNobodyToALease` or a test in `freshness/parting_test.go` when it is taken out.
+The fault schedule with planned stops passed seeds 1 to 300, in which a waiting host gave its word 339 times.
 If B restarts meanwhile, or its one answer is lost, A waits as after a crash. Five hosts with two away would need two to wait together, which is not built.
 
 ## A new host

@@ -29,6 +29,7 @@ In a text the words tell. In any other file every rival counts, since a Word fil
 Nothing is stored for this. The first idea was a mark on the join, but the next save from an open office program would have dropped it, and that save has seen no more than the one before.
 So a later version stays undecided, and is sealed behind the same horizons, until someone deletes, edits or renames the copy.
 A write with no clash pays one look into a map.
+A move to another scope leaves the rival behind. At first only a move to new readers asked, so a file could go to a closed group and be published from there with no warning. Every such move now asks.
 
 ## What it does not do
 
