@@ -54,6 +54,8 @@ type request struct {
 	query        url.Values
 	contentType  string
 	body         io.Reader
+	// from, unless zero, asks for the content from that byte on.
+	from int64
 	// accepted, if set, is given the header of an answer whose status is 202.
 	accepted func(http.Header)
 }
@@ -71,6 +73,9 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	if r.contentType != "" {
 		req.Header.Set("Content-Type", r.contentType)
 	}
+	if r.from != 0 {
+		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.from))
+	}
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
 		return nil, err
@@ -80,6 +85,9 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 		return resp, nil
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, Errorf(CodeInvalid, "the content has no byte %d", r.from)
+	}
 	var failure Failure
 	if err := decodeAnswer(resp, &failure); err != nil || failure.Error == nil {
 		return nil, Errorf(CodeInternal, "the peer answered %q", resp.Status).

@@ -97,7 +97,12 @@ func (b wholeBody) Read(p []byte) (int, error) {
 // Get opens a version of a document, or the current one if version is empty.
 // The caller closes it.
 func (c *Client) Get(ctx context.Context, doc Doc, version string) (*Content, error) {
-	return c.content(ctx, request{method: http.MethodGet, path: "/v1/content", query: docParams(doc, "version", version)})
+	return c.GetFrom(ctx, doc, version, 0)
+}
+
+// GetFrom is [Client.Get] from some byte on. The content's Size is that of the rest.
+func (c *Client) GetFrom(ctx context.Context, doc Doc, version string, offset int64) (*Content, error) {
+	return c.content(ctx, request{method: http.MethodGet, path: "/v1/content", query: docParams(doc, "version", version), from: offset})
 }
 
 func (c *Client) content(ctx context.Context, r request) (*Content, error) {

@@ -21,6 +21,8 @@ type (
 	Hit = schema.Hit
 	// Span is [schema.Span].
 	Span = schema.Span
+	// MailMessage is [schema.MailMessage].
+	MailMessage = schema.MailMessage
 	// Unsearched is [schema.Unsearched].
 	Unsearched = schema.Unsearched
 	// SkipReason is [schema.SkipReason].

@@ -1,8 +1,11 @@
 package schema
 
-// SearchRequest asks for one page of the documents that have every term of a query in their name or text.
+import "time"
+
+// SearchRequest asks for one page of the documents that match a query by their name or text.
 type SearchRequest struct {
 	// Query is words and "quoted phrases". Case, accents and punctuation do not matter.
+	// All must match, unless OR joins two, or a minus or NOT excludes one. The filters are folder:, type:, after: and before:.
 	Query string `json:"query"`
 	// Scope, if set, keeps to a space or group and the groups inside it.
 	Scope string `json:"scope,omitempty"`
@@ -31,16 +34,29 @@ type SearchResult struct {
 	Freshness *Freshness `json:"freshness,omitempty"`
 }
 
-// Hit is a document that a search found.
+// Hit is a document that a search found, or one message of a mailbox.
 type Hit struct {
 	Document
 	// ScopePath is the scope as a user would type it.
 	ScopePath string `json:"scope_path"`
+	// Message is set for a message of a mailbox. Several hits can then have the same document.
+	Message *MailMessage `json:"message,omitempty"`
 	// Snippet is the text around the first match.
 	Snippet []Span `json:"snippet"`
 	// Skipped says why some or all of its text was not searched. SkippedPart names the first such page or member, unless it is the whole.
 	Skipped     SkipReason `json:"skipped,omitempty"`
 	SkippedPart string     `json:"skipped_part,omitempty"`
+}
+
+// MailMessage is a message of an mbox file.
+type MailMessage struct {
+	// Number counts from 1. Offset and Size say where it is in the file, in bytes.
+	Number  int       `json:"number"`
+	Offset  int64     `json:"offset"`
+	Size    int64     `json:"size"`
+	From    string    `json:"from"`
+	Subject string    `json:"subject"`
+	Date    time.Time `json:"date,omitzero"`
 }
 
 // Span is a stretch of a snippet.

@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harborline/internal/content/vault"
 	"harborline/internal/content/wordindex"
@@ -37,14 +38,40 @@ type document struct {
 	version  item.ID
 	path     string
 	name     wordindex.Line
-	written  int64
+	// dated is the file's own date, if it brought one.
+	written, dated int64
 
 	state state
-	text  wordindex.TextID
-	// extract is the compressed words of a file that took the parser. Other texts are read again for their snippets.
-	extract     []byte
+	// pieces has its text, if any, or that of each message of a mailbox. It only grows.
+	pieces      []piece
 	skipped     schema.SkipReason
 	skippedPart string
+}
+
+// piece is a text that can be a hit.
+type piece struct {
+	text wordindex.TextID
+	// extract is the compressed words of a file that took the parser. Other texts are read again for their snippets.
+	extract []byte
+	// message is set for mail. Its number is zero unless it is in a mailbox.
+	message *schema.MailMessage
+}
+
+// noPiece stands for the pieces of a document that is matched by its name alone.
+var noPiece = []piece{{}}
+
+func (p *piece) number() int {
+	if p.message == nil {
+		return 0
+	}
+	return p.message.Number
+}
+
+func (doc *document) dateOf(p *piece) time.Time {
+	if p.message != nil && !p.message.Date.IsZero() {
+		return p.message.Date
+	}
+	return time.UnixMicro(doc.dated)
 }
 
 type state uint8
@@ -157,7 +184,7 @@ func (c *collection) refresh(readable map[vault.Scope]Library, changed map[addre
 func (c *collection) add(sh *shelf, entry vault.Entry) {
 	doc := &document{
 		shelf: sh, resource: entry.Resource, version: entry.Version,
-		path: entry.Path, name: wordindex.NewLine(entry.Path), written: entry.Written.UnixMicro(),
+		path: entry.Path, name: wordindex.NewLine(entry.Path), written: entry.Written.UnixMicro(), dated: entry.Time.UnixMicro(),
 	}
 	sh.documents[doc.resource], c.toLoad = doc, append(c.toLoad, doc)
 	sh.unread++
@@ -167,9 +194,11 @@ func (c *collection) drop(doc *document) {
 	if doc.state == unread {
 		doc.shelf.unread--
 	}
-	c.index.Remove(doc.text)
-	c.extracts -= len(doc.extract)
-	doc.state, doc.text, doc.extract = dropped, 0, nil
+	for _, p := range doc.pieces {
+		c.index.Remove(p.text)
+		c.extracts -= len(p.extract)
+	}
+	doc.state, doc.pieces = dropped, nil
 	delete(doc.shelf.documents, doc.resource)
 	delete(doc.shelf.outOfReach, doc)
 }
@@ -179,16 +208,28 @@ func (c *collection) take(doc *document, r reading) {
 	if doc.state != unread {
 		return
 	}
-	doc.state, doc.skipped, doc.skippedPart = read, r.skipped, r.skippedPart
+	if c.takePiece(doc, r); doc.skipped == "" {
+		doc.skipped, doc.skippedPart = r.skipped, r.skippedPart
+	}
+	doc.state = read
 	doc.shelf.unread--
-	switch {
-	case r.skipped == schema.SkippedOnlineOnly || r.skipped == schema.SkippedUnavailable:
+	if r.skipped == schema.SkippedOnlineOnly || r.skipped == schema.SkippedUnavailable {
 		doc.shelf.outOfReach[doc] = struct{}{}
+	}
+}
+
+// takePiece adds a text to a document that is being read. It reports whether there is any use in reading on.
+func (c *collection) takePiece(doc *document, r reading) bool {
+	switch {
+	case doc.state != unread:
+		return false
 	case r.words == nil:
 	case c.index.Size()+c.extracts > maxIndex:
-		doc.skipped, doc.skippedPart = schema.SkippedIndexFull, ""
+		doc.skipped = schema.SkippedIndexFull
+		return false
 	default:
-		doc.text, doc.extract = c.index.Add(*r.words), r.extract
+		doc.pieces = append(doc.pieces, piece{c.index.Add(*r.words), r.extract, r.message})
 		c.extracts += len(r.extract)
 	}
+	return true
 }

@@ -8,6 +8,8 @@ const (
 	maxPage     = 200
 	// maxQuery bounds a query, in bytes.
 	maxQuery = 4096
+	// maxConditions bounds its words, phrases and filters.
+	maxConditions = 16
 	// defaultWait is how long a search waits for documents to be read.
 	defaultWait = 10 * time.Second
 	// maxIndex bounds the memory for words. Documents that come after it are found by name only, and reported.

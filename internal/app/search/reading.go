@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"path"
@@ -20,6 +21,7 @@ type reading struct {
 	// words is nil if there are none.
 	words       *wordindex.Prepared
 	extract     []byte
+	message     *schema.MailMessage
 	skipped     schema.SkipReason
 	skippedPart string
 }
@@ -60,10 +62,10 @@ func (s *Service) loadAll(ctx context.Context) {
 		if doc == nil {
 			return
 		}
-		file, skipped := doc.load()
+		file, mailbox, skipped := doc.load()
 		if skipped != "" {
 			s.finish(doc, reading{skipped: skipped})
-		} else if text, plain := filetext.Plain(file); plain {
+		} else if text, plain := filetext.Plain(file); plain && mailbox == nil {
 			s.finish(doc, newReading(doc.asItReads(text.Words), text))
 		} else {
 			s.mu.Lock()
@@ -85,18 +87,17 @@ func (s *Service) parseAll(ctx context.Context) {
 			} else if doc == nil {
 				break
 			}
-			if file, skipped := doc.load(); skipped != "" {
+			if file, mailbox, skipped := doc.load(); skipped != "" {
 				s.finish(doc, reading{skipped: skipped})
+			} else if mailbox != nil {
+				s.finish(doc, s.parseMailbox(ctx, doc, mailbox))
 			} else {
 				docs, files, size = append(docs, doc), append(files, file), size+len(file)
 			}
 		}
 		texts, _ := filetext.Extract(ctx, files...) // It fails only when the peer stops.
 		for i, text := range texts {
-			words := docs[i].asItReads(text.Words)
-			r := newReading(words, text)
-			r.extract = slices.Clone(snappy.Encode(nil, []byte(words)))
-			s.finish(docs[i], r)
+			s.finish(docs[i], parsedReading(docs[i].asItReads(text.Words), text))
 			size -= len(files[i])
 		}
 		docs, files = slices.Delete(docs, 0, len(texts)), slices.Delete(files, 0, len(texts))
@@ -113,22 +114,34 @@ func newReading(words string, text filetext.Text) reading {
 	return r
 }
 
-// load returns a document's bytes, or why it has none worth reading. It fetches nothing.
-func (doc *document) load() ([]byte, schema.SkipReason) {
+func parsedReading(words string, text filetext.Text) reading {
+	r := newReading(words, text)
+	if r.extract = slices.Clone(snappy.Encode(nil, []byte(words))); text.Mail != nil {
+		r.message = &schema.MailMessage{From: text.Mail.From, Subject: text.Mail.Subject, Date: text.Mail.Date.UTC()}
+	}
+	return r
+}
+
+// load returns a document's bytes, or a stream of them if it is a mailbox, or why it has none worth reading. It fetches nothing.
+func (doc *document) load() (file []byte, mailbox *bufio.Reader, _ schema.SkipReason) {
 	v, in := doc.shelf.library.Vault, doc.shelf.scope
 	entry, _ := doc.shelf.current(doc.resource)
 	if entry.Scope, entry.Resource, entry.Version = in, doc.resource, doc.version; !v.AvailableOffline(entry) {
-		return nil, schema.SkippedOnlineOnly
+		return nil, nil, schema.SkippedOnlineOnly
 	}
 	content, err := v.Open(in, doc.resource, doc.version)
 	if err != nil {
-		return nil, schema.SkippedUnavailable
+		return nil, nil, schema.SkippedUnavailable
 	}
-	file, gap, err := filetext.Load(content, content.Entry.Size)
+	stream := bufio.NewReader(content)
+	if filetext.IsMailbox(stream) {
+		return nil, stream, ""
+	}
+	file, gap, err := filetext.Load(stream, content.Entry.Size)
 	if err != nil {
-		return nil, schema.SkippedUnavailable
+		return nil, nil, schema.SkippedUnavailable
 	}
-	return file, schema.SkipReason(gap)
+	return file, nil, schema.SkipReason(gap)
 }
 
 func (doc *document) asItReads(text string) string {
@@ -139,14 +152,14 @@ func (doc *document) asItReads(text string) string {
 }
 
 // wording returns the text that was indexed, or nothing if it has left this device since.
-func (doc *document) wording() string {
-	if doc.text == 0 {
+func (doc *document) wording(p *piece) string {
+	if p.text == 0 {
 		return ""
-	} else if doc.extract != nil {
-		words, _ := snappy.Decode(nil, doc.extract) // It has never left memory.
+	} else if p.extract != nil {
+		words, _ := snappy.Decode(nil, p.extract) // It has never left memory.
 		return string(words)
 	}
-	file, _ := doc.load()
+	file, _, _ := doc.load()
 	text, _ := filetext.Plain(file)
 	return doc.asItReads(text.Words)
 }

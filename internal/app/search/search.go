@@ -52,7 +52,7 @@ func (s *Service) Search(ctx context.Context, req schema.SearchRequest, within v
 		return schema.SearchResult{}, err
 	}
 	out := schema.SearchResult{Hits: []schema.Hit{}, Skipped: map[schema.SkipReason]int{}, LeftOut: []schema.Unsearched{}}
-	if len(q.terms) == 0 && !q.skipped {
+	if len(q.query) == 0 && !q.skipped {
 		return out, nil
 	}
 	waiting, stop := s.Life.Bound(ctx, cmp.Or(time.Duration(req.Wait), defaultWait))
@@ -143,11 +143,11 @@ func (s *Service) answer(q question, out *schema.SearchResult) (sound bool) {
 	page := s.collection.match(q, out)
 	s.mu.Unlock()
 	out.Hits, sound = out.Hits[:0], true
-	for _, doc := range page {
-		if hit, ok := describeHit(doc, q.terms); ok {
+	for _, found := range page {
+		if hit, ok := describeHit(found, q.query.wanted()); ok {
 			out.Hits = append(out.Hits, hit)
 		} else {
-			s.changes.note(doc.shelf.scope, doc.resource)
+			s.changes.note(found.doc.shelf.scope, found.doc.resource)
 			sound = false
 		}
 	}
@@ -155,14 +155,15 @@ func (s *Service) answer(q question, out *schema.SearchResult) (sound bool) {
 }
 
 // describeHit asks the vault, which has the last word on whether a document is still there to be read.
-func describeHit(doc document, terms []wordindex.Term) (hit schema.Hit, ok bool) {
+func describeHit(found ranked, terms []wordindex.Term) (hit schema.Hit, ok bool) {
+	doc := found.doc
 	library, in := doc.shelf.library, doc.shelf.scope
 	entry, ok := doc.shelf.current(doc.resource)
 	if !ok {
 		return hit, false
 	}
 	if entry.Version != doc.version {
-		if _, err := library.Vault.Stat(in, doc.resource, doc.version); err != nil {
+		if _, err := library.Vault.Stat(in, doc.resource, doc.version); err != nil || found.message > 0 { // A message may be elsewhere in the new version.
 			return hit, false
 		}
 	}
@@ -171,7 +172,10 @@ func describeHit(doc document, terms []wordindex.Term) (hit schema.Hit, ok bool)
 		Document: library.Finder.DescribeDocument(entry, library.Catalog.AuthorsIn(in.Space)), ScopePath: library.Catalog.ScopePath(in),
 		Snippet: []schema.Span{}, Skipped: doc.skipped, SkippedPart: doc.skippedPart,
 	}
-	for _, span := range wordindex.Snippet(doc.wording(), terms) {
+	if found.message > 0 {
+		hit.Message = found.piece.message
+	}
+	for _, span := range wordindex.Snippet(doc.wording(found.piece), terms) {
 		hit.Snippet = append(hit.Snippet, schema.Span(span))
 	}
 	return hit, true

@@ -1,4 +1,4 @@
-// Package filetext reads the words of PDFs, office files, mail, archives and text, in a [sandbox.Job].
+// Package filetext reads the words of PDFs, office files, mail, archives and text, or takes them apart to be shown, in a [sandbox.Job].
 package filetext
 
 import (
@@ -42,6 +42,15 @@ type Text struct {
 	// Gap is set if some or all of the file was not read. Part then names the first such page or member, unless it is the whole.
 	Gap  Gap
 	Part string
+	// Mail is set if the file is a message.
+	Mail *Envelope
+}
+
+// Envelope is what a list shows of a message. Date is zero if it has none.
+type Envelope struct {
+	From    string    `json:"from"`
+	Subject string    `json:"subject"`
+	Date    time.Time `json:"date,omitzero"`
 }
 
 // Load reads a file into memory. If its start shows that no reader would find words in it, it says why and spares the rest.
@@ -101,7 +110,8 @@ func Extract(ctx context.Context, files ...[]byte) ([]Text, error) {
 }
 
 func isMisshapen(t Text) bool {
-	return len(t.Words) > maxText || len(t.Part) > maxPartName || !slices.Contains([]Gap{"", NoText, Password, UnknownType, Encoding, Damaged, TooLarge, TooHard}, t.Gap)
+	return t.Mail != nil && (max(len(t.Mail.From), len(t.Mail.Subject)) > maxPartName || !isDate(t.Mail.Date)) ||
+		len(t.Words) > maxText || len(t.Part) > maxPartName || !slices.Contains([]Gap{"", NoText, Password, UnknownType, Encoding, Damaged, TooLarge, TooHard}, t.Gap)
 }
 
 func extractBatch(input []byte, out io.Writer) error {
@@ -134,13 +144,14 @@ type extraction struct {
 	words strings.Builder
 	gap   Gap
 	part  string
+	mail  *Envelope
 	// within names the members that are being read, the outermost first.
 	within   []string
 	unpacked int64
 }
 
 func (e *extraction) result() Text {
-	return Text{e.words.String(), e.gap, clip(e.part, maxPartName)}
+	return Text{e.words.String(), e.gap, clip(e.part, maxPartName), e.mail}
 }
 
 func clip(text string, size int) string {
@@ -174,7 +185,8 @@ func (e *extraction) read(file []byte) error {
 }
 
 // member reads a file inside another, and its name. One that fails stops no other.
-func (e *extraction) member(name string, content io.Reader, read reader) {
+func (e *extraction) member(m member, read reader) {
+	name := m.name
 	if name != "" {
 		e.note(name, e.write("\n\n"+name+"\n\n"))
 	}
@@ -182,7 +194,7 @@ func (e *extraction) member(name string, content io.Reader, read reader) {
 		e.note(name, gapError(TooLarge))
 		return
 	}
-	file, err := e.unpack(content)
+	file, err := e.unpack(m)
 	if err == nil {
 		e.within = append(e.within, name)
 		err = read(e, file)
@@ -191,7 +203,11 @@ func (e *extraction) member(name string, content io.Reader, read reader) {
 	e.note(name, err)
 }
 
-func (e *extraction) unpack(content io.Reader) ([]byte, error) {
+func (e *extraction) unpack(m member) ([]byte, error) {
+	content, err := m.open()
+	if err != nil {
+		return nil, err
+	}
 	file, err := io.ReadAll(io.LimitReader(content, maxUnpacked+1-e.unpacked))
 	if e.unpacked += int64(len(file)); e.unpacked > maxUnpacked {
 		return nil, gapError(TooLarge)

@@ -70,7 +70,7 @@ var examples = map[string]struct {
 	"escapes":                        {zipped("a", `{"a":"to\nGr\u00f8nvold"}`+"\n<p>H&oslash;y"), Text{Words: `a {"a":"to\nGr\u00f8nvold"} <p>H&oslash;y {"a":"to Grønvold"} <p>Høy`}},
 	"a hyphen that does not break":   {zipped("word/document.xml", "<p><t>3</t><noBreakHyphen/><t>4</t></p>"), Text{Words: "3-4"}},
 	"a chart and an object": {
-		zipped("word/document.xml", "<d/>", "word/charts/chart1.xml", "<c><v>Oslo</v></c>", "word/embeddings/a.bin", "\xd0\xcf\x11\xe0"), Text{"Oslo a.bin", UnknownType, "a.bin"},
+		zipped("word/document.xml", "<d/>", "word/charts/chart1.xml", "<c><v>Oslo</v></c>", "word/embeddings/a.bin", "\xd0\xcf\x11\xe0"), Text{"Oslo a.bin", UnknownType, "a.bin", nil},
 	},
 	"a slide's master and layout": {
 		zipped("ppt/presentation.xml", "<d/>", "ppt/slides/slide1.xml", "<s><sp><nvSpPr><nvPr><ph/></nvPr></nvSpPr><p>Tides</p></sp></s>",
@@ -84,11 +84,11 @@ var examples = map[string]struct {
 	"a memo":     {"Received: Monday\nFrom the clerk, by hand", Text{Words: "Received: Monday From the clerk, by hand"}},
 	"archives":   {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},
 	"a scan in an archive": {
-		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg"},
+		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg", nil},
 	},
 	"a cut archive":    {word[:len(word)/2], Text{Gap: Damaged}},
 	"an unknown type":  {"\x00\x01", Text{Gap: UnknownType}},
-	"too many nested":  {nested(maxNesting + 1), Text{strings.Repeat("z ", maxNesting) + "z", TooLarge, strings.Repeat("z: ", maxNesting) + "z"}},
+	"too many nested":  {nested(maxNesting + 1), Text{strings.Repeat("z ", maxNesting) + "z", TooLarge, strings.Repeat("z: ", maxNesting) + "z", nil}},
 	"an empty archive": {zipped(), Text{}},
 }
 
@@ -104,8 +104,8 @@ func TestExtract(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, got := range texts {
-			if got.Words = strings.Join(strings.Fields(got.Words), " "); got != examples[names[i]].want {
-				t.Errorf("%s: got %q, want %q", names[i], got, examples[names[i]].want)
+			if got.Words, got.Mail = strings.Join(strings.Fields(got.Words), " "), nil; got != examples[names[i]].want {
+				t.Errorf("%s: got %+v, want %+v", names[i], got, examples[names[i]].want)
 			}
 		}
 		names, files = names[len(texts):], files[len(texts):]
@@ -135,7 +135,7 @@ func FuzzExtract(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if text := extract(file); isMisshapen(text) {
-			t.Errorf("got %q", text)
+			t.Errorf("got %+v", text)
 		}
 	})
 }
@@ -152,7 +152,7 @@ func TestAPDFKeepsTheHyphenThatEndsALine(t *testing.T) {
 endstream endobj
 trailer<</Root 1 0 R>>`, len(page), page)
 	if got := extract([]byte(file)); strings.TrimSpace(got.Words) != "Signed by Ms Smith\u00adJones for the dredg\u00ading." {
-		t.Errorf("got %q", got)
+		t.Errorf("got %+v", got)
 	}
 }
 
@@ -167,7 +167,7 @@ func TestAWorkbookIsReadBeyondItsCells(t *testing.T) {
 		t.Fatal(err)
 	}
 	if got := extract(file.Bytes()); strings.Join(strings.Fields(got.Words), " ") != "Sheet1 918,273 918273 Støylen Hansen" || got.Gap != "" {
-		t.Errorf("got %q", got)
+		t.Errorf("got %+v", got)
 	}
 }
 
@@ -185,6 +185,6 @@ func TestAPDFsFieldsCommentsAndAttachmentsAreRead(t *testing.T) {
 4 0 obj ` + stream("", "BT /F 12 Tf 72 700 Td (Applicant) Tj ET") + "5 0 obj " + stream("/Subtype/Form/BBox[0 0 200 20]"+font, "BT /F 12 Tf 2 5 Td (Drawn) Tj ET") +
 		"6 0 obj " + stream("", "Attached") + "trailer<</Root 1 0 R>>"))
 	if strings.Join(strings.Fields(got.Words), " ") != "Applicant Typed Doubted Drawn a.txt Attached" || got.Gap != "" {
-		t.Errorf("got %q", got)
+		t.Errorf("got %+v", got)
 	}
 }

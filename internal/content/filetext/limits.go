@@ -13,6 +13,8 @@ const (
 	// maxUnpacked bounds what is decompressed from one file in all, and maxNesting files within files.
 	maxUnpacked = 256 << 20
 	maxNesting  = 8
+	// maxCells bounds the cells, spans or parts of a [View].
+	maxCells = 1 << 20
 	// maxPartName is where the name of a part that was not read is cut off, in bytes.
 	maxPartName = 200
 

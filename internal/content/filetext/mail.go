@@ -2,9 +2,8 @@ package filetext
 
 import (
 	"bytes"
-	"errors"
-	"io"
 	"regexp"
+	"time"
 
 	"github.com/emersion/go-message"
 	_ "github.com/emersion/go-message/charset" // lets it decode every common encoding
@@ -27,39 +26,56 @@ func (e *extraction) readMailbox(file []byte) error {
 	return nil
 }
 
+func openMessage(file []byte) (*mail.Reader, error) {
+	letter, err := mail.CreateReader(bytes.NewReader(bytes.TrimPrefix(file, []byte("\ufeff"))))
+	if message.IsUnknownCharset(err) {
+		err = nil
+	}
+	return letter, err
+}
+
 func (e *extraction) readMessage(file []byte) error {
-	letter, err := mail.CreateReader(bytes.NewReader(file))
-	if err != nil && !message.IsUnknownCharset(err) {
+	letter, err := openMessage(file)
+	if err != nil {
 		return e.readText(file) // It only begins as a message does.
+	}
+	if e.mail == nil && len(e.within) == 0 {
+		e.mail = envelopeOf(letter.Header)
 	}
 	for fields := letter.Header.Fields(); fields.Next(); {
 		if value, _ := fields.Text(); !plumbingHeader.MatchString(fields.Key()) { // undecoded, if it must be
 			e.note("", e.write(fields.Key()+": "+value+"\n"))
 		}
 	}
-	for {
-		part, err := letter.NextPart()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if part == nil {
-			return err
-		}
-		var header mail.AttachmentHeader
-		header.Set("Content-Type", part.Header.Get("Content-Type"))
-		header.Set("Content-Disposition", part.Header.Get("Content-Disposition"))
-		name, _ := header.Filename()
+	return eachOfMessage(letter, func(m member) bool {
 		read := (*extraction).read
-		switch contentType, _, _ := header.ContentType(); contentType {
+		switch m.contentType {
 		case "text/html":
 			read = (*extraction).readPage
 		case "message/rfc822":
 			read = (*extraction).readMessage
 		case "application/pgp-signature", "application/pkcs7-signature", "application/x-pkcs7-signature":
-			continue
+			return true
 		case "application/pgp-encrypted", "application/pkcs7-mime", "application/x-pkcs7-mime":
-			return gapError(Password)
+			e.note("", gapError(Password))
+			return false
 		}
 		e.note("", e.write("\n"))
-		e.member(name, part.Body, read)
-	}
+		e.member(m, read)
+		return true
+	})
 }
+
+// envelopeOf leaves undecoded what it must, and leaves out a date that is none.
+func envelopeOf(header mail.Header) *Envelope {
+	from, _ := header.Text("From")
+	subject, _ := header.Subject()
+	date, _ := header.Date()
+	if !isDate(date) {
+		date = time.Time{}
+	}
+	return &Envelope{clip(from, maxPartName), clip(subject, maxPartName), date}
+}
+
+// isDate reports whether JSON can carry a time.
+func isDate(t time.Time) bool { return t.UTC().Year() >= 1 && t.UTC().Year() <= 9999 }

@@ -160,14 +160,18 @@ func (e *extraction) readParagraphs(part []byte) error {
 	}
 }
 
-// readWorkbook reads every sheet's cells as they are shown, and its comments.
-func (e *extraction) readWorkbook(file []byte) error {
+func (e *extraction) openWorkbook(file []byte) (*excelize.File, error) {
 	room := maxUnpacked - e.unpacked
 	if room <= 0 {
-		return gapError(TooLarge)
+		return nil, gapError(TooLarge)
 	}
 	// With the two limits equal, nothing goes to a temporary file.
-	book, err := excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: room, UnzipXMLSizeLimit: room})
+	return excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: room, UnzipXMLSizeLimit: room})
+}
+
+// readWorkbook reads every sheet's cells as they are shown, and its comments.
+func (e *extraction) readWorkbook(file []byte) error {
+	book, err := e.openWorkbook(file)
 	if err != nil {
 		return err
 	}

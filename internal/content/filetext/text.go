@@ -69,7 +69,7 @@ func (e *extraction) readPDF(content []byte) error {
 	}
 	for attached, err := range file.Attachments() {
 		if e.note(attached.Name, err); err == nil {
-			e.member(attached.Name, bytes.NewReader(attached.Content), (*extraction).read)
+			e.readMember(member{name: attached.Name, open: opened(bytes.NewReader(attached.Content))})
 		}
 	}
 	return nil

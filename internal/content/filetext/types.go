@@ -24,6 +24,7 @@ const (
 	gzipFile
 	bzip2File
 	compoundFile
+	richText
 	media
 )
 
@@ -55,7 +56,7 @@ func kindOf(file []byte) kind {
 	case at(0, "\xd0\xcf\x11\xe0"):
 		return compoundFile
 	case at(0, `{\rtf`):
-		return unknown
+		return richText
 	case at(0, "\xff\xd8\xff", "\x89PNG", "\x1a\x45\xdf\xa3", "\xff\xfb"):
 		return media
 	case bytes.IndexByte(head, 0) >= 0 && (at(0, "GIF8", "II*\x00", "MM\x00*", "RIFF", "ID3", "OggS", "fLaC") || at(4, "ftyp")):
@@ -85,12 +86,12 @@ func readerFor(file []byte) (reader, Gap) {
 		return (*extraction).readZIP, ""
 	case tarFile:
 		return (*extraction).readTar, ""
-	case gzipFile:
-		return (*extraction).readGzip, ""
-	case bzip2File:
-		return (*extraction).readBzip2, ""
+	case gzipFile, bzip2File:
+		return (*extraction).readCompressed, ""
 	case compoundFile:
 		return (*extraction).readCompound, ""
+	case richText:
+		return (*extraction).readRTF, ""
 	case media:
 		return nil, NoText
 	default:

@@ -5,6 +5,8 @@ import "time"
 const (
 	// maxTime and maxMemory bound the process that decodes a picture.
 	maxTime, maxMemory = 20 * time.Second, 1 << 30
+	// pagesAtOnce is how many of a TIFF file one process draws, and maxDrawn their bytes.
+	pagesAtOnce, maxDrawn = 4, 64 << 20
 	// side is that of a [Thumbnail], in pixels.
 	side = 96
 	// cells is how many a picture is cut into each way, to be compared.

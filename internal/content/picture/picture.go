@@ -1,4 +1,4 @@
-// Package picture decodes pictures in a [sandbox.Job], and tells whether one looks made from another.
+// Package picture decodes pictures in a [sandbox.Job], to show them and to tell whether one looks made from another.
 package picture
 
 import (

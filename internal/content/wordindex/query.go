@@ -18,11 +18,12 @@ type Term struct {
 // ErrLongQuery refuses a query, rather than answer a shorter one.
 var ErrLongQuery = errors.New("the query is too long")
 
-var straightQuotes = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`, "«", `"`, "»", `"`)
+// StraightQuotes turns every kind of double quote into the plain one.
+var StraightQuotes = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`, "«", `"`, "»", `"`)
 
 // Parse splits a query into words and "quoted phrases". What punctuation joins, as in an address, is one term.
 func Parse(query string) (terms []Term, _ error) {
-	for i, part := range strings.Split(straightQuotes.Replace(query), `"`) {
+	for i, part := range strings.Split(StraightQuotes.Replace(query), `"`) {
 		quoted, texts := i%2 == 1, []string{part}
 		if !quoted {
 			texts = strings.Fields(part)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -19,7 +20,9 @@ type searchCmd struct {
 }
 
 func (searchCmd) Help() string {
-	return "Case, accents and punctuation do not matter. The first search after the peer has started waits while it reads every document."
+	return "Case, accents and punctuation do not matter. Write `bid OR tender` for either, and `NOT draft` to leave out. " +
+		"Narrow it with folder:NAME, type:pdf, after:2024-03-01 or before:2025. " +
+		"The first search after the peer has started waits while it reads every document."
 }
 
 var skipReasons = map[client.SkipReason]string{
@@ -35,11 +38,15 @@ var skipReasons = map[client.SkipReason]string{
 	client.SkippedIndexFull:   "no room in the index",
 }
 
+// operator matches what stays outside the quotes of a phrase.
+var operator = regexp.MustCompile(`^-?(?i:folder:)?`)
+
 func (s searchCmd) query() string {
 	terms := slices.Clone(s.Words)
 	for i, term := range terms {
 		if strings.Contains(term, " ") && !strings.ContainsAny(term, `"“”„«»`) {
-			terms[i] = `"` + term + `"`
+			before := operator.FindString(term)
+			terms[i] = before + `"` + term[len(before):] + `"`
 		}
 	}
 	return strings.Join(terms, " ")
@@ -82,6 +89,9 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 func printHit(e *env, hit client.Hit, withSnippet bool) {
 	e.say("%s:%s%s%s", hit.ScopePath, hit.Path, when(len(hit.Disputed) > 0, "  (disputed)"),
 		when(hit.Skipped != "", "  ("+when(hit.SkippedPart != "", hit.SkippedPart+": ")+skipReasons[hit.Skipped]+")"))
+	if m := hit.Message; m != nil {
+		e.say("    Message %d, from %s: %s", m.Number, m.From, m.Subject)
+	}
 	var snippet strings.Builder
 	for _, span := range hit.Snippet {
 		snippet.WriteString(span.Text)

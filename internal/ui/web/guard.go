@@ -15,9 +15,12 @@ import (
 )
 
 // pagePolicy lets a page load and run the app's own files and nothing else.
-// Blob images are pictures that the page fetched from the peer.
-const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src 'self'; " +
+// Blobs are pictures and recordings that the page fetched from the peer.
+const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; media-src 'self' blob:; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types preview"
+
+// filePolicy is for a user's file, should a browser show one as a page.
+const filePolicy = "default-src 'none'; sandbox"
 
 // codeUnauthorized is the error of a request without the token.
 const codeUnauthorized client.Code = "unauthorized"

@@ -15,6 +15,10 @@ const (
 	maxPreviewMemory = 1 << 30
 	// maxReadable is the most text that is shown or compared.
 	maxReadable = 8 << 20
+	// messagesAtOnce is a page of a mailbox.
+	messagesAtOnce = 100
+	// maxRecordings is how many a player can go on with. The one that was played longest ago has to be opened again.
+	maxRecordings = 32
 	// catchUpPatience is how long the first page waits for the spaces that are catching up, before it leaves them out.
 	catchUpPatience = time.Second
 	// maxMessage is the largest text that a conversation shows in place.

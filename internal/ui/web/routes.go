@@ -46,6 +46,7 @@ func (s *Server) routes(tables []Operations) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{name...}", serveStatic)
 	mux.HandleFunc("GET /download/{ticket}", s.download)
+	mux.HandleFunc("GET /play/{ticket}", s.play)
 	mux.Handle("POST /api/login", call(s.login))
 	all := Operations{}
 	for _, table := range tables {
@@ -81,7 +82,12 @@ func (s *Server) documentOperations() Operations {
 		"preview":  call(preview),
 		"read":     call(s.read),
 		"compare":  call(s.compare),
-		"pdf":      call(s.drawPDF),
+		"pdf":      call(s.drawPages),
+
+		"view":          call(s.view),
+		"view/mail":     call(s.isMail),
+		"view/download": call(s.offerPart),
+		"view/play":     call(s.offerRecording),
 
 		"typing/save":    call(c.SaveTyped),
 		"typing/updates": call(c.Typed),

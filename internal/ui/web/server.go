@@ -24,6 +24,8 @@ import (
 	"net/netip"
 	"path"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline/client"
 )
 
@@ -43,6 +45,8 @@ type Server struct {
 
 	logins    tickets[struct{}]
 	downloads tickets[offer]
+	// recordings are kept by their tickets, which a player uses many times.
+	recordings *lru.Cache[string, recording]
 }
 
 // Listen starts the app for a peer on a loopback port, or on a free one if port is 0. The peer need not be running yet.
@@ -62,6 +66,7 @@ func listen(peer *client.Client, port uint16, operations func(*Server) []Operati
 			WithHint("pick another port with --port, or leave it out")
 	}
 	s := &Server{peer: peer, host: listener.Addr().String(), token: rand.Text()}
+	s.recordings, _ = lru.New[string, recording](maxRecordings) // The size is positive.
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.http = &http.Server{Handler: s.guard(s.routes(operations(s))), ReadHeaderTimeout: headerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = s.http.Serve(listener) }() // ends with Close

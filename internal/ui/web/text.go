@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -10,12 +11,16 @@ import (
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/pdf"
+	"harborline/internal/content/picture"
 )
 
 // readRequest picks a version of a document, or with Followed the copy of the public document that has the resource ID.
 type readRequest struct {
 	versionRequest
 	Followed bool `json:"followed"`
+	// Offset is where in a mailbox to begin, and Trail leads to a part of what is there: see [filetext.Place].
+	Offset int64 `json:"offset"`
+	Trail  []int `json:"trail"`
 }
 
 // openUpTo opens a version, or fails with [client.CodeTooLarge].
@@ -27,7 +32,7 @@ func (s *Server) openUpTo(ctx context.Context, req readRequest, limit int64) (co
 	}
 	if err == nil && content.Size > limit {
 		_ = content.Close()
-		return nil, client.Errorf(client.CodeTooLarge, "the document is larger than %d MiB", limit>>20)
+		return nil, errLargerThan(limit)
 	}
 	return content, err
 }
@@ -80,19 +85,38 @@ type drawRequest struct {
 	First uint32 `json:"first"`
 }
 
-// drawPDF gives pictures of some pages, so that no part of the file itself reaches the browser.
-func (s *Server) drawPDF(ctx context.Context, req drawRequest) (pdf.Drawing, error) {
-	req.Path = ""
-	content, err := s.openUpTo(ctx, req.readRequest, filetext.MaxFile)
+// drawPages gives pictures of some pages of a PDF or TIFF file, so that no part of the file itself reaches the browser.
+func (s *Server) drawPages(ctx context.Context, req drawRequest) (drawing pdf.Drawing, _ error) {
+	content, err := s.openPart(ctx, req.readRequest)
 	if err != nil {
-		return pdf.Drawing{}, err
+		return drawing, err
 	}
 	defer content.Close()
-	drawing, err := pdf.Draw(ctx, content, req.First)
-	for _, cause := range []error{pdf.ErrPassword, pdf.ErrDamaged, sandbox.ErrTime, sandbox.ErrMemory, sandbox.ErrCrashed} {
+	stream := bufio.NewReader(content)
+	if content.Size > filetext.MaxFile {
+		return drawing, errLargerThan(filetext.MaxFile)
+	} else if head, _ := stream.Peek(8); !picture.IsTIFF(head) {
+		drawing, err = pdf.Draw(ctx, stream, req.First)
+		return drawing, unshowable(err)
+	}
+	pages, err := picture.DrawTIFF(ctx, stream, req.First)
+	for _, page := range pages.JPEGs {
+		drawing.Pages = append(drawing.Pages, pdf.Page{JPEG: page})
+	}
+	drawing.Total = pages.Total
+	return drawing, unshowable(err)
+}
+
+func errLargerThan(limit int64) error {
+	return client.Errorf(client.CodeTooLarge, "the document is larger than %d MiB", limit>>20)
+}
+
+// unshowable explains the failures that a file can cause.
+func unshowable(err error) error {
+	for _, cause := range []error{filetext.ErrNoPart, pdf.ErrPassword, pdf.ErrDamaged, sandbox.ErrTime, sandbox.ErrMemory, sandbox.ErrCrashed} {
 		if errors.Is(err, cause) {
-			return drawing, client.Errorf(client.CodeInvalid, "this cannot be shown here: %v", cause)
+			return client.Errorf(client.CodeInvalid, "this cannot be shown here: %v", cause)
 		}
 	}
-	return drawing, err
+	return err
 }

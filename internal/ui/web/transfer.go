@@ -77,7 +77,7 @@ func (s *Server) download(w http.ResponseWriter, r *http.Request) {
 	defer content.Close()
 	header := w.Header()
 	header.Set("Content-Type", client.ContentBinary)
-	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	header.Set("Content-Security-Policy", filePolicy)
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": file.name}))
 	if content.Size != unknownSize {
 		header.Set("Content-Length", strconv.FormatInt(content.Size, 10))

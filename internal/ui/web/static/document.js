@@ -6,7 +6,8 @@ import { banner, empty, fill, h, link, named } from './dom.js';
 import { draftOf } from './draft.js';
 import { editor } from './editor.js';
 import { erase } from './erase.js';
-import { deleteDocument, download, moveDocument, settled } from './files.js';
+import { deleteDocument, download, isMarkdown, moveDocument, settled } from './files.js';
+import { takeHit } from './found.js';
 import { staleTag } from './freshness.js';
 import { guestBanners, guestReaders, shareDocument } from './guests.js';
 import { historyView } from './history.js';
@@ -38,13 +39,19 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     let showing;
     let refused; // the version that the editor could not open
     let shownHeading;
+    let mail; // whether it is, once that is known
+    const hit = takeHit(at);
     const showState = (now) => state.firstChild?.classList.contains(now) || fill(state, stateChip(now));
     const showFile = () => {
       editing = false;
       showState(doc.state);
       const key = JSON.stringify([doc.version, doc.concurrent]);
-      if (showing !== key) viewer(body, signal, doc);
+      if (showing !== key) viewer(body, signal, doc, { hit, edit: may('write', scope) && doc.version !== refused && edit });
       showing = key;
+    };
+    const edit = () => {
+      [editing, showing] = [true, undefined];
+      editor(body, signal, doc, { showState, sought: hit?.words, passages: comments?.passages, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });
     };
 
     function showHeading() {
@@ -86,7 +93,11 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     live({
       signal,
       when: aboutDocument(resource),
-      load: () => call('document', ref(at)),
+      load: async () => {
+        const latest = await call('document', ref(at));
+        if (tab === '' && !editing && !latest.deleted && !isMarkdown(latest.path) && !isOpaque(latest)) mail ??= await call('view/mail', ref(at)).catch(() => undefined); // the editor says why
+        return latest;
+      },
       failed: (error) => {
         if (error.erased) return showErased();
         if (editing || tab !== '') return; // those views report for themselves
@@ -103,9 +114,8 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
           showing = undefined;
           return fill(body, empty('There is no current text', 'Both texts are in the history.'));
         }
-        if (!draftOf(resource)?.unsent && (doc.version === refused || doc.deleted || isOpaque(doc))) return showFile();
-        [editing, showing] = [true, undefined];
-        editor(body, signal, doc, { showState, passages: comments?.passages, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });
+        if (!draftOf(resource)?.unsent && (doc.version === refused || doc.deleted || mail || isOpaque(doc))) return showFile();
+        edit();
       },
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));

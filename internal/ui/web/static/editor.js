@@ -4,6 +4,7 @@ import { conflictBanners } from './conflict.js';
 import { banner, fill, h, link } from './dom.js';
 import { openDraft } from './draft.js';
 import { downloadText, isMarkdown } from './files.js';
+import { locate } from './found.js';
 import { previewer } from './preview.js';
 import { Sheet } from './sheet.js';
 import { aboutDocument, listen, may } from './store.js';
@@ -19,9 +20,9 @@ const notices = {
  * @param {HTMLElement} el
  * @param {AbortSignal} pageSignal
  * @param {import('./draft.js').Doc} doc
- * @param {{ showState: (state: string) => void, notText: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string }} page
+ * @param {{ showState: (state: string) => void, notText: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string, sought?: string }} page
  */
-export function editor(el, pageSignal, doc, { showState, notText, nameOf, passages }) {
+export function editor(el, pageSignal, doc, { showState, notText, nameOf, passages, sought }) {
   const closing = new AbortController();
   const signal = AbortSignal.any([pageSignal, closing.signal]);
   const draft = openDraft(doc, signal);
@@ -66,6 +67,11 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
     }
     sheet.bind();
     passages?.place();
+    if (sought && draft.replica) {
+      const at = locate(sheet.view.state.doc.toString(), sought);
+      sought = undefined;
+      if (at) sheet.view.dispatch({ selection: { anchor: at.from, head: at.to }, scrollIntoView: true });
+    }
     sheet.showCarets(steps, nameOf);
     if (conflicted) notice = null; // the conflict's own banner says more
     else if (overlap && writable) notice ??= 'overlap';

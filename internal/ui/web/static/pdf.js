@@ -1,5 +1,5 @@
 // @ts-check
-// Shows a PDF as pictures that the isolated parser drew. The file itself never reaches the browser.
+// Shows a PDF or TIFF file as pictures that the isolated parser drew. The file itself never reaches the browser.
 import { call } from './api.js';
 import { banner, fill, h } from './dom.js';
 import { button } from './ui.js';
@@ -27,26 +27,31 @@ function figure({ jpeg, text }, label, signal) {
  * @param {HTMLElement} el
  * @param {AbortSignal} signal
  * @param {object} source Names the file.
+ * @param {number} start The page to begin at, counted from zero.
  */
-export function pdfPages(el, signal, source) {
+export function pdfPages(el, signal, source, start = 0) {
   const [pages, end] = [h('.pdf'), h('', { role: 'status' })];
   const nearEnd = new IntersectionObserver((seen) => seen.some((entry) => entry.isIntersecting) && more(), { root: document.querySelector('main'), rootMargin: '400%' });
   signal.addEventListener('abort', () => nearEnd.disconnect());
   async function more() {
-    const first = pages.childElementCount;
+    const first = start + pages.childElementCount;
     nearEnd.disconnect();
     fill(end, h('p.muted', 'Drawing the pages…'));
     try {
       /** @type {{ total: number, pages: Page[] }} */
       const drawn = await call('pdf', { ...source, first }, signal);
       pages.append(...drawn.pages.map((page, i) => figure(page, `Page ${first + i + 1} of ${drawn.total}`, signal)));
-      await Promise.allSettled([...pages.querySelectorAll('img')].slice(first).map((img) => img.decode())); // They have no height until then.
+      await Promise.allSettled([...pages.querySelectorAll('img')].slice(first - start).map((img) => img.decode())); // They have no height until then.
       fill(end);
-      if (drawn.pages.length > 0 && pages.childElementCount < drawn.total && !signal.aborted) nearEnd.observe(end);
+      if (drawn.pages.length > 0 && start + pages.childElementCount < drawn.total && !signal.aborted) nearEnd.observe(end);
     } catch (error) {
       fill(end, banner('bad', explain(error), button('Try again', more)));
     }
   }
-  fill(el, pages, end);
+  const rewind = () => {
+    nearEnd.disconnect();
+    pdfPages(el, signal, source);
+  };
+  fill(el, start > 0 && banner('note', `This begins at page ${start + 1}, which has the match.`, button('Show from page 1', rewind)), pages, end);
   more();
 }

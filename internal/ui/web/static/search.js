@@ -1,6 +1,7 @@
 // Search through the documents on this device. The query stays out of the address, and so out of the browser's history.
 import { call } from './api.js';
 import { banner, empty, fill, h, icon } from './dom.js';
+import { chooseHit } from './found.js';
 import { staleBanner } from './freshness.js';
 import { documentRow } from './listing.js';
 import { aboutScope, live } from './store.js';
@@ -25,7 +26,7 @@ export function searchBox() {
 export const leftOut = (scopes) => [...Map.groupBy(scopes, (s) => s.reason)].map(([reason, alike]) => banner('warn',
   `This leaves out some or all of ${list(alike.map((s) => place(s.scope)))}. ${explain({ message: reason ?? 'this device is still catching up there' })}`));
 
-const reasons = {
+export const reasons = {
   no_text: 'pictures, scans or recordings',
   password: 'locked with a password',
   unknown_type: 'of a type that is not read',
@@ -41,7 +42,10 @@ const reasons = {
 function hitRow(hit, withSnippet) {
   const why = hit.skipped && h('small', 'Not searched: ', hit.skipped_part && [h('bdi', hit.skipped_part), ', '], hit.skipped === 'no_text' ? 'a picture, scan or recording' : reasons[hit.skipped]);
   const snippet = withSnippet && h('span.snippet', { dir: 'auto' }, hit.snippet.map(({ text, match }) => (match ? h('mark', text) : text)));
-  return documentRow(hit, { detail: place(hit.scope), extra: [snippet, why] });
+  const message = hit.message && h('small', `Message ${hit.message.number}, from `, h('bdi', hit.message.from), ': ', h('bdi', hit.message.subject));
+  const row = documentRow(hit, { detail: place(hit.scope), extra: [message, snippet, why] });
+  row.onclick = () => chooseHit({ resource: hit.resource, version: hit.version, words: hit.snippet.find((span) => span.match)?.text ?? '', offset: hit.message?.offset });
+  return row;
 }
 
 function skippedBanner(skipped, show) {
@@ -85,7 +89,8 @@ export function searchPage(page, signal) {
         !listing && skippedBanner(skipped, () => show({ skipped: true, ends: [] })),
         hits.length
           ? h('ul.rows', hits.map((hit) => hitRow(hit, !listing)))
-          : empty(query ? nothing : 'Search everything you can read', 'Search looks at titles, and inside texts, PDFs, office files, email and archives. Put a phrase in quotes. What you look for never leaves this device.'),
+          : empty(query ? nothing : 'Search everything you can read', 'Search looks at titles, and inside texts, PDFs, office files, email and archives. What you look for never leaves this device.',
+            'Put a phrase in quotes. Write bid OR tender for either, and -draft to leave out. Narrow it with folder:court, type:pdf, after:2024-03-01 or before:2025.'),
         h('.actions.pager',
           listing && button('Back to results', () => show({ skipped: false, ends: [] })),
           ends.length > 0 && button('Previous', () => turnTo(ends.slice(0, -1))),

@@ -1,9 +1,11 @@
-// Shows a document that the editor cannot open: a picture, a PDF, the words of an office file, or only its size.
+// Shows a document that is to be read and not edited, and the files inside it.
 import { call, downloadAddress, versionRef } from './api.js';
-import { banner, empty, fill, h, link } from './dom.js';
+import { banner, empty, fill, h, link, named } from './dom.js';
+import { mailHeaders, partList, prose, tables, titleOf } from './evidence.js';
 import { saveFrom } from './files.js';
 import { isPDF, pdfPages } from './pdf.js';
-import { primary } from './ui.js';
+import { reasons } from './search.js';
+import { button, primary } from './ui.js';
 import { docHref, explain, size } from './words.js';
 
 const maxPicture = 32 << 20;
@@ -12,34 +14,89 @@ const maxPicture = 32 << 20;
 const pictureTypes = new Map(Object.entries({ png: 'image/png', jpg: 'image/jpeg', jpeg: 'image/jpeg', gif: 'image/gif', webp: 'image/webp' }));
 export const pictureType = (path) => pictureTypes.get(path.split('.').pop().toLowerCase());
 
-export const isOpaque = (doc) => Boolean(pictureType(doc.path)) || isPDF(doc.path);
+const playerFor = (path) => (/\.(mp4|m4v|mov|webm|mkv|ogv)$/i.test(path) ? 'video' : /\.(mp3|m4a|wav|ogg|oga|opus|flac|aac)$/i.test(path) && 'audio');
+const isSeparated = (path) => /\.[ct]sv$/i.test(path);
 
-// A followed document is named by its resource alone, and has operations of its own.
-const sourceOf = (doc) => (doc.followed ? { followed: true, resource: doc.resource } : versionRef(doc));
-const offerOf = (doc) => (doc.followed ? ['following/download', { resource: doc.resource, path: doc.path }] : ['download', versionRef(doc)]);
+export const isOpaque = ({ path }) => Boolean(pictureType(path) || playerFor(path)) || isPDF(path) || isSeparated(path) || /\.(eml|mbox|rtf)$/i.test(path);
+
+// A followed document is named by its resource alone, and has operations of its own. A part of a document has a trail, and its own name for a path.
+const sourceOf = (doc) => ({ ...(doc.followed ? { followed: true, resource: doc.resource, path: doc.path } : versionRef(doc)), offset: doc.offset, trail: doc.trail });
+function offerOf(doc) {
+  if (doc.trail) return ['view/download', sourceOf(doc)];
+  return doc.followed ? ['following/download', { resource: doc.resource, path: doc.path }] : ['download', versionRef(doc)];
+}
 export const saveCopy = (doc) => saveFrom(...offerOf(doc));
 
-/** Returns an address for an img, good until the signal ends. The type is ours, whatever the bytes say. */
-export async function picture(doc, signal) {
-  if (doc.size > maxPicture) throw new Error('the picture is too large to show here');
+/** Returns an address for a file's bytes, good until the signal ends. The type is ours, whatever the bytes say. */
+async function inMemory(doc, signal, type) {
   const bytes = await (await fetch(await downloadAddress(...offerOf(doc)), { signal })).arrayBuffer();
-  const address = URL.createObjectURL(new Blob([bytes], { type: pictureType(doc.path) }));
+  const address = URL.createObjectURL(new Blob([bytes], { type }));
   signal.addEventListener('abort', () => URL.revokeObjectURL(address));
   return address;
 }
 
-export async function viewer(el, signal, doc) {
+/** Returns an address for an img. */
+export async function picture(doc, signal) {
+  if (doc.size > maxPicture) throw new Error('the picture is too large to show here');
+  return inMemory(doc, signal, pictureType(doc.path));
+}
+
+const noPreview = (doc, title = 'This file has no preview') => empty(title, size(doc.size), primary('Download', () => saveCopy(doc), { drawing: 'down' }));
+
+/** A whole document is fetched by ranges as it plays. */
+async function player(doc, signal) {
+  const src = doc.trail ? await inMemory(doc, signal, 'application/octet-stream') : '/play/' + (await call('view/play', sourceOf(doc), signal)).ticket;
+  const el = h(playerFor(doc.path), { src, controls: true, preload: 'metadata', disableremoteplayback: true, 'aria-label': doc.path, onerror: () => el.replaceWith(noPreview(doc, 'This cannot be played here')) });
+  return el;
+}
+
+/** @param options hit is the search result that led here, and edit opens the editor, if the user may. */
+export async function viewer(el, signal, doc, { hit, edit } = {}) {
   const body = h('');
   fill(el, doc.concurrent && !doc.deleted && banner('warn', 'This was changed in two places at once, and the changes cannot be combined. Both versions are kept.', link(docHref(doc, 'history'), 'Choose one', '.button')), body);
   if (doc.deleted) return;
+  const words = hit?.words;
+  if (hit?.offset === undefined || hit.version !== doc.version) return show(body, signal, { ...doc, edit }, words);
+  return show(body, signal, partOf({ ...doc, offset: hit.offset }, { index: 0, name: 'message.eml' }), words);
+}
+
+const partOf = (outer, part) => ({ ...outer, outer, edit: undefined, title: titleOf(part), path: part.name, size: part.size, trail: [...(outer.trail ?? []), part.index] });
+
+/** Each call has an element of its own, so that a slow answer cannot replace what was opened after it. */
+async function show(body, signal, doc, words) {
+  const el = h('.evidence', h('p.muted', { role: 'status' }, 'Opening…'));
+  const go = (next, sought) => show(body, signal, next, sought);
+  const bar = doc.outer && h('.actions', button('Back', () => go(doc.outer)), h('strong', named(doc.title)), button('Download this part', () => saveCopy(doc)));
+  fill(body, el);
   try {
-    if (pictureType(doc.path) && doc.size <= maxPicture) return fill(body, h('img.picture', { src: await picture(doc, signal), alt: doc.path }));
-    if (isPDF(doc.path)) return pdfPages(body, signal, sourceOf(doc));
-    const { readable, partial, text } = await call('read', sourceOf(doc));
-    const note = `These are the words alone${partial ? ', and some of the file could not be read' : ''}.${doc.followed ? '' : ' To change this file, download it and upload it again, or use a synced folder.'}`;
-    if (readable) return fill(body, (!doc.followed || !/\.(txt|md|markdown)$/i.test(doc.path)) && banner('note', note), h('article.prose.plain-text', { dir: 'auto' }, text));
-    fill(body, empty('This file has no preview', size(doc.size), primary('Download', () => saveCopy(doc), { drawing: 'down' })));
+    if (pictureType(doc.path) && doc.size <= maxPicture) return fill(el, bar, h('img.picture', { src: await picture(doc, signal), alt: doc.path }));
+    const view = isPDF(doc.path) && !words ? { layout: 'pages' } : await call('view', { ...sourceOf(doc), seek: words }, signal);
+    if (view.layout === 'pages') {
+      const pages = h('');
+      fill(el, bar, pages);
+      return pdfPages(pages, signal, sourceOf(doc), view.page);
+    }
+    const wordless = view.gap === 'no_text' || view.gap === 'unknown_type';
+    if ([view.headers, view.spans, view.sheets, view.parts].every((list) => list.length === 0) && (view.gap || !doc.edit)) {
+      if (wordless && playerFor(doc.path)) return fill(el, bar, await player(doc, signal));
+      return fill(el, bar, view.gap && !wordless && banner('warn', `It is ${reasons[view.gap]}.`), noPreview(doc));
+    }
+    const match = view.parts.find((part) => part.match);
+    if (match) return el.isConnected && go(partOf(doc, match), words);
+    fill(el, bar, notes(doc, view), mailHeaders(view.headers, words), prose(view.spans, words), tables(view.sheets, words), partList(view.parts, (part) => go(partOf(doc, part))),
+      !doc.trail && h('.actions.pager',
+        doc.offset > 0 && button(doc.before ? 'Previous' : 'First messages', () => go(doc.before ?? { ...doc, offset: 0 })),
+        view.next > 0 && button('Next', () => go({ ...doc, offset: view.next, before: doc })),
+        doc.edit && button('Edit as text', doc.edit)));
+    el.querySelector('mark:not(details *)')?.scrollIntoView({ block: 'center', inline: 'center' });
   } catch (error) {
-    fill(body, banner('bad', explain(error)));
+    fill(el, bar, banner('bad', explain(error)));
   }
+}
+
+function notes(doc, { layout, gap }) {
+  const change = doc.followed || doc.trail ? '' : ' To change this file, download it and upload it again, or use a synced folder.';
+  return [
+    layout === 'text' && (change || !/\.(txt|md|markdown)$/i.test(doc.path)) && banner('note', `These are the words alone.${change}`),
+    gap && banner('warn', `Some of the file could not be read: ${reasons[gap]}.`)];
 }

@@ -1,0 +1,50 @@
+package filetext
+
+import (
+	"cmp"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const unnamedMessage = "message.eml"
+
+var blankLines = regexp.MustCompile(`\s*\n\s*\n\s*`)
+
+// showMessage shows every body that has other words than those before it, since a message's plain text and its HTML need not agree.
+func (v *viewing) showMessage(file []byte) error {
+	letter, err := openMessage(file)
+	if err != nil {
+		return v.readText(file)
+	}
+	v.Layout = AsMail
+	for fields := letter.Header.Fields(); fields.Next(); {
+		value, _ := fields.Text() // undecoded, if it must be
+		v.Headers = append(v.Headers, [2]string{fields.Key(), value})
+		v.finds(value)
+	}
+	var bodies [][]string
+	index := -1
+	return eachOfMessage(letter, func(m member) bool {
+		content, err := v.unpack(m)
+		v.note("", err)
+		if index++; m.attached || m.name != "" || !slices.Contains([]string{"", "text/plain", "text/html"}, m.contentType) {
+			name := cmp.Or(m.name, map[string]string{"message/rfc822": unnamedMessage}[m.contentType], "attachment."+path.Base(m.contentType))
+			v.Parts = append(v.Parts, Part{Index: index, Name: name, Size: int64(len(content)), Match: v.findsIn(m.name, content)})
+			return true
+		}
+		text, gap := decode(content)
+		if m.contentType == "text/html" {
+			var page extraction
+			gap = page.readPage(content)
+			text = blankLines.ReplaceAllString(page.words.String(), "\n\n")
+		}
+		if words := strings.Fields(text); !slices.ContainsFunc(bodies, func(other []string) bool { return slices.Equal(words, other) }) {
+			bodies = append(bodies, words)
+			v.finds(text)
+			v.note("", cmp.Or(v.write(strings.TrimSpace(text)+"\n\n"), gap))
+		}
+		return true
+	})
+}

@@ -1,0 +1,67 @@
+package picture
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"image/jpeg"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/image/tiff"
+
+	"harborline/internal/base/sandbox"
+)
+
+// Pages are some of a TIFF file's, as JPEG. One that cannot be decoded is nil.
+type Pages struct {
+	Total int
+	JPEGs [][]byte
+}
+
+var pagesJob sandbox.Job
+
+func init() {
+	pagesJob = sandbox.NewJob("tiff", sandbox.Limits{Time: maxTime, Memory: maxMemory, Output: maxDrawn}, drawPages)
+}
+
+// IsTIFF reports whether a file starts as one does.
+func IsTIFF(file []byte) bool {
+	return len(file) >= 8 && (string(file[:4]) == "II*\x00" || string(file[:4]) == "MM\x00*")
+}
+
+// DrawTIFF draws a few pages, from the one given, counted from zero.
+func DrawTIFF(ctx context.Context, file io.Reader, first uint32) (p Pages, _ error) {
+	out, err := pagesJob.Run(ctx, io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32(nil, first)), file))
+	if err == nil {
+		err = cbor.Unmarshal(out, &p)
+	}
+	return p, err
+}
+
+// drawPages points the file's header at each page in turn, since the decoder reads only the first.
+func drawPages(input []byte, out io.Writer) error {
+	first, file := int(binary.BigEndian.Uint32(input)), input[4:]
+	var order binary.ByteOrder = binary.BigEndian
+	if file[0] == 'I' {
+		order = binary.LittleEndian
+	}
+	var p Pages
+	for at, seen := int64(order.Uint32(file[4:])), map[int64]bool{0: true}; !seen[at]; p.Total++ {
+		if seen[at] = true; p.Total >= first && len(p.JPEGs) < pagesAtOnce {
+			order.PutUint32(file[4:], uint32(at))
+			var drawn bytes.Buffer
+			if page, err := tiff.Decode(bytes.NewReader(file)); err == nil {
+				_ = jpeg.Encode(&drawn, page, &jpeg.Options{Quality: 90}) // Of one that is too wide it writes nothing.
+			}
+			p.JPEGs = append(p.JPEGs, drawn.Bytes())
+		}
+		const entrySize = 12
+		if size := int64(len(file)); at+2 <= size {
+			if next := at + 2 + entrySize*int64(order.Uint16(file[at:])); next+4 <= size {
+				at = int64(order.Uint32(file[next:]))
+			}
+		}
+	}
+	return cbor.NewEncoder(out).Encode(p)
+}

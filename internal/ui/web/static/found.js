@@ -1,0 +1,29 @@
+// @ts-check
+// Carries a search's hit to the page that opens it. It stays out of the address, and so out of the browser's history.
+import { h } from './dom.js';
+
+/** @typedef {{ resource: string, version: string, words: string, offset?: number }} Hit Its offset is that of a message in a mailbox. */
+
+/** @type {Hit | undefined} */
+let chosen;
+
+export const chooseHit = (/** @type {Hit} */ hit) => void (chosen = hit);
+
+/** Returns the hit that led to a document, once. */
+export function takeHit(/** @type {{ resource: string }} */ doc) {
+  const hit = chosen;
+  chosen = undefined;
+  return hit?.resource === doc.resource ? hit : undefined;
+}
+
+/** @type {(text: string, words?: string) => { from: number, to: number } | undefined} */
+export function locate(text, words) {
+  const match = words && new RegExp(words.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&').replaceAll(' ', '\\s+')).exec(text);
+  return match ? { from: match.index, to: match.index + match[0].length } : undefined;
+}
+
+/** @type {(text: string, words?: string) => (string | Node)[]} */
+export function marked(text, words) {
+  const at = locate(text, words);
+  return at ? [text.slice(0, at.from), h('mark', text.slice(at.from, at.to)), text.slice(at.to)] : [text];
+}
