@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/google/btree"
+
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -33,6 +35,8 @@ type index struct {
 	byResource map[item.ResourceID]*record
 	// byLength has the records of earlier lengths, and needs the lock.
 	byLength map[int64]set[*record]
+	// byOutline has the records of outlines, and needs the lock.
+	byOutline *btree.BTreeG[posting]
 	// asked are the tracked records that have a question.
 	asked   set[*record]
 	dirs    tally
@@ -55,7 +59,7 @@ func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
 		return nil, err
 	}
 	x := &index{
-		naming: n, log: log, byResource: map[item.ResourceID]*record{}, dirs: tally{},
+		naming: n, log: log, byResource: map[item.ResourceID]*record{}, dirs: tally{}, byOutline: btree.NewG(32, posting.less),
 		refs: map[slot]store.Ref{}, pending: map[slot]*record{}, byLength: map[int64]set[*record]{}, asked: set[*record]{},
 	}
 	for k := range x.records {
@@ -127,6 +131,9 @@ func (x *index) count(r *record, k key, delta int) {
 	}
 	if r.Kind == earlier {
 		x.listLengths(r, delta > 0)
+	}
+	if r.Kind == outlined {
+		x.listOutlines(r, delta > 0)
 	}
 	if delete(x.asked, r); delta > 0 && r.Kind == tracked && r.Asked != "" {
 		x.asked.add(r)

@@ -31,8 +31,8 @@ const (
 	maxBaseSearch = 32 << 20
 	// maxOldVersions is how many versions such a file is compared with.
 	maxOldVersions = 4096
-	// maxPictures is how many of those that others have replaced or deleted a new picture is compared with by its looks.
-	maxPictures = 256
+	// maxComparisons bounds those of a batch's texts with the documents whose outlines they match. A text that needs more than its share is asked about.
+	maxComparisons = 1 << 18
 	// maxReplaced is how many of the documents that have lately changed under their files a new file is compared with, whatever its outline.
 	maxReplaced = 8
 	// A held text is known by sketchSize of its phrases, of phraseWords words each.

@@ -2,20 +2,13 @@ package folder
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
-	"path"
 	"slices"
-	"strings"
-	"sync"
 	"time"
-	"unicode/utf8"
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/base/await"
-	"harborline/internal/content/document"
-	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -38,6 +31,49 @@ func (x *index) outlinesOf(resource item.ResourceID) outlines {
 		return *r.Outlines
 	}
 	return outlines{}
+}
+
+// posting says that a document has an outline with some key.
+type posting struct {
+	key revival.Run
+	*record
+}
+
+func (p posting) less(other posting) bool {
+	return p.key < other.key || p.key == other.key && bytes.Compare(p.Resource[:], other.Resource[:]) < 0
+}
+
+func (x *index) listOutlines(r *record, listed bool) {
+	for _, o := range r.Outlines.All {
+		for _, key := range o.Keys() {
+			if listed {
+				x.byOutline.ReplaceOrInsert(posting{key, r})
+			} else {
+				x.byOutline.Delete(posting{key, r})
+			}
+		}
+	}
+}
+
+// outlinedUnder returns the records with some key. Any goroutine may call it.
+func (x *index) outlinedUnder(key revival.Run) (found []*record) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	x.byOutline.AscendRange(posting{key, &leastRecord}, posting{key + 1, &leastRecord}, func(p posting) bool {
+		found = append(found, p.record)
+		return true
+	})
+	return found
+}
+
+var leastRecord record
+
+// outlinesOtherThan reports whether any but one document has some. Any goroutine may call it.
+func (x *index) outlinesOtherThan(resource item.ResourceID) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	all := x.records[outlined]
+	return len(all) > 1 || len(all) == 1 && all[key(resource[:])] == nil
 }
 
 // keepOutline notes a file that is going. One outline too many stands for every file of its kind.
@@ -111,36 +147,6 @@ func (f *folder) outlineVersions() {
 	}
 }
 
-// forerunner is a document with the outlines that still count in this folder.
-type forerunner struct {
-	vault.Doc
-	outlines []revival.Outline
-	// unanswered are those that are left after the user's answers. They are for questions that rest on the outline alone.
-	unanswered []revival.Outline
-	erased     func() bool
-	// at is [outlines.At].
-	at int64
-}
-
-// forerunners returns those of all this device's folders.
-func (f *folder) forerunners() (all []forerunner) {
-	collect := func(x *index, own vault.Scope) {
-		x.mu.RLock()
-		defer x.mu.RUnlock()
-		for _, r := range x.records[outlined] {
-			doc := vault.Doc{Scope: cmp.Or(r.From, own), Resource: r.Resource}
-			all = append(all, forerunner{doc, r.Outlines.All, r.Outlines.after(f.index.outlinesOf(r.Resource)), sync.OnceValue(func() bool { return f.hasErasure(doc) }), r.Outlines.At})
-		}
-	}
-	for _, other := range f.siblings() {
-		collect(other.index, other.scope)
-	}
-	if former := f.former.Load(); former != nil {
-		collect(former, vault.Scope{})
-	}
-	return all
-}
-
 // after returns what some answers leave of the outlines. One without runs lasts for a day, and then until the next answer.
 func (o outlines) after(answers outlines) (left []revival.Outline) {
 	if answers.Answered == 0 {
@@ -154,85 +160,6 @@ func (o outlines) after(answers outlines) (left []revival.Outline) {
 		}
 	}
 	return left
-}
-
-// traceOutlines finds the documents that each upload may have been made from.
-func (f *folder) traceOutlines(batch []*upload) {
-	if len(batch) == 0 {
-		return
-	}
-	all := f.forerunners()
-	if len(batch) >= bulkFrom { // No editor saves so many.
-		all = slices.DeleteFunc(all, func(d forerunner) bool { return !d.erased() })
-	}
-	each(f.disk, batch, false, func(u *upload, in dir, base string) error {
-		isOwn := func(d forerunner) bool { return d.Resource == u.target().Resource }
-		if !slices.ContainsFunc(all, func(d forerunner) bool { return !isOwn(d) }) {
-			return nil
-		}
-		shape, err := u.readShape(in, base)
-		u.shape = shape.Matcher()
-		before := sync.OnceValue(func() revival.Matcher { return f.shapeOf(u.was).Matcher() })
-		for _, d := range all {
-			// What an edit's own document was like already is no news.
-			if !isOwn(d) && slices.ContainsFunc(d.outlines, func(o revival.Outline) bool {
-				return u.shape.MayComeFrom(o) && (u.was == nil || !before().MayComeFrom(o))
-			}) {
-				u.forerunners = append(u.forerunners, d)
-			}
-		}
-		return err
-	})
-}
-
-// askOfForerunners compares a file with each of those, the latest first.
-func (f *folder) askOfForerunners(u *upload, file *revival.File) *revival.Question {
-	slices.SortFunc(u.forerunners, func(a, b forerunner) int { return cmp.Compare(b.at, a.at) })
-	opened := 0
-	for _, d := range u.forerunners {
-		if u.original.record != nil && u.original.Resource == d.Resource && u.original.Sum == u.sum {
-			continue // It was dragged here, and more is known of it.
-		} else if q := f.askOfForerunner(u, file, d, &opened); q != nil && !f.index.hasSum(u.sum) {
-			return q
-		}
-	}
-	return nil
-}
-
-// askOfForerunner counts in opened the documents that no outline picked, since each has to be decoded or parsed.
-func (f *folder) askOfForerunner(u *upload, file *revival.File, d forerunner, opened *int) *revival.Question {
-	there, unanswered := f.revivalIn(d.Scope), slices.ContainsFunc(d.unanswered, u.shape.MayComeFrom)
-	now, err := there.Vault.Stat(d.Scope, d.Resource, item.ID{})
-	if unanswered && d.erased() && there.AskErased(f.ctx, file, revival.Edit{Resource: d.Resource, Over: now.Version}) != nil {
-		return &revival.Question{Reason: revival.MayBeErased}
-	}
-	device := f.Holder(d.Scope.Space).Device
-	own := now.Author == device && (now.Deleted && now.Action != document.Mirrored || revival.IsFile(now))
-	switch {
-	case !u.shape.HasWords():
-		if err != nil || own || there.Equals(file, d.Resource, now.Version) {
-			return nil
-		}
-		*opened++
-		if isNamedAfter(u.name, now.Path) || there.WasOnce(file, now) || u.shape.IsMedia() && *opened <= maxPictures && there.LooksAsOnce(f.ctx, file, now) {
-			return &revival.Question{Reason: revival.MayBeStale, Resource: d.Resource}
-		} else if u.shape.IsMedia() || *opened > maxReplaced {
-			return nil
-		}
-		return there.AskBeside(f.ctx, file, d.Resource) // A PDF has words, though no outline.
-	case unanswered && (err != nil || now.Deleted && !own):
-		return there.AskBeside(f.ctx, file, d.Resource)
-	case now.Deleted && len(now.Parents) > 0: // Its last text may come back, and no earlier one.
-		now.Version = now.Parents[0]
-	}
-	return there.AskIfLike(f.ctx, file, revival.Edit{Resource: d.Resource, Over: now.Version, Cut: now.Version, Saver: device})
-}
-
-// isNamedAfter reports whether a name is one that "Save as" or "Export" would propose for another.
-func isNamedAfter(name, other string) bool {
-	rest, begins := strings.CutPrefix(loosest.fold(path.Base(name)), loosest.fold(stem(other)))
-	next, _ := utf8.DecodeRuneInString(rest)
-	return begins && !isWordPart(next)
 }
 
 // noteAllowed keeps the user from being asked again about what some files, which they have allowed, share with outlines.

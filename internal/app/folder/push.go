@@ -51,8 +51,9 @@ type upload struct {
 	doubtful bool
 	// suspects are the documents that the held files which it was made from would bring something back from.
 	suspects []item.ResourceID
-	// forerunners are the documents whose former files have outlines that its shape matches.
-	forerunners []forerunner
+	// forerunners are the documents whose former files have outlines that its shape matches. With tooMany, they are not all.
+	forerunners []*forerunner
+	tooMany     bool
 	shape       revival.Matcher
 	// asked is set if it would bring something back itself, and back is what its hold is to say of that.
 	asked *revival.Question

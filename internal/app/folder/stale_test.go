@@ -214,3 +214,37 @@ func TestAnOldPictureIsHeldUnderAnyName(t *testing.T) {
 	ann.awaitHolds(holds{"cover.png": client.HoldUndoing, "back.png": client.HoldUndoing, "clip.ogg": client.HoldUndoing})
 	settle(want, bob)
 }
+
+func TestStaleFilesAreHeldAmongManyNewOnes(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": withName, "face.png": photo(1, 0)})
+	want := files{"story.md": withoutName, "face.png": photo(2, 0)}
+	bob.save(want)
+	settle(want, ann, bob)
+	ann.Stop()
+	ann.save(files{"mine.md": withName + oneMoreLine, "cover.png": photo(1, 40)})
+	for i := range 100 {
+		name := fmt.Sprint("note ", i)
+		want[name] = name
+		ann.save(files{name: name})
+	}
+	ann.Start()
+	ann.awaitHolds(holds{"mine.md": client.HoldUndoing, "cover.png": client.HoldUndoing})
+	settle(want, bob)
+}
+
+func TestAPictureIsHeldIfThereAreTooManyToCompareItWith(t *testing.T) {
+	all := files{}
+	for i := range 257 {
+		all[fmt.Sprint("old/", i, ".png")] = photo(byte(i), byte(i>>8))
+	}
+	_, ann, bob := pair(t, all)
+	for name := range all {
+		must(bob.Remove(t.Context(), testnet.Doc("news:"+name), client.WriteOptions{Wait: client.Local}))
+	}
+	settle(files{}, ann, bob)
+	ann.save(files{"cover.png": photo(0, 40)})
+	ann.awaitHolds(holds{"cover.png": client.HoldUndoing})
+	if status := fmt.Sprint(must(ann.Status(t.Context())).Folders); !strings.Contains(status, revival.TooMany) {
+		t.Error(status)
+	}
+}

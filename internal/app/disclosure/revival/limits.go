@@ -9,8 +9,10 @@ const (
 	batchVersions, batchBytes = 64, 8 << 20
 	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document.
 	maxRemembered = 1 << 20
-	// maxThumbnails is how many it keeps, at 9 KB each.
-	maxThumbnails = 1024
+	// maxLooks is how many versions' looks it keeps, at up to 9 KB each.
+	maxLooks = 1024
+	// maxFormers is how many versions a new picture or PDF is compared with by its content. If there are more, the user is asked.
+	maxFormers = 256
 	// maxStock is the most words in a row that two passages may share by chance.
 	maxStock = 5
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.

@@ -6,31 +6,30 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"harborline/internal/content/picture"
 	"harborline/internal/sync/item"
 )
 
 // Memory spares reading a whole history at each save. It hides no word that comes back. The zero value is empty.
 type Memory struct {
-	mu         sync.Mutex
-	docs       map[item.ResourceID]*summary
-	thumbnails *lru.Cache[item.ID, *picture.Thumbnail]
+	mu    sync.Mutex
+	docs  map[item.ResourceID]*summary
+	looks *lru.Cache[item.ID, look]
 }
 
 // Forget drops all of it, as is due after an erasure.
 func (m *Memory) Forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.docs, m.thumbnails = nil, nil
+	m.docs, m.looks = nil, nil
 }
 
-func (m *Memory) pictures() *lru.Cache[item.ID, *picture.Thumbnail] {
+func (m *Memory) knownLooks() *lru.Cache[item.ID, look] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.thumbnails == nil {
-		m.thumbnails, _ = lru.New[item.ID, *picture.Thumbnail](maxThumbnails) // The size is positive.
+	if m.looks == nil {
+		m.looks, _ = lru.New[item.ID, look](maxLooks) // The size is positive.
 	}
-	return m.thumbnails
+	return m.looks
 }
 
 // borrow takes a document's summary out, until it is given back.

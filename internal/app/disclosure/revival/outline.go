@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -64,9 +65,6 @@ func (s Shape) GivingWayTo(next Shape) Parting {
 // HasWords reports whether any were found in the file.
 func (s Shape) HasWords() bool { return len(s.sentences) > 0 }
 
-// IsMedia reports whether the file is a picture or a recording.
-func (s Shape) IsMedia() bool { return s.Kind == string(filetext.NoText) }
-
 // Run is the lengths of two or three sentences in a row. Beyond the ends of a text they are zero.
 type Run uint64
 
@@ -90,6 +88,23 @@ type Outline struct {
 	Sentences int
 	Runs      []Run
 }
+
+// IsOfWords reports whether it is a text's.
+func (o Outline) IsOfWords() bool { return o.Kind == "words" }
+
+// kindKey is less than any run.
+func kindKey(kind string) Run { return Run(crc32.ChecksumIEEE([]byte(kind))) }
+
+// Keys are what to list it under. Whatever may come from it has one of them, since it cannot have a third of the runs among the others.
+func (o Outline) Keys() []Run {
+	if len(o.Runs) == 0 {
+		return []Run{kindKey(o.Kind)}
+	}
+	return o.Runs[:2*len(o.Runs)/3+1]
+}
+
+// Keys are what to look for outlines under.
+func (m Matcher) Keys() []Run { return slices.AppendSeq([]Run{kindKey(m.Kind)}, maps.Keys(m.runs)) }
 
 // Outline takes runs at even steps.
 func (s Shape) Outline() Outline {

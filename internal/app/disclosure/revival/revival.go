@@ -17,7 +17,6 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
-	"harborline/internal/content/picture"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -32,6 +31,7 @@ const (
 	MayBeMoved  = "it may bring back what was taken out before a move, which cannot be compared with it here"
 	Unreadable  = "it may bring back what has been taken out, and not all earlier versions are here to compare it with"
 	TooLong     = "it may bring back what has been taken out, and its history is too long to compare it with"
+	TooMany     = "it may be made from a file that has been changed or deleted, and there are too many of those to compare it with"
 	MayBeStale  = "it may have been made before someone else's change and undo that, since not all of it can be compared"
 	GoesBack    = "it is an earlier version, and would undo what has been done since"
 	Replaces    = "it is from before someone else's change, and lacks some of the current text"
@@ -63,9 +63,8 @@ type File struct {
 	// Content returns its bytes, or nil. It is not called for a file of over [MaxCompared].
 	Content func() []byte
 
-	read, shrunk bool
-	thumbnail    *picture.Thumbnail
-	words        text
+	read  bool
+	words text
 }
 
 func (f *File) text(ctx context.Context) text {

@@ -1,44 +1,121 @@
 package revival
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"sync"
 
+	"harborline/internal/content/filetext"
 	"harborline/internal/content/picture"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
-// WasOnce reports whether a file has the bytes of a version before some other.
-func (s Scope) WasOnce(file *File, now vault.Entry) bool {
-	return s.isAmong(file, now.Resource, s.before(now.Resource, now.Version))
+// Former is a document that files without an outline are compared with. It is safe for concurrent use.
+type Former struct {
+	There Scope
+	Now   vault.Entry
+	// earlier are those of its versions before that which have bytes.
+	earlier func() []sizedVersion
 }
 
-// LooksAsOnce reports whether a picture looks like a version before some other. It needs a [Memory].
-func (s Scope) LooksAsOnce(ctx context.Context, file *File, now vault.Entry) bool {
-	if !file.shrunk && file.Size <= MaxCompared {
-		file.shrunk = true
-		file.thumbnail, _ = picture.Shrink(ctx, file.Content()) // What cannot be decoded is known by its bytes and its name.
-	}
-	return file.thumbnail != nil && slices.ContainsFunc(s.before(now.Resource, now.Version), func(version item.ID) bool {
-		old := s.thumbnailOf(ctx, now.Resource, version)
-		return old != nil && file.thumbnail.MayComeFrom(old)
-	})
+type sizedVersion struct {
+	id   item.ID
+	size int64
 }
 
-// thumbnailOf returns that of a version, or nil if it cannot be read or decoded.
-func (s Scope) thumbnailOf(ctx context.Context, resource item.ResourceID, version item.ID) *picture.Thumbnail {
-	known := s.Memory.pictures()
-	if thumbnail, ok := known.Get(version); ok {
-		return thumbnail
-	}
-	content, err := s.contentOf(resource, version)
-	if err != nil || len(content) == 0 {
+// Former returns one for a document's current version. The scope needs a [Memory].
+func (s Scope) Former(now vault.Entry) *Former {
+	return &Former{s, now, sync.OnceValue(func() (all []sizedVersion) {
+		for _, version := range s.before(now.Resource, now.Version) {
+			if entry, err := s.Vault.Stat(s.In, now.Resource, version); err == nil && entry.Size > 0 {
+				all = append(all, sizedVersion{version, entry.Size})
+			}
+		}
+		return all
+	})}
+}
+
+// IsNow reports whether a file has the bytes of the current version.
+func (d *Former) IsNow(file *File) bool {
+	return d.Now.Size == file.Size && d.There.Equals(file, d.Now.Resource, d.Now.Version)
+}
+
+// WasOnce reports whether it has those of an earlier one.
+func (d *Former) WasOnce(file *File) bool {
+	return slices.ContainsFunc(d.earlier(), func(v sizedVersion) bool { return v.size == file.Size && d.There.Equals(file, d.Now.Resource, v.id) })
+}
+
+// look is what a picture or a PDF is known again by. Any other file's is empty.
+type look struct {
+	thumbnail *picture.Thumbnail
+	outline   Outline
+}
+
+func isPDF(content []byte) bool { return bytes.HasPrefix(content, []byte("%PDF-")) }
+
+func thumbnailOf(ctx context.Context, content []byte) *picture.Thumbnail {
+	if ShapeOf(ctx, content, false).Kind != string(filetext.NoText) {
 		return nil
 	}
-	thumbnail, err := picture.Shrink(ctx, content)
-	if err == nil {
-		known.Add(version, thumbnail)
-	}
+	thumbnail, _ := picture.Shrink(ctx, content) // What cannot be decoded is known by its bytes and its name.
 	return thumbnail
+}
+
+// AskByContent applies rule 2 to a picture or a PDF, with all the earlier versions of some documents.
+func (f *File) AskByContent(ctx context.Context, shape Shape, among []*Former) *Question {
+	if len(among) == 0 || f.Size > MaxCompared || shape.Kind == string(filetext.UnknownType) {
+		return nil
+	}
+	content := f.Content()
+	thumbnail, words := thumbnailOf(ctx, content), Matcher{}
+	if isPDF(content) {
+		words = Shape{Kind: "words", sentences: f.text(ctx).sentences}.Matcher()
+	}
+	if thumbnail == nil && !words.HasWords() {
+		return nil
+	}
+	versions := 0
+	for _, d := range among {
+		if versions += len(d.earlier()); versions > maxFormers {
+			return &Question{Reason: TooMany, Resource: d.Now.Resource}
+		}
+	}
+	for _, d := range among {
+		for _, version := range d.earlier() {
+			if old, err := d.lookOf(ctx, version.id); err != nil {
+				return &Question{Reason: Unreadable, Resource: d.Now.Resource}
+			} else if thumbnail != nil && old.thumbnail != nil && thumbnail.MayComeFrom(old.thumbnail) {
+				return &Question{Reason: MayBeStale, Resource: d.Now.Resource}
+			} else if !words.HasWords() || !words.MayComeFrom(old.outline) {
+				continue
+			} else if q := d.There.AskBeside(ctx, f, d.Now.Resource); q != nil {
+				return q
+			}
+			break
+		}
+	}
+	return nil
+}
+
+func (d *Former) lookOf(ctx context.Context, version item.ID) (look, error) {
+	known := d.There.Memory.knownLooks()
+	if found, ok := known.Get(version); ok {
+		return found, nil
+	}
+	content, err := d.There.contentOf(d.Now.Resource, version)
+	if err != nil {
+		return look{}, err
+	}
+	found := look{thumbnail: thumbnailOf(ctx, content)}
+	if isPDF(content) {
+		if t := textOf(ctx, content); t.known {
+			found.outline = Shape{Kind: "words", sentences: t.sentences}.Outline()
+		}
+	}
+	if ctx.Err() == nil {
+		known.Add(version, found)
+	}
+	return found, ctx.Err()
 }
