@@ -102,6 +102,10 @@ Among the 398 pages of docs and journal, 6 of 158,006 pairs matched by chance. W
 An outline only picks the documents to compare with, so a chance match asks nothing unless something was erased. Taking one costs 37 ms for each MB of text, and matching one 0.5 µs.
 The price is that whoever has the disk and the whole text can confirm that it was there. The file's length already made that likely.
 
+At first each save went through all outlines, and a batch of 64 files or more skipped those of documents that were not erased. So a stale file went out if it came in a crowd. Outlines are now listed under their runs, and every batch looks them up.
+Two thirds of an outline's runs are enough for that, since a match needs a third. Where there is too much to compare, the user is asked: past 256 versions of pictures or PDFs, or a text's share of 262,144 comparisons for its batch.
+So once colleagues have deleted or replaced that many pictures, every new one asks.
+
 A wrong guess: when the user's own save made the cut, the text that was left was to stand for the erased one. In a short text the cut spoils too many runs. Every file that goes is outlined now.
 
 A sample of runs cannot show that one sentence is back in its own document. So the runs that went with a cut are kept too, which also covers versions that were thinned away.

@@ -31,4 +31,5 @@ In [the trial](../bringing-back.md#stale-edits-that-were-not-held) that was 3 of
 
 A new picture is held if it has the bytes of one that a colleague replaced or deleted, is named after it, or looks like it or like a large crop of it. A small crop, a tilted or repainted one, or a collage under an unrelated name is sent.
 No comparison closes that. Edits lead from the old picture to any other by small steps, and the file does not say which steps were taken: a patch of wall from the old photo is also a patch of wall from a new one.
-A finer comparison would move the line, at the price of more questions and time, and so would decoders for HEIC, raw files, sound and video. Those, and files of over 8 MiB, are known by their bytes and names alone.
+A finer comparison would move the line, at the price of more questions and time, and so would decoders for HEIC, raw files, sound and video. Those, and files of over 8 MiB, are known by their bytes and names alone, as are scanned PDFs.
+That part is a matter of cost and could be built, so the manual lists it as a leak.

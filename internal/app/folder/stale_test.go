@@ -244,7 +244,7 @@ func TestAPictureIsHeldIfThereAreTooManyToCompareItWith(t *testing.T) {
 	settle(files{}, ann, bob)
 	ann.save(files{"cover.png": photo(0, 40)})
 	ann.awaitHolds(holds{"cover.png": client.HoldUndoing})
-	if status := fmt.Sprint(must(ann.Status(t.Context())).Folders); !strings.Contains(status, revival.TooMany) {
+	if status := fmt.Sprint(must(ann.Folders(t.Context()))); !strings.Contains(status, revival.TooMany) {
 		t.Error(status)
 	}
 }

@@ -5,6 +5,7 @@ import { banner, fill, h, link } from './dom.js';
 import { openDraft } from './draft.js';
 import { downloadText, isMarkdown } from './files.js';
 import { locate } from './found.js';
+import { EditorView } from './libraries.js';
 import { previewer } from './preview.js';
 import { Sheet } from './sheet.js';
 import { aboutDocument, listen, may } from './store.js';
@@ -70,7 +71,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
     if (sought && draft.replica) {
       const at = locate(sheet.view.state.doc.toString(), sought);
       sought = undefined;
-      if (at) sheet.view.dispatch({ selection: { anchor: at.from, head: at.to }, scrollIntoView: true });
+      if (at) sheet.view.dispatch({ effects: EditorView.scrollIntoView(at.from, { y: 'center' }) }); // Were it selected, a stray key would replace it.
     }
     sheet.showCarets(steps, nameOf);
     if (conflicted) notice = null; // the conflict's own banner says more
