@@ -347,12 +347,12 @@ def grant_crosses_work(t):
         tip, v = t.put(t.a, g, "tip.md", text("A name."), "local", create="true")
         t.do(t.a, "DELETE", "document", wait="local", **tip)
         note, _ = t.put(t.a, g, "note.md", text("A note."), "local", create="true")
-        t.edit(t.a, doc, text("Edited."), "local")
+        edit = t.edit(t.a, doc, text("Edited."), "local")
         t.do(t.admin, "DELETE", "document", **doc)
         t.grant(t.x, g, "read")
-    t.claim("P61 P28", "an edit wins over a concurrent deletion", lambda: t.reads(["o", "ad", t.a], doc, text("Edited.")))
+    t.claim("P61 P28", "a deletion wins over a concurrent edit", lambda: t.gone(["o", "ad", t.a, t.x], doc))
+    t.claim("P61 P28", "that edit waits for review", lambda: all(t.get(n, doc, version=edit) == text("Edited.") and edit in str(t.ask(n, "GET", "set-aside", scope=g)[1]) for n in ("o", "ad", t.a)))
     t.claim("P33", "a newcomer gets work that crossed her grant", lambda: t.reads([t.x], note, text("A note.")))
-    t.claim("P61 P33", "a newcomer gets a document that an edit brought back", lambda: t.reads([t.x], doc, text("Edited.")), "Y8")
     t.claim("P60", "a newcomer does not read what was deleted offline before her grant", lambda: not t.get(t.x, tip, version=v), "Y12")
 
 
