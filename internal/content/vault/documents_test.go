@@ -425,3 +425,20 @@ func TestIndexesStayWithinTheirBudget(t *testing.T) {
 		r.owner.expect(r.root, "a", "root")
 	})
 }
+
+func TestAnIndexThatIsOverTheBudgetByItselfOutlastsTheUseOfAnother(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		group := r.owner.group()
+		r.owner.put(r.root, "a", "root")
+		r.settle()
+		r.owner.expect(r.root, "a", "root")
+		large := &ok(r.owner.scope(r.root)).paths
+		large.bytes.Add(maxIndexBytes)
+		r.owner.indexBytes.Add(maxIndexBytes)
+		r.owner.put(group, "a", "group")
+		r.settle()
+		if large.bytes.Load() < maxIndexBytes {
+			t.Error("it was dropped")
+		}
+	})
+}

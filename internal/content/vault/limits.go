@@ -31,8 +31,8 @@ const (
 	// The latest small versions stay in memory, with their blobs.
 	maxRecentItems = 32
 	maxRecentBytes = 256 << 10
-	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use.
-	maxIndexBytes = 16 << 20
+	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use and the largest. It holds about 350,000 documents.
+	maxIndexBytes = 128 << 20
 	// maxStale is how many changed documents a path index leaves for its next user.
 	maxStale = 256
 	// maxVersionsTried bounds the search for a document's readable version.

@@ -46,7 +46,7 @@ type pathIndex struct {
 	contested []item.ResourceID
 	// replacements has the documents that were put in place of others.
 	replacements map[forerunner]map[item.ResourceID]bool
-	bytes        int64
+	bytes        atomic.Int64
 }
 
 type slot struct {
@@ -185,6 +185,28 @@ func (s *scope) updatePaths() {
 	}
 }
 
+// Shown is a little of a document's current version, which may be a deletion.
+type Shown struct {
+	Version item.ID
+	Path    string
+	Action  document.Action
+}
+
+// Shown returns that for a scope's documents without reading them. It leaves out those that could not be read, or share their path.
+func (v *Vault) Shown(in Scope) (all map[item.ResourceID]Shown) {
+	if s, err := v.scope(in); err == nil {
+		s.withPaths(func(x *pathIndex) {
+			all = make(map[item.ResourceID]Shown, len(x.slots))
+			for resource, sl := range x.slots {
+				if _, locked := x.locked[resource]; !locked && x.unread[resource] == nil && len(x.byPath[sl.path]) == 1 {
+					all[resource] = Shown{sl.version, sl.path, sl.action}
+				}
+			}
+		})
+	}
+	return all
+}
+
 // failure returns why the index may be wrong about any path, if it may. Damage does not count, since it may never be repaired.
 func (x *pathIndex) failure() error {
 	for _, err := range x.unread {
@@ -229,7 +251,7 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 			}
 		}
 	}
-	x.bytes += grown
+	x.bytes.Add(grown)
 	s.v.indexBytes.Add(grown)
 }
 
