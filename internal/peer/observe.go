@@ -22,6 +22,7 @@ import (
 func (p *Peer) observeNode(e replicate.Event) {
 	p.vault.Handle(e)
 	p.folders.HandleNode(e)
+	p.Documents.HandleNode(e)
 	p.everyday().searching.HandleNode(e)
 	scope := vault.Scope{Space: e.Space, ID: e.Scope}
 	switch e.Kind {

@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure"
+	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/guests"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
@@ -56,7 +57,9 @@ type Service struct {
 	Publishing *publishing.Service
 	Guests     *guests.Service
 
-	writing await.Locks[documentKey]
+	// histories is what is remembered of the versions that imports have been compared with.
+	histories revival.Memory
+	writing   await.Locks[documentKey]
 }
 
 // The two modes that the API tells apart.

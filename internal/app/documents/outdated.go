@@ -12,6 +12,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // importJudge puts the files of one import to package revival. Nothing shows which version such a file was made from.
@@ -26,10 +27,17 @@ type importJudge struct {
 }
 
 func (s *Service) newImportJudge(in vault.Scope, answered bool) *importJudge {
-	scope := revival.Scope{In: in, Vault: s.Vault, Node: s.Node}
+	scope := revival.Scope{In: in, Vault: s.Vault, Node: s.Node, Memory: &s.histories}
 	past := sync.OnceValue(func() *revival.Past { return scope.Past(func(path string) string { return path }) })
 	// A source picks what to send each time, and replaces nothing.
 	return &importJudge{Service: s, scope: scope, past: past, answered: answered || s.Role == mesh.RoleSource}
+}
+
+// HandleNode forgets what imports have been compared with, once some of that may be gone. It does not wait.
+func (s *Service) HandleNode(e replicate.Event) {
+	if e.Kind == replicate.ItemsErased || e.Kind == replicate.ScopeLost || e.Kind == replicate.ScopeErased {
+		s.histories.Forget()
+	}
 }
 
 // ask returns why a file waits for the user, or nil. It would be a version of over, or with zero a new document.

@@ -50,6 +50,7 @@ func (s Scope) textOf(ctx context.Context, resource item.ResourceID, version ite
 // oldText is that of an earlier version.
 type oldText struct {
 	version item.ID
+	sum     uint32
 	text
 }
 
@@ -73,7 +74,7 @@ func readAll(ctx context.Context, versions []item.ID, budget int, read func(item
 				return
 			}
 			for i, t := range textsOf(ctx, batch) {
-				if !yield(oldText{versions[i], t}, nil) {
+				if !yield(oldText{versions[i], hashOfBytes(batch[i]), t}, nil) {
 					return
 				}
 			}

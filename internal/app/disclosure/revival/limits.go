@@ -7,8 +7,10 @@ const (
 	maxReadBytes = 256 << 20
 	// Versions are read up to batchVersions or batchBytes at a time, so that they share a parser.
 	batchVersions, batchBytes = 64, 8 << 20
-	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document.
-	maxRemembered = 1 << 20
+	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document. Each takes about 12 bytes.
+	maxRemembered = 1 << 23
+	// maxStories is of how many documents it keeps the paths and authors, and minStory how many versions make that worthwhile.
+	maxStories, minStory = 1 << 14, 4
 	// maxLooks is how many versions' looks it keeps, at up to 9 KB each.
 	maxLooks = 1024
 	// maxFormers is how many versions a new picture or PDF is compared with by its content. If there are more, the user is asked.

@@ -11,16 +11,38 @@ import (
 
 // Memory spares reading a whole history at each save. It hides no word that comes back. The zero value is empty.
 type Memory struct {
-	mu    sync.Mutex
-	docs  map[item.ResourceID]*summary
-	looks *lru.Cache[item.ID, look]
+	mu   sync.Mutex
+	docs map[item.ResourceID]*summary
+	// size is that of all the summaries, and turn counts the calls of Forget.
+	size, turn int
+	stories    map[item.ResourceID]story
+	looks      *lru.Cache[item.ID, look]
 }
 
 // Forget drops all of it, as is due after an erasure.
 func (m *Memory) Forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.docs, m.looks = nil, nil
+	m.docs, m.stories, m.looks, m.size, m.turn = nil, nil, nil, 0, m.turn+1
+}
+
+func (m *Memory) story(resource item.ResourceID) story {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known := m.stories[resource]
+	known.turn = m.turn
+	return known
+}
+
+func (m *Memory) keepStory(resource item.ResourceID, latest story) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if latest.turn != m.turn || latest.versions < minStory {
+		return
+	} else if m.stories == nil || len(m.stories) == maxStories {
+		m.stories = map[item.ResourceID]story{}
+	}
+	m.stories[resource] = latest
 }
 
 func (m *Memory) knownLooks() *lru.Cache[item.ID, look] {
@@ -38,46 +60,57 @@ func (m *Memory) borrow(resource item.ResourceID) *summary {
 	defer m.mu.Unlock()
 	if known := m.docs[resource]; known != nil {
 		delete(m.docs, resource)
+		m.size -= known.size()
 		return known
 	}
-	return &summary{versions: map[item.ID]bool{}, most: map[uint64]int32{}}
+	return &summary{turn: m.turn, versions: map[uint64]bool{}, most: map[uint32]int32{}}
 }
 
 func (m *Memory) giveBack(resource item.ResourceID, latest *summary) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	size := 0
-	for _, other := range m.docs {
-		size += len(other.most) + len(other.versions)
+	if latest.turn != m.turn || m.docs[resource] != nil || latest.size() == 0 {
+		return
+	} else if m.docs == nil || m.size > maxRemembered {
+		m.docs, m.size = map[item.ResourceID]*summary{}, 0
 	}
-	if m.docs == nil || size > maxRemembered {
-		m.docs = map[item.ResourceID]*summary{}
-	}
-	m.docs[resource] = latest
+	m.docs[resource], m.size = latest, m.size+latest.size()
 }
 
-// summary has the most times that any of some versions had each word, name and phrase, by its hash.
+// summary has the most times that any of some versions had each word, name, phrase and whole content, by its hash.
+// Two that share a hash only cause a closer look.
 type summary struct {
-	versions map[item.ID]bool
-	most     map[uint64]int32
+	turn     int
+	versions map[uint64]bool
+	most     map[uint32]int32
 }
 
-var wordSeed, nameSeed = maphash.MakeSeed(), maphash.MakeSeed()
+var wordSeed, nameSeed, contentSeed = maphash.MakeSeed(), maphash.MakeSeed(), maphash.MakeSeed()
+
+func hashOf[T comparable](seed maphash.Seed, value T) uint32 {
+	return uint32(maphash.Comparable(seed, value))
+}
+
+func hashOfBytes(content []byte) uint32 { return uint32(maphash.Bytes(contentSeed, content)) }
+
+func (s *summary) size() int { return len(s.most) + len(s.versions) }
+
+func (s *summary) has(version item.ID) bool { return s.versions[maphash.Comparable(wordSeed, version)] }
 
 func (s *summary) add(version item.ID, t text) {
-	if s.versions[version] {
+	if s.has(version) {
 		return
 	}
-	s.versions[version] = true
-	counts := make(map[uint64]int32, len(t.words))
+	s.versions[maphash.Comparable(wordSeed, version)] = true
+	counts := make(map[uint32]int32, len(t.words))
 	for i, word := range t.words {
-		counts[maphash.String(wordSeed, word)]++
-		counts[maphash.Comparable(wordSeed, t.around(i))]++
+		counts[hashOf(wordSeed, word)]++
+		counts[hashOf(wordSeed, t.around(i))]++
 	}
-	counts[maphash.Comparable(wordSeed, t.around(-1))]++
-	counts[maphash.Comparable(wordSeed, t.around(len(t.words)))]++
+	counts[hashOf(wordSeed, t.around(-1))]++
+	counts[hashOf(wordSeed, t.around(len(t.words)))]++
 	for name := range t.names {
-		counts[maphash.String(nameSeed, name)]++
+		counts[hashOf(nameSeed, name)]++
 	}
 	for hash, n := range counts {
 		s.most[hash] = max(s.most[hash], n)
@@ -88,10 +121,10 @@ func (s *summary) add(version item.ID, t text) {
 func (s *summary) clears(a addition) bool {
 	most, names := tally{map[string]int{}, map[phrase]int{}}, map[string]bool{}
 	for word := range a.words {
-		most.words[word], names[word] = int(s.most[maphash.String(wordSeed, word)]), s.most[maphash.String(nameSeed, word)] > 0
+		most.words[word], names[word] = int(s.most[hashOf(wordSeed, word)]), s.most[hashOf(nameSeed, word)] > 0
 	}
 	for p := range a.mine.phrases {
-		most.phrases[p] = int(s.most[maphash.Comparable(wordSeed, p)])
+		most.phrases[p] = int(s.most[hashOf(wordSeed, p)])
 	}
 	for i := range a.file.words {
 		if a.returns(i, most, names, func(int) bool { return false }) {

@@ -1,6 +1,7 @@
 package revival
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,31 +25,35 @@ type Past struct {
 
 // Past reads it. Paths are given as fold returns them.
 func (s Scope) Past(fold func(path string) string) *Past {
-	type story struct {
+	type fate struct {
 		paths           []string
 		movedHere, away bool
 	}
-	docs := s.Node.Reader.Documents(s.In.Space, s.In.ID)
-	stories := make([]story, len(docs))
+	docs, shown := s.Node.Reader.Documents(s.In.Space, s.In.ID), s.Vault.Shown(s.In)
+	fates := make([]fate, len(docs))
 	await.Range(len(docs), workers, func(i int) {
-		now, err := s.Vault.Stat(s.In, docs[i].Resource, item.ID{})
-		log := []vault.Revision{{Path: now.Path, Action: now.Action}}
-		if err != nil || len(now.Parents) > 0 {
-			log, _ = s.Vault.Log(s.In, docs[i].Resource) // What cannot be read counts as moved away.
+		now, listed := shown[docs[i].Resource]
+		var err error
+		if !listed || !slices.Equal(docs[i].Heads, []item.ID{now.Version}) {
+			var entry vault.Entry
+			entry, err = s.Vault.Stat(s.In, docs[i].Resource, item.ID{})
+			now = vault.Shown{Path: entry.Path, Action: entry.Action}
 		}
-		one := story{away: err != nil && len(docs[i].Heads) > 0 || now.Action == document.MovedAway}
-		for _, r := range log {
-			if path := fold(r.Path); !r.SetAside && !r.Locked && !slices.Contains(one.paths, path) {
-				one.paths = append(one.paths, path)
-			}
-			one.movedHere = one.movedHere || r.Action == document.MovedHere
+		// What cannot be read counts as moved away.
+		fates[i] = fate{[]string{now.Path}, now.Action == document.MovedHere, err != nil && len(docs[i].Heads) > 0 || now.Action == document.MovedAway}
+		if err != nil || docs[i].Versions > 1 {
+			told := s.storyOf(docs[i].Resource)
+			fates[i].paths, fates[i].movedHere = slices.Collect(maps.Keys(told.paths)), told.movedHere
 		}
-		stories[i] = one
+		for j, path := range fates[i].paths {
+			fates[i].paths[j] = fold(path)
+		}
+		slices.Sort(fates[i].paths)
 	})
 	p := &Past{Had: map[string][]item.ResourceID{}, Erased: len(s.Node.Eraser.ErasedIn(s.In.Space, s.In.ID)) > 0, movedInto: map[string]bool{}}
-	for i, one := range stories {
+	for i, one := range fates {
 		p.MovedAway = p.MovedAway || one.away
-		for _, path := range one.paths {
+		for _, path := range slices.Compact(one.paths) {
 			if p.Had[path] = append(p.Had[path], docs[i].Resource); one.movedHere {
 				p.movedInto[topFolder(path)] = true
 			}

@@ -76,10 +76,9 @@ func (f *File) text(ctx context.Context) text {
 
 // Scope is where files are about to be written.
 type Scope struct {
-	In    vault.Scope
-	Vault *vault.Vault
-	Node  *replicate.Node
-	// Memory may be nil.
+	In     vault.Scope
+	Vault  *vault.Vault
+	Node   *replicate.Node
 	Memory *Memory
 }
 
@@ -156,13 +155,10 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier
 	if len(added.words) == 0 {
 		return nil, true
 	}
-	remember := func(item.ID, text) {}
-	if s.Memory != nil {
-		known := s.Memory.borrow(e.Resource)
-		defer s.Memory.giveBack(e.Resource, known)
-		if remember = known.add; known.clears(added) {
-			earlier = slices.DeleteFunc(earlier, func(version item.ID) bool { return known.versions[version] })
-		}
+	known := s.Memory.borrow(e.Resource)
+	defer s.Memory.giveBack(e.Resource, known)
+	if known.clears(added) {
+		earlier = slices.DeleteFunc(earlier, known.has)
 	}
 	whole = true
 	for old, err := range readAll(ctx, earlier, maxReadBytes, func(version item.ID) ([]byte, error) { return s.contentOf(e.Resource, version) }) {
@@ -174,7 +170,8 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier
 		case !old.known && !old.blank:
 			whole = false
 		case len(old.words) > 0 || old.blank: // Another may only be waiting for its key.
-			remember(old.version, old.text)
+			known.add(old.version, old.text)
+			known.most[old.sum] = 1
 		}
 		switch words := added.returnedFrom(old.text); {
 		case words == "" || !counts(old.text):
@@ -217,20 +214,17 @@ func (s Scope) AskUnrelated(ctx context.Context, file *File, now vault.Entry, de
 	if q := s.Ask(ctx, file, Edit{Resource: now.Resource, Over: now.Version, Cut: now.Version, Unseen: !own}); q != nil {
 		return q
 	}
-	log, err := s.Vault.Log(s.In, now.Resource)
-	lacking := s.whyLacking(now.Resource, log, err)
+	told := s.storyOf(now.Resource)
+	lacking := s.whyLacking(now.Resource, told)
 	if lacking != MayBeErased && own && file.Dated.After(now.Time) {
 		lacking = "" // The user has answered for the file that this one follows.
 	}
-	overtaken := !file.Dated.IsZero() && slices.ContainsFunc(log, func(r vault.Revision) bool {
-		return (r.Author != device && r.Action != document.Renamed || r.Action == document.Mirrored) && file.Dated.Before(r.Written)
-	})
 	switch {
 	case lacking != "":
 		return &Question{Reason: lacking, Resource: now.Resource}
-	case s.isIn(file, now.Resource, log):
+	case s.isIn(file, now.Resource):
 		return &Question{Reason: GoesBack, Resource: now.Resource}
-	case overtaken:
+	case !file.Dated.IsZero() && told.overtakes(file.Dated, device):
 		if _, drops := s.compare(ctx, file, now.Resource, now.Version); drops {
 			return &Question{Reason: Replaces, Resource: now.Resource}
 		}
@@ -243,8 +237,14 @@ func IsFile(version vault.Entry) bool {
 	return version.Action == document.Saved && len(version.Edits) == 0 && !version.Time.Equal(version.Written)
 }
 
-func (s Scope) isIn(file *File, resource item.ResourceID, log []vault.Revision) bool {
-	return slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Size == file.Size && s.Equals(file, resource, r.Version) })
+// isIn reports whether any version of a document has a file's bytes.
+func (s Scope) isIn(file *File, resource item.ResourceID) bool {
+	known := s.Memory.borrow(resource)
+	defer s.Memory.giveBack(resource, known)
+	isNew := file.Size <= MaxCompared && known.most[hashOfBytes(file.Content())] == 0
+	return slices.ContainsFunc(s.Node.Reader.History(s.In.Space, resource), func(r replicate.Revision) bool {
+		return (!isNew || !known.has(r.ID)) && s.Equals(file, resource, r.ID)
+	})
 }
 
 // AskFormer applies rules 2 and 3 to a file that has the name which a document has left. A copy of any version counts too.
@@ -252,10 +252,9 @@ func (s Scope) AskFormer(ctx context.Context, file *File, resource item.Resource
 	if q := s.AskBeside(ctx, file, resource); q != nil || file.Size == 0 {
 		return q
 	}
-	log, err := s.Vault.Log(s.In, resource)
-	if lacking := s.whyLacking(resource, log, err); lacking != "" {
+	if lacking := s.whyLacking(resource, s.storyOf(resource)); lacking != "" {
 		return &Question{Reason: lacking, Resource: resource}
-	} else if s.isIn(file, resource, log) {
+	} else if s.isIn(file, resource) {
 		return &Question{Reason: Gone, Resource: resource}
 	} else if now, err := s.textOf(ctx, resource, item.ID{}); err == nil && len(now.words) > 0 && file.text(ctx).hasMostOf(now) {
 		return &Question{Reason: Gone, Resource: resource}
@@ -264,13 +263,13 @@ func (s Scope) AskFormer(ctx context.Context, file *File, resource item.Resource
 }
 
 // whyLacking says why a document's log is not all of its past, or returns "".
-func (s Scope) whyLacking(resource item.ResourceID, log []vault.Revision, failure error) string {
+func (s Scope) whyLacking(resource item.ResourceID, told story) string {
 	switch {
 	case s.Erasures(resource) > 0:
 		return MayBeErased
-	case slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Action == document.MovedHere }):
+	case told.movedHere:
 		return MayBeMoved
-	case failure != nil || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.AfterGap || r.Locked }):
+	case told.lacking:
 		return Unreadable
 	}
 	return ""

@@ -25,7 +25,7 @@ type sizedVersion struct {
 	size int64
 }
 
-// Former returns one for a document's current version. The scope needs a [Memory].
+// Former returns one for a document's current version.
 func (s Scope) Former(now vault.Entry) *Former {
 	return &Former{s, now, sync.OnceValue(func() (all []sizedVersion) {
 		for _, version := range s.before(now.Resource, now.Version) {
