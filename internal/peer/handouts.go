@@ -2,53 +2,49 @@ package peer
 
 import (
 	"errors"
-	"sync"
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/home"
 )
 
 // handoutFiles store what the audience guard knows of the documents that were read. A small file takes each before it is read.
-type handoutFiles struct {
-	all, lately *home.File[[]audience.Handout]
-	writing     sync.Mutex
+type handoutFiles [audience.Shelves]*home.File[[]audience.Handout]
+
+func loadHandouts(h *home.Home) (_ *handoutFiles, err error) {
+	var files handoutFiles
+	for shelf, name := range []string{"read.json", "read-recently.json", "read-lately.json"} {
+		if files[shelf], err = home.Load[[]audience.Handout](h, name); err != nil {
+			return nil, err
+		}
+	}
+	return &files, nil
 }
 
-func loadHandouts(h *home.Home) (*handoutFiles, error) {
-	all, err := home.Load[[]audience.Handout](h, "read.json")
-	if err != nil {
-		return nil, err
-	}
-	lately, err := home.Load[[]audience.Handout](h, "read-lately.json")
-	return &handoutFiles{all: all, lately: lately}, err
+// Rewrite writes them as they are.
+func (f *handoutFiles) Rewrite() error {
+	return errors.Join(f[0].Rewrite(), f[1].Rewrite(), f[2].Rewrite())
 }
 
-// Rewrite writes both as they are.
-func (f *handoutFiles) Rewrite() error { return errors.Join(f.all.Rewrite(), f.lately.Rewrite()) }
-
-// saveHandouts stores the latest handouts, or all. A failure is only logged, since a full disk must not stop reading.
-func (p *Peer) saveHandouts(all bool) {
-	files, handed := p.keptHandouts, p.disclosure.Handed
-	if files == nil {
-		return
-	}
-	held := func(out audience.Handout) bool {
+// handoutKeeper only logs a failure, since a full disk must not stop reading.
+func (p *Peer) handoutKeeper(files *handoutFiles) audience.Keeper {
+	fit := func(out audience.Handout) bool {
 		node := p.holder(out.Space).node
-		if _, err := node.Latest.Item(out.Space, out.Version); err == nil {
+		// A download outlives the thinning of its version. After an erasure, its sum could confirm a guess at what was erased.
+		if doc, _ := node.Reader.Document(out.Space, out.Resource); doc.Versions > 0 && node.Eraser.CountFor(out.Space, out.Scope, out.Resource) == 0 {
 			return true
 		}
-		// A download outlives the thinning of its version. After an erasure, its sum could confirm a guess at what was erased.
-		doc, _ := node.Reader.Document(out.Space, out.Resource) // one that is not here has no versions
-		return doc.Versions > 0 && node.Eraser.CountFor(out.Space, out.Scope, out.Resource) == 0
+		_, err := node.Latest.Item(out.Space, out.Version)
+		return err == nil
 	}
-	replace := func(file *home.File[[]audience.Handout], list []audience.Handout) error {
-		return file.Update(func([]audience.Handout) ([]audience.Handout, error) { return list, nil })
+	return audience.Keeper{Fit: fit, Write: func(shelf int, list []audience.Handout) bool {
+		err := files[shelf].Update(func([]audience.Handout) ([]audience.Handout, error) { return list, nil })
+		p.life.LogFailure("remembering what was read", err)
+		return err == nil
+	}}
+}
+
+func (p *Peer) saveHandouts() {
+	if p.keptHandouts != nil {
+		p.disclosure.Handed.StoreAll()
 	}
-	files.writing.Lock()
-	defer files.writing.Unlock()
-	var err error
-	if all {
-		err = handed.Store(held, func(list []audience.Handout) error { return replace(files.all, list) })
-	}
-	p.life.LogFailure("remembering what was read", errors.Join(err, replace(files.lately, handed.Lately(held))))
 }

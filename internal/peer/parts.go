@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"harborline/internal/app/access"
@@ -242,8 +243,8 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	handed := everyday.disclosure.Handed
 	if !p.Self.IsAlias {
-		handed = audience.NewHandouts(kept.handouts.all.Get())
-		handed.KeepWith(kept.handouts.lately.Get(), p.saveHandouts)
+		handed = audience.NewHandouts(kept.handouts[0].Get())
+		handed.KeepWith(slices.Concat(kept.handouts[1].Get(), kept.handouts[2].Get()), p.handoutKeeper(kept.handouts))
 		p.keptHandouts = kept.handouts
 	}
 	*p.disclosure = disclosure.Checker{

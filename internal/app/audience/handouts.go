@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"io"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -34,10 +34,24 @@ type Handouts struct {
 	// byHead has at most one for each document.
 	byHead map[string][]Handout
 	turn   uint64
-	// stored is the turn up to which all have been stored together.
-	stored uint64
-	// keep stores the later ones, or all. It is nil until [Handouts.KeepWith].
-	keep func(all bool)
+	// newest is the turn of the last version that was new, and kept the turn up to which storing has been tried.
+	newest, kept uint64
+	// stored has the turn up to which each shelf and those before it have them all.
+	stored [Shelves]uint64
+	// storing is closed when the one call that is storing them has done.
+	storing chan struct{}
+	keeper  Keeper
+}
+
+// Shelves is in how many files handouts are stored. Each has what has come since the one before was written, so the last is small.
+const Shelves = 3
+
+// Keeper stores handouts.
+type Keeper struct {
+	// Fit is false for those of erased versions, whose sum would confirm a guess at them.
+	Fit func(Handout) bool
+	// Write durably replaces a shelf, and reports whether it could.
+	Write func(shelf int, list []Handout) bool
 }
 
 // NewHandouts begins with some that were stored.
@@ -56,9 +70,15 @@ func (h *Handouts) reset(kept []Handout) {
 
 func byTurn(a, b Handout) int { return cmp.Compare(a.Turn, b.Turn) }
 
-// latest needs the lock.
-func (h *Handouts) latest() []Handout {
-	all := slices.Concat(slices.Collect(maps.Values(h.byHead))...)
+// after returns the latest of those since a turn. It needs the lock.
+func (h *Handouts) after(turn uint64) (all []Handout) {
+	for _, same := range h.byHead {
+		for i := range same {
+			if same[i].Turn > turn {
+				all = append(all, same[i])
+			}
+		}
+	}
 	slices.SortFunc(all, byTurn)
 	return all[max(0, len(all)-maxHandouts):]
 }
@@ -82,20 +102,18 @@ func (h *Handouts) Note(r *vault.Reader) {
 		return // What cannot be read is not handed out either.
 	}
 	out := Handout{Space: r.Entry.Scope.Space, Scope: r.Entry.Scope.ID, Resource: r.Entry.Resource, Version: r.Entry.Version, Head: sumOfHead(head)}
-	if keep, all := h.add(out); keep != nil {
-		keep(all)
-	}
+	h.store(h.add(out))
 }
 
-// add returns how to store a handout, or nil if that version was known already.
-func (h *Handouts) add(out Handout) (keep func(bool), all bool) {
+// add returns the turn that must be stored before the handout is read.
+func (h *Handouts) add(out Handout) uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.turn++
 	out.Turn = h.turn
 	had := h.byHead[string(out.Head)]
 	if !slices.ContainsFunc(had, func(old Handout) bool { return old.Version == out.Version }) {
-		keep = h.keep
+		h.newest = h.turn
 	}
 	others := slices.DeleteFunc(had, func(old Handout) bool {
 		same := old.Scope == out.Scope && old.Resource == out.Resource
@@ -103,53 +121,67 @@ func (h *Handouts) add(out Handout) (keep func(bool), all bool) {
 		return same
 	})
 	if h.byHead[string(out.Head)] = append(others, out); h.turn%maxHandouts == 0 {
-		h.reset(h.latest())
+		h.reset(h.after(0))
 	}
-	return keep, h.turn-h.stored > maxLately
+	return h.newest
 }
 
-// KeepWith takes in those that were stored on their own, and has keep called before any more is read. That
-// must store what [Handouts.Lately] returns, or with all call [Handouts.Store].
-func (h *Handouts) KeepWith(lately []Handout, keep func(all bool)) {
+// KeepWith takes in those of the later shelves, and has any more stored before they are read.
+func (h *Handouts) KeepWith(later []Handout, keeper Keeper) {
 	h.mu.Lock()
-	h.stored = h.turn
+	h.stored = [Shelves]uint64{h.turn, h.turn, h.turn}
 	h.mu.Unlock()
-	for _, out := range lately {
+	for _, out := range later {
 		h.add(out)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.keep = keep
+	h.keeper, h.kept = keeper, h.turn
 }
 
-// Lately returns the handouts since all were last stored, but for those that are not fit to be.
-func (h *Handouts) Lately(held func(Handout) bool) (lately []Handout) {
-	h.mu.Lock()
-	for _, same := range h.byHead {
-		for _, out := range same {
-			if out.Turn > h.stored {
-				lately = append(lately, out)
-			}
-		}
-	}
-	h.mu.Unlock()
-	slices.SortFunc(lately, byTurn)
-	return slices.DeleteFunc(lately, func(out Handout) bool { return !held(out) })
-}
+// everything is a turn that never comes.
+const everything = math.MaxUint64
 
-// Store passes write all the handouts that are fit to be stored: not those of erased versions,
-// whose sum would confirm a guess at them. Calls must not overlap.
-func (h *Handouts) Store(held func(Handout) bool, write func([]Handout) error) error {
-	h.mu.Lock()
-	all, turn := h.latest(), h.turn
-	h.mu.Unlock()
-	if err := write(slices.DeleteFunc(all, func(out Handout) bool { return !held(out) })); err != nil {
-		return err
-	}
+// StoreAll writes every shelf again, without what is no longer fit.
+func (h *Handouts) StoreAll() { h.store(everything) }
+
+// store returns once a turn has been stored, or that has failed. Callers that wait together share one write.
+func (h *Handouts) store(due uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.stored = turn
-	return nil
+	for h.kept < due && h.storing != nil {
+		done := h.storing
+		h.mu.Unlock()
+		<-done
+		h.mu.Lock()
+	}
+	if h.kept >= due || h.keeper.Write == nil {
+		return
+	}
+	first := 2
+	if due == everything || h.turn-h.stored[0] > maxRecently {
+		first = 0
+	} else if h.turn-h.stored[1] > maxLately {
+		first = 1
+	}
+	turn, keeper, since := h.turn, h.keeper, uint64(0)
+	if first > 0 {
+		since = h.stored[first-1]
+	}
+	list, stored := h.after(since), h.stored
+	h.storing = make(chan struct{})
+	h.mu.Unlock()
+	list = slices.DeleteFunc(list, func(out Handout) bool { return !keeper.Fit(out) })
+	for shelf := first; shelf < Shelves; shelf++ {
+		if keeper.Write(shelf, list) {
+			since = turn
+		}
+		since = max(since, stored[shelf])
+		stored[shelf], list = since, slices.DeleteFunc(slices.Clone(list), func(out Handout) bool { return out.Turn <= since })
+	}
+	h.mu.Lock()
+	close(h.storing)
+	h.kept, h.stored, h.storing = turn, stored, nil
 }
 
 func (h *Handouts) any() bool {

@@ -6,8 +6,8 @@ const (
 	minRecognised = 16
 	// StartSize is how much of a file is read to look for it among the synced ones too.
 	StartSize = 64 << 10
-	// maxLately is how many handouts are stored on their own, before all are stored again.
-	maxLately = 128
+	// maxLately and maxRecently are how many handouts the last two shelves take, before the one before is stored again.
+	maxLately, maxRecently = 128, 2048
 	// maxHandouts is how many of the documents that were last read are remembered.
 	maxHandouts = 8192
 	// maxExamined is the largest file that is held in memory to be examined. A larger one counts as unchecked.

@@ -25,6 +25,9 @@ type getCmd struct {
 	Output  string   `short:"o" placeholder:"FILE" help:"Write here instead of to stdout."`
 }
 
+// exportsAtOnce is high because the peer notes each read durably, and reads that wait together share that write.
+const exportsAtOnce = 32
+
 // exported is the answer to get -o.
 type exported struct {
 	Documents int   `json:"documents"`
@@ -184,7 +187,7 @@ func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client
 	}
 	bar := e.progress("Exporting "+count(len(files), "document"), result.Size)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
+	group.SetLimit(exportsAtOnce)
 	for _, file := range files {
 		group.Go(func() error { return export(ctx, c, file.Document, root, file.Name, bar) })
 	}
