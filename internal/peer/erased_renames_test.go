@@ -174,3 +174,19 @@ func TestALightDeviceReadsASalvagedTextThatItDroppedBeforeARestart(t *testing.T)
 	phone.Stop()
 	phone.Start().AwaitText("news:story", text)
 }
+
+// The rename has the erased text, so it must be somewhere that people look.
+func TestAnUnseenRenameOfAnOnlyVersionWaitsForReviewAndCanBeErased(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.ben.Stop()
+	c.renameCrossesErasure(c.story.Version)
+	rename := c.awaitReview(c.ana, 1)[0].Version
+	wantCode(t, errorOf(c.ana.ReadAll(ctx, testnet.Doc("news:final.md"), "")), client.CodeNotFound)
+	must(c.ana.Erase(ctx, eraseOf("news:final.md", "")))(t)
+	c.awaitReview(c.ana, 0)
+	c.ben.Start()
+	until(t, "Ben to erase it", func() bool {
+		_, err := c.ben.ReadAll(ctx, client.Doc{Scope: "news", Resource: c.story.Resource}, rename)
+		return client.CodeOf(err) == client.CodeNotFound
+	})
+}

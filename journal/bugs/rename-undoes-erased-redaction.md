@@ -11,5 +11,6 @@
   The parents were also looked for only if no other head was left, so an edit of one side hid the other (`TestWorkThatCrossedAnErasureHidesNoEditFromBeforeIt`).
   And they included a late edit that the erased version had declined. One that has no support of its own is now passed over (`TestAnUnseenRenameOfAnErasedDeclineLetsNoDeclinedEditIn`).
   A rename by 0.4.0 does not say that it is one, so after the upgrade its erased text stayed current, or became a conflict copy. Where its parent is erased, it is now known by having a new path and no bytes of its own (`TestARenameThatDoesNotSaySoBringsNoErasedTextBack`, and a run from that release's program).
+  If the erased version was the only one, the rename kept its text on every peer and was in no list (`churn_check.py`, seed 7110). It now waits for review (`TestAnUnseenRenameOfAnOnlyVersionWaitsForReviewAndCanBeErased`).
 - **Test.** `TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart`, `TestARedactionOutlastsALaterEditThoughSomeoneElseErasedTheOldText`, `TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt`.
 - **Cost.** Until the join, a few seconds after both heads have met, either can be current.

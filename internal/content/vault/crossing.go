@@ -115,11 +115,12 @@ func (s *scope) mayHaveErasedWords(ver *version, crossed map[item.ID]bool) bool 
 }
 
 // showForReview finishes show for a document of which its eraser left no version. What was written meanwhile is set aside.
+// So is a mere rename, since it keeps the erased text and would otherwise be in no list.
 func (s *scope) showForReview(shown view, heads []*version) (view, error) {
 	for _, head := range heads {
 		if of, err := s.sourcesOf(head); err != nil {
 			return view{doc: shown.doc, unread: err}, err
-		} else if len(of.written) > 0 {
+		} else if len(of.written)+len(of.orphans) > 0 {
 			shown.version, shown.leftBehind = cmp.Or(shown.version, head), append(shown.leftBehind, head.item.ID)
 		}
 	}
