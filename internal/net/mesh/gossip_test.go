@@ -104,6 +104,26 @@ func TestAPeerThatStaysDownIsReplacedAsAHome(t *testing.T) {
 	eventually(t, "the device hears of its return", func() bool { return d.Status().Live == 5 })
 }
 
+func TestASlowHostDoesNotGiveWayToOneThatKnowsTheOtherIdentity(t *testing.T) {
+	t.Parallel()
+	hasty := steady
+	hasty.hedge = 10 * time.Millisecond
+	w := newWorld(t, 2, hasty)
+	shown, slow := w.hosts[0], w.hosts[1]
+	w.converge()
+	alias := w.device(newDevice(), func(c *Config) {
+		c.Avoid = func() Circle { // which is asked just before the hosts are
+			until := time.Now().Add(30 * hasty.hedge)
+			w.block(func(from, _ *peer) bool { return from == slow && time.Now().Before(until) })
+			return Circle{shown.id(): Shown}
+		}
+	})
+	cards := must(alias.ProposeHosts(t.Context(), []identity.PersonID{alias.person()}, [32]byte{}, 1, nil))(t)
+	if got := must(ParseSeed(cards[0].String()))(t); got != slow.seed() {
+		t.Errorf("proposed %v", got)
+	}
+}
+
 func TestOnlyLiveAndWillingHostsAreProposed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, quick)

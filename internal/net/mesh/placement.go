@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"harborline/internal/identity"
@@ -77,13 +78,17 @@ func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, e
 }
 
 func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.PersonID, n int) ([]identity.Card, error) {
+	hedge := m.timing.hedge
+	if m.config.Avoid != nil { // A peer further down may know the other identity, so only a failure lets it move up.
+		hedge = math.MaxInt64
+	}
 	cards, err := canvass[identity.Card]{
 		peers: peers[:min(len(peers), n+spareHosts)],
 		width: n,
 		try: func(ctx context.Context, peer Seed) (identity.Card, error) {
 			return m.hostCard(ctx, peer, owners)
 		},
-	}.run(ctx, m.timing.hedge)
+	}.run(ctx, hedge)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHosts, err)
 	}
