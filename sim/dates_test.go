@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,4 +139,34 @@ func TestADisputeForWantOfVotesEndsWhenTheyComeThoughItsJudgesHaveRestarted(t *t
 	}
 	w.net.withhold = nil
 	w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
+}
+
+func TestALateEditIsNotDisputedForVotesThatAreOnTheirWay(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ada, n.hosts[0])
+	w.run(10 * time.Second)
+	n.cut(n.ada)
+	w.run(10 * time.Second)
+	work := n.edit()
+	w.run(5 * time.Second)
+	var stuck []func()
+	w.net.withhold = func(from *end, frame []byte) bool {
+		_, ok := decoded[*protocol.Votes](frame)
+		if ok = ok && from.owner.community && from.other.owner == n.hosts[0]; ok {
+			kept := slices.Clone(frame)
+			stuck = append(stuck, func() { from.transmit(kept) })
+		}
+		return ok
+	}
+	w.net.heal()
+	w.within(time.Minute, "the votes are sent", func() bool { return len(stuck) > 0 })
+	w.run(2 * time.Second)
+	w.net.withhold = nil
+	for _, send := range stuck {
+		send()
+	}
+	w.run(time.Minute)
+	if !work.lateOn(n.owner) {
+		t.Error("it is not set aside as late")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/net/wire"
@@ -80,6 +81,7 @@ func TestAFileThatHasAMergeOfALateEditDoesNotSendItAsItsOwn(t *testing.T) {
 	}
 	bob.Stop()
 	must(ann.Revoke(t.Context(), client.RevokeRequest{Who: cat.Self.Person, Scope: "news"}))
+	time.Sleep(3 * time.Second) // An edit that is within the clocks' error of the removal is disputed, and not late.
 	cat.save(files{"story.md": late})
 	bob.save(files{"story.md": his})
 	bob.Start()

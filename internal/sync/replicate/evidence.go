@@ -45,6 +45,8 @@ type datedReceipt struct {
 	// at is the date by this node's clock, on the word of whoever brought it. That clock may have been reset, so a host goes
 	// by claimed, the same moment by the monotonic clock. It is zero after a restart, and a sleep only makes it seem later.
 	at, claimed time.Time
+	// ruleBy is set once a judge has put off its verdict for want of votes.
+	ruleBy time.Time
 	// due is set once an author of its items is known to be cut, and shownOn are the channels that have had it since.
 	due     bool
 	shownOn []*channel

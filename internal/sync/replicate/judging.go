@@ -26,11 +26,13 @@ type outcome struct {
 	entry   *entry
 	// late is set if it is dated after a cut, and open if another vote or comparison may yet show that it came first.
 	late, open bool
+	// early is set if a host that is in reach has yet to be heard.
+	early bool
 }
 
 // judge vouches for the items that were in time, and signs a verdict on the rest. An open dispute is heard again under each lease, until this node stops.
 func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
-	s := ev.space
+	s, asked := ev.space, ev.askedAt
 	ev.askedAt = time.Time{}
 	h := hearing{space: s, present: clocks.Present{Now: s.n.clock(), Offsets: offsets, Parted: s.parted()}, deadlinesOf: deadlines()}
 	var dated, undated []outcome
@@ -46,10 +48,42 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 	for _, sc := range h.proven {
 		sc.recountAndTell(sc.inTime())
 	}
+	if h.adjourns(dated) {
+		ev.askedAt = asked
+		return
+	}
 	signed := h.rule(dated) && (len(undated) == 0 || s.filled() && h.rule(undated)) // Vouches are fetched last.
 	if !signed || s.host && slices.ContainsFunc(slices.Concat(dated, undated), func(o outcome) bool { return o.open }) {
 		ev.askedAt = s.n.now.Add(1)
 	}
+}
+
+// votesWithin leaves most of the time that other peers wait for a verdict.
+const votesWithin = verdictWithin / 4
+
+// adjourns reports whether to wait for votes that are on their way. One may show an item to be late, which would not end a dispute.
+func (h *hearing) adjourns(outcomes []outcome) (waits bool) {
+	n := h.space.n
+	for _, o := range outcomes {
+		if o.late || !o.early {
+			continue
+		} else if o.receipt.ruleBy.IsZero() {
+			o.receipt.ruleBy = n.now.Add(votesWithin)
+		}
+		if n.now.Before(o.receipt.ruleBy) {
+			h.space.wakeIn(o.receipt.ruleBy.Sub(n.now))
+			waits = true
+		}
+	}
+	return waits
+}
+
+// awaitsVote reports whether a ballot lacks the vote of a host whose clock has just been compared.
+func (h *hearing) awaitsVote(b clocks.Ballot) bool {
+	return slices.ContainsFunc(b.Hosts, func(host clocks.Host) bool {
+		_, inReach := h.present.Offsets[host]
+		return inReach && !slices.ContainsFunc(b.Votes, func(v clocks.Vote) bool { return v.Host == host })
+	})
 }
 
 func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
@@ -79,6 +113,7 @@ func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
 			h.proven = append(remove(h.proven, e.scope), e.scope)
 		} else {
 			out.late, out.open = out.late || h.present.After(held, h.ballots[d.cut]), out.open || order == clocks.Open
+			out.early = out.early || h.awaitsVote(h.ballots[d.cut])
 		}
 	}
 	return out
