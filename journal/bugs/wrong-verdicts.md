@@ -72,3 +72,6 @@ It no longer excuses a judge's restart. In these cases it asks only that the wri
 An erasure may also stay undone if its author and all the hosts that carried it out have left, even if one is appointed again. That host comes back empty, and its old report could have been signed after its dismissal.
 
 In 840 schedules, 25 of 1,858 writes that were saved before a removal were disputed, and none was late. Of 233 that were signed after one, 43 were disputed and none counted.
+
+A host that had just come back could hold a lease before the others' votes had reached it, and then disputed an edit that was 3 s late: 3 of 624 runs of a folder's test on busy cores.
+Letting a later verdict end a dispute would give one signer that power. So the host waits up to 5 s for the votes of those that it reaches (`TestALateEditIsNotDisputedForVotesThatAreOnTheirWay`).
