@@ -7,6 +7,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/crashfs"
 )
 
 // A host that is the only one is "most hosts" by itself, which says nothing to a device that counts two.
@@ -43,4 +44,20 @@ func TestALoneHostThatReachesNobodyDoesNotSayThatItIsInSync(t *testing.T) {
 	w.within(time.Minute, "it is offline", says(replicate.Offline))
 	n.ada.start()
 	w.within(10*time.Second, "it is in sync again", says(replicate.Synced))
+}
+
+// An owner's lease shows that a space is new to its only host. The owner must not be able to show one that it got from that host.
+func TestAWipedLoneHostDoesNotTakeItsOwnLeaseForTheOwners(t *testing.T) {
+	for late := time.Duration(0); late < 400*time.Millisecond; late += 10 * time.Millisecond {
+		w, n := newNewsroom(t, 1)
+		w.run(15*time.Second + 20*late)
+		n.writeMissedBy(n.ada, n.cam, n.owner)
+		n.ben.crash()
+		n.hosts[0].replaceDisk(crashfs.New(1))
+		n.owner.start()
+		w.after(late/100, n.ada.start)
+		if w.until(2*time.Second, func() bool { return n.hosts[0].node.Freshness(n.id, n.root).State.Current() }) {
+			t.Errorf("case %v: the host is current without a saved write, and has not waited for its holder", late)
+		}
+	}
 }

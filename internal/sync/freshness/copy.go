@@ -11,6 +11,9 @@ import (
 // Copy is one peer's copy of one space. Events are told to it by its methods,
 // and [Copy.Step] then works out what follows.
 type Copy struct {
+	// ownerAnswered is set once a host that is gathering has seen an owner's lease, or that it has none.
+	ownerAnswered bool
+
 	phase Phase
 	state State
 	proof proof

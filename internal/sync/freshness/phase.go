@@ -33,10 +33,15 @@ func (c *Copy) advance(s Situation) {
 			c.phase = Gathering
 		}
 	}
-	if c.phase == Gathering && (c.isAfterStart(s, shownLease(s)) || c.past(s, later(c.awake, c.received).Add(StartWait))) || c.phase == Starting && c.started(s) {
+	if c.phase == Gathering && (c.AsksOwner() && c.isAfterStart(s, shownLease(s)) || c.past(s, later(c.awake, c.received).Add(StartWait))) || c.phase == Starting && c.started(s) {
 		c.phase = Running
 	}
+	c.ownerAnswered = c.phase == Gathering && (c.ownerAnswered || s.any(func(p Peer) bool { return p.Role == Owner && !p.Gave.IsZero() }))
 }
+
+// AsksOwner reports whether this host waits for an owner's lease to show that the space is new.
+// It renews no owner's lease meanwhile, or it could be shown the one that it gave.
+func (c *Copy) AsksOwner() bool { return c.phase == Gathering && !c.ownerAnswered }
 
 func (c *Copy) proven(s Situation) bool {
 	if c.proof.needed {

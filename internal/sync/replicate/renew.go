@@ -142,6 +142,9 @@ func (cl *channelLease) answer() protocol.Renewal {
 	if c.membership != authority.Member && !leaving || c.greeting || !s.fresh.Witness() || s.elections.choosing() || !c.view().Agreed {
 		return protocol.NotRenewed
 	}
+	if s.fresh.AsksOwner() && s.graph.IsOwner(c.link.peer) {
+		return protocol.NotRenewed
+	}
 	if s.fresh.Waits() {
 		return cl.answerWhileWaiting()
 	}
