@@ -107,6 +107,7 @@ func (j *importJudge) write(ctx context.Context, files iter.Seq2[schema.File, er
 			next.Done = func(entry vault.Entry) {
 				if done(entry); changes {
 					j.written.Store(entry.Version, nil)
+					j.scope.Wrote(entry, data.Bytes())
 				}
 			}
 			next.Check = func(over item.ResourceID) error {

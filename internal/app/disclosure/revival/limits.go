@@ -9,6 +9,8 @@ const (
 	batchVersions, batchBytes = 64, 8 << 20
 	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document. Each takes about 12 bytes.
 	maxRemembered = 1 << 23
+	// maxNoted is the largest text that it takes in as it is written. Past that, counting the words costs more than reading it again.
+	maxNoted = 512
 	// maxStories is of how many documents it keeps the paths and authors, and minStory how many versions make that worthwhile.
 	maxStories, minStory = 1 << 14, 4
 	// maxLooks is how many versions' looks it keeps, at up to 9 KB each.

@@ -1,11 +1,14 @@
 package revival
 
 import (
+	"bytes"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -132,4 +135,25 @@ func (s *summary) clears(a addition) bool {
 		}
 	}
 	return true
+}
+
+// isAllIn reports whether a summary has every version of its document. Their number shows that only where none has ever gone.
+func (s Scope) isAllIn(known *summary, resource item.ResourceID) bool {
+	doc, here := s.Node.Reader.Document(s.In.Space, resource)
+	return here && doc.Versions == len(known.versions) && !s.Node.Eraser.Any(s.In.Space, s.In.ID)
+}
+
+// Wrote spares reading a version of a text again, if it has just been written over another.
+func (s Scope) Wrote(version vault.Entry, content []byte) {
+	if len(version.Parents) == 0 || int64(len(content)) != version.Size || len(content) > maxNoted || bytes.IndexByte(content, 0) >= 0 {
+		return
+	}
+	known := s.Memory.borrow(version.Resource)
+	defer s.Memory.giveBack(version.Resource, known)
+	known.add(version.Version, split(string(content)))
+	known.most[hashOfBytes(content)] = 1
+	if told := s.Memory.story(version.Resource); slices.Equal(version.Parents, []item.ID{told.newest}) {
+		last := vault.Revision{Version: version.Version, Path: version.Path, Author: version.Author, Action: version.Action, Written: version.Written}
+		s.Memory.keepStory(version.Resource, told.with([]vault.Revision{last}))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // Undecided is the reason to ask about a file that would leave its conflict copy behind.
@@ -26,7 +27,7 @@ func (s Scope) AskMoved(ctx context.Context, file *File, e Edit, there Scope, en
 		q = &Question{Reason: Unreadable}
 	case mine.known && over.known && cut.known:
 		past := Edit{Resource: end.Resource, Cut: moved, Saver: e.Saver}
-		q, whole = there.findReturned(ctx, mine.addedTo(over, cut), past, earlier, func(text) bool { return true })
+		q, whole = there.findReturned(ctx, mine.addedTo(over, cut), past, func() []item.ID { return earlier }, func(text) bool { return true })
 	case there.isAmong(file, end.Resource, earlier):
 		q = &Question{Reason: TakenOut}
 	}

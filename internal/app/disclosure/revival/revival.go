@@ -121,8 +121,8 @@ func (s Scope) AskIfLike(ctx context.Context, file *File, e Edit) *Question {
 }
 
 func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text) bool) *Question {
-	earlier := s.before(e.Resource, e.Cut)
-	if file.Size == 0 || len(earlier) == 0 || s.Equals(file, e.Resource, e.Cut) {
+	earlier := func() []item.ID { return s.before(e.Resource, e.Cut) }
+	if cut := s.Node.Reader.Revisions(s.In.Space, e.Resource, e.Cut); file.Size == 0 || len(cut) == 0 || len(cut[0].Parents) == 0 || s.Equals(file, e.Resource, e.Cut) {
 		return nil
 	}
 	var doubt *Question
@@ -136,7 +136,7 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 		cut, err = s.textOf(ctx, e.Resource, e.Cut)
 	}
 	if err != nil || !mine.known || !over.known || !cut.known { // Without words, any change may have taken something out.
-		if s.isAmong(file, e.Resource, earlier) {
+		if s.isAmong(file, e.Resource, earlier()) {
 			return &Question{Reason: TakenOut, Resource: e.Resource}
 		} else if err != nil {
 			return &Question{Reason: Unreadable, Resource: e.Resource}
@@ -151,14 +151,17 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 }
 
 // findReturned looks for added words in all the earlier versions. It also reports whether all of their words could be read.
-func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier []item.ID, counts func(old text) bool) (_ *Question, whole bool) {
+func (s Scope) findReturned(ctx context.Context, added addition, e Edit, list func() []item.ID, counts func(old text) bool) (_ *Question, whole bool) {
 	if len(added.words) == 0 {
 		return nil, true
 	}
 	known := s.Memory.borrow(e.Resource)
 	defer s.Memory.giveBack(e.Resource, known)
-	if known.clears(added) {
-		earlier = slices.DeleteFunc(earlier, known.has)
+	var earlier []item.ID
+	if !known.clears(added) {
+		earlier = list()
+	} else if !s.isAllIn(known, e.Resource) {
+		earlier = slices.DeleteFunc(list(), known.has)
 	}
 	whole = true
 	for old, err := range readAll(ctx, earlier, maxReadBytes, func(version item.ID) ([]byte, error) { return s.contentOf(e.Resource, version) }) {
@@ -242,6 +245,9 @@ func (s Scope) isIn(file *File, resource item.ResourceID) bool {
 	known := s.Memory.borrow(resource)
 	defer s.Memory.giveBack(resource, known)
 	isNew := file.Size <= MaxCompared && known.most[hashOfBytes(file.Content())] == 0
+	if isNew && s.isAllIn(known, resource) {
+		return false
+	}
 	return slices.ContainsFunc(s.Node.Reader.History(s.In.Space, resource), func(r replicate.Revision) bool {
 		return (!isNew || !known.has(r.ID)) && s.Equals(file, resource, r.ID)
 	})
