@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"slices"
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/home"
@@ -37,7 +38,12 @@ func (p *Peer) handoutKeeper(files *handoutFiles) audience.Keeper {
 		return err == nil
 	}
 	return audience.Keeper{Fit: fit, Write: func(shelf int, list []audience.Handout) bool {
-		err := files[shelf].Update(func([]audience.Handout) ([]audience.Handout, error) { return list, nil })
+		if slices.EqualFunc(list, files[shelf].Get(), func(a, b audience.Handout) bool {
+			return a.Turn == b.Turn && a.Version == b.Version && a.Several == b.Several
+		}) {
+			return true
+		}
+		err := files[shelf].Set(list)
 		p.life.LogFailure("remembering what was read", err)
 		return err == nil
 	}}

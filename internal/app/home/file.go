@@ -76,6 +76,17 @@ func (f *File[T]) Update(change func(T) (T, error)) error {
 	if bytes.Equal(encode(value), encode(old)) {
 		return nil
 	}
+	return f.set(value)
+}
+
+// Set is [File.Update] for a value that is known to differ.
+func (f *File[T]) Set(value T) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.set(value)
+}
+
+func (f *File[T]) set(value T) error {
 	if err := f.write(value); err != nil {
 		return err
 	}
