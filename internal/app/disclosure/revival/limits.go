@@ -7,10 +7,16 @@ const (
 	maxReadBytes = 256 << 20
 	// Versions are read up to batchVersions or batchBytes at a time, so that they share a parser.
 	batchVersions, batchBytes = 64, 8 << 20
-	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document.
-	maxRemembered = 1 << 20
-	// maxThumbnails is how many it keeps, at 9 KB each.
-	maxThumbnails = 1024
+	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document. Each takes about 12 bytes.
+	maxRemembered = 1 << 23
+	// maxNoted is the largest text that it takes in as it is written. Past that, counting the words costs more than reading it again.
+	maxNoted = 512
+	// maxStories is of how many documents it keeps the paths and authors, and minStory how many versions make that worthwhile.
+	maxStories, minStory = 1 << 14, 4
+	// maxLooks is how many versions' looks it keeps, at up to 9 KB each.
+	maxLooks = 1024
+	// maxFormers is how many versions a new picture or PDF is compared with by its content. If there are more, the user is asked.
+	maxFormers = 256
 	// maxStock is the most words in a row that two passages may share by chance.
 	maxStock = 5
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.

@@ -1,36 +1,60 @@
 package revival
 
 import (
+	"bytes"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"harborline/internal/content/picture"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
 // Memory spares reading a whole history at each save. It hides no word that comes back. The zero value is empty.
 type Memory struct {
-	mu         sync.Mutex
-	docs       map[item.ResourceID]*summary
-	thumbnails *lru.Cache[item.ID, *picture.Thumbnail]
+	mu   sync.Mutex
+	docs map[item.ResourceID]*summary
+	// size is that of all the summaries, and turn counts the calls of Forget.
+	size, turn int
+	stories    map[item.ResourceID]story
+	looks      *lru.Cache[item.ID, look]
 }
 
 // Forget drops all of it, as is due after an erasure.
 func (m *Memory) Forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.docs, m.thumbnails = nil, nil
+	m.docs, m.stories, m.looks, m.size, m.turn = nil, nil, nil, 0, m.turn+1
 }
 
-func (m *Memory) pictures() *lru.Cache[item.ID, *picture.Thumbnail] {
+func (m *Memory) story(resource item.ResourceID) story {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.thumbnails == nil {
-		m.thumbnails, _ = lru.New[item.ID, *picture.Thumbnail](maxThumbnails) // The size is positive.
+	known := m.stories[resource]
+	known.turn = m.turn
+	return known
+}
+
+func (m *Memory) keepStory(resource item.ResourceID, latest story) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if latest.turn != m.turn || latest.versions < minStory {
+		return
+	} else if m.stories == nil || len(m.stories) == maxStories {
+		m.stories = map[item.ResourceID]story{}
 	}
-	return m.thumbnails
+	m.stories[resource] = latest
+}
+
+func (m *Memory) knownLooks() *lru.Cache[item.ID, look] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.looks == nil {
+		m.looks, _ = lru.New[item.ID, look](maxLooks) // The size is positive.
+	}
+	return m.looks
 }
 
 // borrow takes a document's summary out, until it is given back.
@@ -39,46 +63,57 @@ func (m *Memory) borrow(resource item.ResourceID) *summary {
 	defer m.mu.Unlock()
 	if known := m.docs[resource]; known != nil {
 		delete(m.docs, resource)
+		m.size -= known.size()
 		return known
 	}
-	return &summary{versions: map[item.ID]bool{}, most: map[uint64]int32{}}
+	return &summary{turn: m.turn, versions: map[uint64]bool{}, most: map[uint32]int32{}}
 }
 
 func (m *Memory) giveBack(resource item.ResourceID, latest *summary) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	size := 0
-	for _, other := range m.docs {
-		size += len(other.most) + len(other.versions)
+	if latest.turn != m.turn || m.docs[resource] != nil || latest.size() == 0 {
+		return
+	} else if m.docs == nil || m.size > maxRemembered {
+		m.docs, m.size = map[item.ResourceID]*summary{}, 0
 	}
-	if m.docs == nil || size > maxRemembered {
-		m.docs = map[item.ResourceID]*summary{}
-	}
-	m.docs[resource] = latest
+	m.docs[resource], m.size = latest, m.size+latest.size()
 }
 
-// summary has the most times that any of some versions had each word, name and phrase, by its hash.
+// summary has the most times that any of some versions had each word, name, phrase and whole content, by its hash.
+// Two that share a hash only cause a closer look.
 type summary struct {
-	versions map[item.ID]bool
-	most     map[uint64]int32
+	turn     int
+	versions map[uint64]bool
+	most     map[uint32]int32
 }
 
-var wordSeed, nameSeed = maphash.MakeSeed(), maphash.MakeSeed()
+var wordSeed, nameSeed, contentSeed = maphash.MakeSeed(), maphash.MakeSeed(), maphash.MakeSeed()
+
+func hashOf[T comparable](seed maphash.Seed, value T) uint32 {
+	return uint32(maphash.Comparable(seed, value))
+}
+
+func hashOfBytes(content []byte) uint32 { return uint32(maphash.Bytes(contentSeed, content)) }
+
+func (s *summary) size() int { return len(s.most) + len(s.versions) }
+
+func (s *summary) has(version item.ID) bool { return s.versions[maphash.Comparable(wordSeed, version)] }
 
 func (s *summary) add(version item.ID, t text) {
-	if s.versions[version] {
+	if s.has(version) {
 		return
 	}
-	s.versions[version] = true
-	counts := make(map[uint64]int32, len(t.words))
+	s.versions[maphash.Comparable(wordSeed, version)] = true
+	counts := make(map[uint32]int32, len(t.words))
 	for i, word := range t.words {
-		counts[maphash.String(wordSeed, word)]++
-		counts[maphash.Comparable(wordSeed, t.around(i))]++
+		counts[hashOf(wordSeed, word)]++
+		counts[hashOf(wordSeed, t.around(i))]++
 	}
-	counts[maphash.Comparable(wordSeed, t.around(-1))]++
-	counts[maphash.Comparable(wordSeed, t.around(len(t.words)))]++
+	counts[hashOf(wordSeed, t.around(-1))]++
+	counts[hashOf(wordSeed, t.around(len(t.words)))]++
 	for name := range t.names {
-		counts[maphash.String(nameSeed, name)]++
+		counts[hashOf(nameSeed, name)]++
 	}
 	for hash, n := range counts {
 		s.most[hash] = max(s.most[hash], n)
@@ -89,10 +124,10 @@ func (s *summary) add(version item.ID, t text) {
 func (s *summary) clears(a addition) bool {
 	most, names := tally{map[string]int{}, map[phrase]int{}}, map[string]bool{}
 	for word := range a.words {
-		most.words[word], names[word] = int(s.most[maphash.String(wordSeed, word)]), s.most[maphash.String(nameSeed, word)] > 0
+		most.words[word], names[word] = int(s.most[hashOf(wordSeed, word)]), s.most[hashOf(nameSeed, word)] > 0
 	}
 	for p := range a.mine.phrases {
-		most.phrases[p] = int(s.most[maphash.Comparable(wordSeed, p)])
+		most.phrases[p] = int(s.most[hashOf(wordSeed, p)])
 	}
 	for i := range a.file.words {
 		if a.returns(i, most, names, func(int) bool { return false }) {
@@ -100,4 +135,25 @@ func (s *summary) clears(a addition) bool {
 		}
 	}
 	return true
+}
+
+// isAllIn reports whether a summary has every version of its document. Their number shows that only where none has ever gone.
+func (s Scope) isAllIn(known *summary, resource item.ResourceID) bool {
+	doc, here := s.Node.Reader.Document(s.In.Space, resource)
+	return here && doc.Versions == len(known.versions) && !s.Node.Eraser.Any(s.In.Space, s.In.ID)
+}
+
+// Wrote spares reading a version of a text again, if it has just been written over another.
+func (s Scope) Wrote(version vault.Entry, content []byte) {
+	if len(version.Parents) == 0 || int64(len(content)) != version.Size || len(content) > maxNoted || bytes.IndexByte(content, 0) >= 0 {
+		return
+	}
+	known := s.Memory.borrow(version.Resource)
+	defer s.Memory.giveBack(version.Resource, known)
+	known.add(version.Version, split(string(content)))
+	known.most[hashOfBytes(content)] = 1
+	if told := s.Memory.story(version.Resource); slices.Equal(version.Parents, []item.ID{told.newest}) {
+		last := vault.Revision{Version: version.Version, Path: version.Path, Author: version.Author, Action: version.Action, Written: version.Written}
+		s.Memory.keepStory(version.Resource, told.with([]vault.Revision{last}))
+	}
 }

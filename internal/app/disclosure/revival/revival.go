@@ -17,7 +17,6 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
-	"harborline/internal/content/picture"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -32,6 +31,7 @@ const (
 	MayBeMoved  = "it may bring back what was taken out before a move, which cannot be compared with it here"
 	Unreadable  = "it may bring back what has been taken out, and not all earlier versions are here to compare it with"
 	TooLong     = "it may bring back what has been taken out, and its history is too long to compare it with"
+	TooMany     = "it may be made from a file that has been changed or deleted, and there are too many of those to compare it with"
 	MayBeStale  = "it may have been made before someone else's change and undo that, since not all of it can be compared"
 	GoesBack    = "it is an earlier version, and would undo what has been done since"
 	Replaces    = "it is from before someone else's change, and lacks some of the current text"
@@ -63,9 +63,8 @@ type File struct {
 	// Content returns its bytes, or nil. It is not called for a file of over [MaxCompared].
 	Content func() []byte
 
-	read, shrunk bool
-	thumbnail    *picture.Thumbnail
-	words        text
+	read  bool
+	words text
 }
 
 func (f *File) text(ctx context.Context) text {
@@ -77,10 +76,9 @@ func (f *File) text(ctx context.Context) text {
 
 // Scope is where files are about to be written.
 type Scope struct {
-	In    vault.Scope
-	Vault *vault.Vault
-	Node  *replicate.Node
-	// Memory may be nil.
+	In     vault.Scope
+	Vault  *vault.Vault
+	Node   *replicate.Node
 	Memory *Memory
 }
 
@@ -123,8 +121,8 @@ func (s Scope) AskIfLike(ctx context.Context, file *File, e Edit) *Question {
 }
 
 func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text) bool) *Question {
-	earlier := s.before(e.Resource, e.Cut)
-	if file.Size == 0 || len(earlier) == 0 || s.Equals(file, e.Resource, e.Cut) {
+	earlier := func() []item.ID { return s.before(e.Resource, e.Cut) }
+	if cut := s.Node.Reader.Revisions(s.In.Space, e.Resource, e.Cut); file.Size == 0 || len(cut) == 0 || len(cut[0].Parents) == 0 || s.Equals(file, e.Resource, e.Cut) {
 		return nil
 	}
 	var doubt *Question
@@ -138,7 +136,7 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 		cut, err = s.textOf(ctx, e.Resource, e.Cut)
 	}
 	if err != nil || !mine.known || !over.known || !cut.known { // Without words, any change may have taken something out.
-		if s.isAmong(file, e.Resource, earlier) {
+		if s.isAmong(file, e.Resource, earlier()) {
 			return &Question{Reason: TakenOut, Resource: e.Resource}
 		} else if err != nil {
 			return &Question{Reason: Unreadable, Resource: e.Resource}
@@ -153,17 +151,17 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 }
 
 // findReturned looks for added words in all the earlier versions. It also reports whether all of their words could be read.
-func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier []item.ID, counts func(old text) bool) (_ *Question, whole bool) {
+func (s Scope) findReturned(ctx context.Context, added addition, e Edit, list func() []item.ID, counts func(old text) bool) (_ *Question, whole bool) {
 	if len(added.words) == 0 {
 		return nil, true
 	}
-	remember := func(item.ID, text) {}
-	if s.Memory != nil {
-		known := s.Memory.borrow(e.Resource)
-		defer s.Memory.giveBack(e.Resource, known)
-		if remember = known.add; known.clears(added) {
-			earlier = slices.DeleteFunc(earlier, func(version item.ID) bool { return known.versions[version] })
-		}
+	known := s.Memory.borrow(e.Resource)
+	defer s.Memory.giveBack(e.Resource, known)
+	var earlier []item.ID
+	if !known.clears(added) {
+		earlier = list()
+	} else if !s.isAllIn(known, e.Resource) {
+		earlier = slices.DeleteFunc(list(), known.has)
 	}
 	whole = true
 	for old, err := range readAll(ctx, earlier, maxReadBytes, func(version item.ID) ([]byte, error) { return s.contentOf(e.Resource, version) }) {
@@ -175,7 +173,8 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, earlier
 		case !old.known && !old.blank:
 			whole = false
 		case len(old.words) > 0 || old.blank: // Another may only be waiting for its key.
-			remember(old.version, old.text)
+			known.add(old.version, old.text)
+			known.most[old.sum] = 1
 		}
 		switch words := added.returnedFrom(old.text); {
 		case words == "" || !counts(old.text):
@@ -218,20 +217,17 @@ func (s Scope) AskUnrelated(ctx context.Context, file *File, now vault.Entry, de
 	if q := s.Ask(ctx, file, Edit{Resource: now.Resource, Over: now.Version, Cut: now.Version, Unseen: !own}); q != nil {
 		return q
 	}
-	log, err := s.Vault.Log(s.In, now.Resource)
-	lacking := s.whyLacking(now.Resource, log, err)
+	told := s.storyOf(now.Resource)
+	lacking := s.whyLacking(now.Resource, told)
 	if lacking != MayBeErased && own && file.Dated.After(now.Time) {
 		lacking = "" // The user has answered for the file that this one follows.
 	}
-	overtaken := !file.Dated.IsZero() && slices.ContainsFunc(log, func(r vault.Revision) bool {
-		return (r.Author != device && r.Action != document.Renamed || r.Action == document.Mirrored) && file.Dated.Before(r.Written)
-	})
 	switch {
 	case lacking != "":
 		return &Question{Reason: lacking, Resource: now.Resource}
-	case s.isIn(file, now.Resource, log):
+	case s.isIn(file, now.Resource):
 		return &Question{Reason: GoesBack, Resource: now.Resource}
-	case overtaken:
+	case !file.Dated.IsZero() && told.overtakes(file.Dated, device):
 		if _, drops := s.compare(ctx, file, now.Resource, now.Version); drops {
 			return &Question{Reason: Replaces, Resource: now.Resource}
 		}
@@ -244,8 +240,17 @@ func IsFile(version vault.Entry) bool {
 	return version.Action == document.Saved && len(version.Edits) == 0 && !version.Time.Equal(version.Written)
 }
 
-func (s Scope) isIn(file *File, resource item.ResourceID, log []vault.Revision) bool {
-	return slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Size == file.Size && s.Equals(file, resource, r.Version) })
+// isIn reports whether any version of a document has a file's bytes.
+func (s Scope) isIn(file *File, resource item.ResourceID) bool {
+	known := s.Memory.borrow(resource)
+	defer s.Memory.giveBack(resource, known)
+	isNew := file.Size <= MaxCompared && known.most[hashOfBytes(file.Content())] == 0
+	if isNew && s.isAllIn(known, resource) {
+		return false
+	}
+	return slices.ContainsFunc(s.Node.Reader.History(s.In.Space, resource), func(r replicate.Revision) bool {
+		return (!isNew || !known.has(r.ID)) && s.Equals(file, resource, r.ID)
+	})
 }
 
 // AskFormer applies rules 2 and 3 to a file that has the name which a document has left. A copy of any version counts too.
@@ -253,10 +258,9 @@ func (s Scope) AskFormer(ctx context.Context, file *File, resource item.Resource
 	if q := s.AskBeside(ctx, file, resource); q != nil || file.Size == 0 {
 		return q
 	}
-	log, err := s.Vault.Log(s.In, resource)
-	if lacking := s.whyLacking(resource, log, err); lacking != "" {
+	if lacking := s.whyLacking(resource, s.storyOf(resource)); lacking != "" {
 		return &Question{Reason: lacking, Resource: resource}
-	} else if s.isIn(file, resource, log) {
+	} else if s.isIn(file, resource) {
 		return &Question{Reason: Gone, Resource: resource}
 	} else if now, err := s.textOf(ctx, resource, item.ID{}); err == nil && len(now.words) > 0 && file.text(ctx).hasMostOf(now) {
 		return &Question{Reason: Gone, Resource: resource}
@@ -265,13 +269,13 @@ func (s Scope) AskFormer(ctx context.Context, file *File, resource item.Resource
 }
 
 // whyLacking says why a document's log is not all of its past, or returns "".
-func (s Scope) whyLacking(resource item.ResourceID, log []vault.Revision, failure error) string {
+func (s Scope) whyLacking(resource item.ResourceID, told story) string {
 	switch {
 	case s.Erasures(resource) > 0:
 		return MayBeErased
-	case slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Action == document.MovedHere }):
+	case told.movedHere:
 		return MayBeMoved
-	case failure != nil || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.AfterGap || r.Locked }):
+	case told.lacking:
 		return Unreadable
 	}
 	return ""
