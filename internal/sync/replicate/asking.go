@@ -175,7 +175,7 @@ func (a *asking) patience(c *channel) time.Duration {
 	switch {
 	case s.host:
 		return min(lv.hedgeTime(stall), wants.OverdueAfter)
-	case primary != nil && primary.isBehind() && s.n.now.Sub(s.routes.fedAt) < freshness.LagAfter:
+	case primary != nil && (primary.isBehind() || primary.compare.listing()) && s.n.now.Sub(s.routes.fedAt) < parkFor:
 		return queuedPatience
 	case primary == nil || s.n.now.Sub(s.routes.fedAt) >= lv.hedgeTime(feedPatience):
 		return lv.hedgeTime(stall)

@@ -50,6 +50,8 @@ const (
 	noteBytesPerVersion = 128
 	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
 	upkeepShare = 2
+	// Past fewParked items, what they need is left to the comparison that is under way.
+	fewParked = 32
 	// manyBehind is the fewest people whose falling behind makes a host hold its writers back.
 	manyBehind = 8
 	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.

@@ -40,6 +40,8 @@ type parkedItem struct {
 	missing []item.ID
 	until   time.Time
 	gone    bool
+	// listed is set while what it needs is left to a comparison. To ask would bring that twice.
+	listed bool
 	// live is set if a hint or another copy has shown it to be a new write.
 	live bool
 }
@@ -68,9 +70,15 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 	p.setOverdue(p.overdue || p.isOverdue(pi))
 	put(&p.waitingFor, missing[0], append(p.waitingFor[missing[0]], pi))
 	pi.live = s.asking.table.Parked(m.Item.ID)
-	for _, id := range missing {
+	if pi.listed = len(p.byID) > fewParked && c.feed.supplier().compare.listing(); !pi.listed {
+		p.ask(pi)
+	}
+}
+
+func (p *parking) ask(pi *parkedItem) {
+	for _, id := range pi.missing {
 		if p.byID[id] == nil {
-			s.asking.need(id, c, pi.until)
+			p.space.asking.need(id, pi.from, pi.until)
 		}
 	}
 }
@@ -160,6 +168,12 @@ func (p *parking) tick() {
 		it := pi.message.Item
 		switch {
 		case pi.gone:
+		case pi.listed:
+			pi.until = later(pi.until, s.n.now.Add(parkFor/2))
+			if s.wakeIn(retryEvery); !pi.from.feed.supplier().compare.listing() {
+				pi.listed = false
+				p.ask(pi)
+			}
 		case s.room.short() && s.due(pi.until): // What it needs was turned away, and all is compared again once there is room.
 			p.release(pi)
 			p.forget(pi)

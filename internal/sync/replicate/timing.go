@@ -74,7 +74,7 @@ const (
 	hintPatience = 150 * time.Millisecond
 	// While versions keep arriving, one that is missing is taken to be queued behind them for queuedPatience,
 	// or for lackingPatience if the source may not have it at all.
-	queuedPatience  = 30 * time.Second
+	queuedPatience  = 2 * time.Minute
 	lackingPatience = parkFor / 2
 	// markEvery gathers the versions that a host names to a reader with a carrier.
 	markEvery = 250 * time.Millisecond
