@@ -1,4 +1,4 @@
-// Steering plays the product's planner for the hosts of three large spaces that share their relays. The spaces are
+// Steering plays the planner that package tree replaced, for the hosts of three large spaces that share their relays. The spaces are
 // quiet for ten seconds and then busy, and each host hears of the relays' loads a step or two late.
 //
 //	go -C experiments run ./steering
