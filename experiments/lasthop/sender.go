@@ -33,6 +33,8 @@ type link struct {
 	urgent  [][]byte
 	live    []blob
 	backlog bool
+	// owed is the credit that it has used, and unmarked the part of that which no mark follows.
+	owed, unmarked int
 }
 
 // blob is what is left to send of one. The last of a write has its stamp.
@@ -115,6 +117,7 @@ func (s *sender) serve(conn *wire.Conn) {
 				l.say([]byte{pong})
 			case pong:
 				s.uplink.Echo(now, now, &l.path)
+				l.owed -= *creditBytes / grants
 				l.ring()
 			case report:
 				for times := frame[1:]; len(times) > 0; times = times[12:] {
@@ -151,7 +154,7 @@ func (s *sender) collect(now time.Time, l *link) (frames [][]byte) {
 		}
 	}
 	wanted := len(frames) > 0 && l.path.Sent() == 0 || (l.backlog || len(l.live) > 0) && l.path.Stuck()
-	if (len(frames) > 0 || wanted) && s.uplink.Wrote(now, &l.path, size(frames), class, wanted) {
+	if (len(frames) > 0 || wanted) && s.wrote(now, l, size(frames), class, wanted) {
 		frames = append(frames, []byte{ping})
 		s.pings++
 	}
@@ -166,11 +169,11 @@ func (s *sender) takeTurn(now time.Time, l *link, frames [][]byte) (_ [][]byte, 
 	} else if l.backlog {
 		r.Bytes = len(zeros)
 	}
-	if r.Bytes = min(r.Bytes, l.path.Room(now, r.Class), s.uplink.Turn(&l.path, r.Class)); r.Bytes == 0 {
+	if r.Bytes = min(r.Bytes, s.room(now, l, r.Class)); r.Bytes == 0 {
 		s.uplink.Leave(&l.path)
 		return frames, 0, false
 	}
-	if !s.uplink.Ask(now, &l.path, r) {
+	if *design == pacer && !s.uplink.Ask(now, &l.path, r) {
 		return frames, 0, false
 	}
 	frames = append(frames, zeros[:r.Bytes])

@@ -1,6 +1,6 @@
 # Devices on slow links catch up late
 
-**Partly fixed.** Schedule 866 with previews is a known failure, and 2310 passes only by chance. Nothing is lost in any of these: the device only finishes late.
+**Partly fixed.** Schedules 866 and 2310 with previews pass, the first with little to spare. Nothing is lost in any of these: the device only finishes late.
 
 **Found by** the simulation, once its fault schedules had been drawn anew.
 
@@ -22,8 +22,7 @@
 
 Beginning rounds once 64 parked writes are overdue did not help the swamped reader. By then the harm was done.
 
-**What is open.** In 866 the owner has to fetch 6.3 MB at 1 Mbit/s, which takes 50 s, and no large item comes twice. The hosts need 3 s to settle who they are.
-One write in fifty is lost, and stalls a path's whole window for 200 to 600 ms, which takes most of the rest. At the limit, the last blobs have yet to come.
-A window wide enough to ride out a stall would put a queue in front of every live write.
+**What is open.** In 866 the owner has to fetch 6.3 MB at 1 Mbit/s, which takes 50 s. The hosts need 3 s to settle who they are.
+Paths now [ride out lost packets](../stalls-and-marks.md), so the link is nearly full. Two builds on the way still failed, and in the one that was traced 0.7 MB came twice.
 
 With other losses, up to 3.5 MB came twice. The likely cause, which was not traced, is that a parked item is dropped after 10 s while what it needs is still queued.
