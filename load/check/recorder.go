@@ -173,7 +173,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 			sent(evSentReceipt, keyOf(id), nil)
 		}
 	case // No check reads these. They keep up a connection or a channel,
-		*protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Same, *protocol.Update, *protocol.SetMode, *protocol.Close,
+		*protocol.Hello, *protocol.Welcome, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Same, *protocol.Update, *protocol.SetMode, *protocol.Close,
 		*protocol.Renew, *protocol.Renewed, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,
 		// ask or refuse,
 		*protocol.Want, *protocol.WantBlobs, *protocol.WantHistory, *protocol.WantAhead, *protocol.WantVotes, *protocol.Fetch,

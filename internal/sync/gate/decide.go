@@ -99,7 +99,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 // public documents by a rule of their own.
 func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	switch m := m.(type) {
-	case *protocol.Hello, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
+	case *protocol.Hello, *protocol.Welcome, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Fetch,
 		*protocol.ReadPublic, *protocol.Absent, *protocol.SetMode, *protocol.Close:
 		return Send // These say nothing about any space.
 	case *protocol.Renew, *protocol.Renewed:

@@ -13,11 +13,16 @@ import (
 // ErrMalformed is wrapped by every refusal of a frame.
 var ErrMalformed = errors.New("malformed frame")
 
+var errUnknownType = errors.New("unknown type")
+
 // Decode reads one frame. The message keeps parts of it.
 func Decode(frame []byte) (Channel, Message, error) {
 	d := decoder{Reader: flat.NewReader(frame)}
 	t, ch := tag(d.Uint8()), Channel(d.Uint32())
 	m := d.message(t)
+	if extensible(m) {
+		d.Rest()
+	}
 	if d.err == nil && !d.Done() {
 		d.err = errors.New("truncated, or followed by other bytes")
 	}
@@ -35,8 +40,11 @@ type decoder struct {
 func (d *decoder) message(t tag) Message {
 	switch t {
 	case tagHello:
-		d.limit("bytes of chain", d.Len(), MaxChain)
-		return &Hello{Chain: d.Rest()}
+		m := &Hello{Knows: d.Key(), Chain: d.Rest()}
+		d.limit("bytes of chain", len(m.Chain), MaxChain)
+		return m
+	case tagWelcome:
+		return &Welcome{Knows: d.Key()}
 	case tagBeat:
 		return &Beat{}
 	case tagPing:
@@ -144,7 +152,10 @@ func (d *decoder) message(t tag) Message {
 	case tagAbsent:
 		return &Absent{Request: d.Uint32()}
 	}
-	d.err = errors.New("unknown type")
+	if t >= firstOptional {
+		return &Unknown{Type: uint8(t), Body: d.Rest()}
+	}
+	d.err = errUnknownType
 	return nil
 }
 

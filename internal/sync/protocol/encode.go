@@ -62,6 +62,7 @@ const (
 	tagApproval
 	tagLineage
 	tagElection
+	tagWelcome
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.
@@ -95,7 +96,10 @@ func (*Fetch) tag() tag      { return tagFetch }
 func (*Blob) tag() tag       { return tagBlob }
 func (*Absent) tag() tag     { return tagAbsent }
 
-func (m *Hello) encode(b []byte) ([]byte, [][]byte)   { return append(b, m.Chain...), nil }
+func (m *Hello) encode(b []byte) ([]byte, [][]byte) {
+	return append(flat.AppendKey(b, m.Knows), m.Chain...), nil
+}
+
 func (*Beat) encode(b []byte) ([]byte, [][]byte)      { return b, nil }
 func (*Ping) encode(b []byte) ([]byte, [][]byte)      { return b, nil }
 func (*Pong) encode(b []byte) ([]byte, [][]byte)      { return b, nil }

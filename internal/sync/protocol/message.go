@@ -88,7 +88,10 @@ const (
 type Summary [16]byte
 
 // Hello is the first message of the side that dialled. It proves whose device this is.
-type Hello struct{ Chain []byte }
+type Hello struct {
+	Knows Vocabulary
+	Chain []byte
+}
 
 // Beat shows that an otherwise silent connection is alive.
 type Beat struct{}

@@ -22,7 +22,7 @@ func samples(tb testing.TB) []protocol.Message {
 	}
 	ids, shelf := []item.ID{{4}, {5}}, protocol.Set{Scope: stamp.Scope, Envelopes: true}
 	return []protocol.Message{
-		&protocol.Hello{Chain: []byte("chain")}, &protocol.Beat{}, &protocol.Ping{}, &protocol.Pong{},
+		&protocol.Hello{Knows: protocol.Known(), Chain: []byte("chain")}, &protocol.Beat{}, &protocol.Ping{}, &protocol.Pong{},
 		&protocol.Open{Space: stamp.Space, Mode: protocol.Full, Standing: protocol.Witness, Summary: protocol.Summary{6}},
 		&protocol.Same{Standing: protocol.Ready}, &protocol.Update{Standing: protocol.NoRoom},
 		&protocol.Heads{Standing: protocol.Ready, Ask: true, Heads: stamp.Heads, Landmarks: []authority.RecordID{{7}}},
@@ -65,9 +65,9 @@ func TestBadFramesAreRefused(t *testing.T) {
 	want := encode(1, &protocol.Want{IDs: []item.ID{{1}}})
 	for name, frame := range map[string][]byte{
 		"empty":        nil,
-		"unknown type": {200, 0, 0, 0, 0},
+		"unknown type": {127, 0, 0, 0, 0},
 		"truncated":    want[:len(want)-1],
-		"trailing":     append(bytes.Clone(want), 0),
+		"trailing":     append(encode(1, &protocol.Receipt{}), 0),
 		"lying count":  {want[0], 0, 0, 0, 1, 0xff, 0xff},
 		"too many IDs": encode(1, &protocol.Want{IDs: make([]item.ID, protocol.MaxIDs+1)}),
 		"unknown mode": encode(1, &protocol.SetMode{Mode: protocol.Feed + 1}),
@@ -79,7 +79,20 @@ func TestBadFramesAreRefused(t *testing.T) {
 	}
 }
 
-// FuzzDecode checks that no message has two encodings, but that records may be packed.
+func TestOnlyWhatCannotBearOnAccessTakesUnknownFields(t *testing.T) {
+	var skipping []string
+	for _, m := range append(samples(t), &protocol.Renewed{}, &protocol.Check{}, &protocol.Checked{}, &protocol.Voids{}, &protocol.Dismiss{}, &protocol.Clock{}) {
+		frame := encode(1, m)
+		if _, got, err := protocol.Decode(append(bytes.Clone(frame), 1, 2, 3)); err == nil && bytes.Equal(encode(1, got), frame) {
+			skipping = append(skipping, reflect.TypeOf(m).Elem().Name())
+		}
+	}
+	if want := []string{"Beat", "Ping", "Pong", "Hint", "Want"}; !reflect.DeepEqual(skipping, want) {
+		t.Errorf("fields are skipped in %v, want %v", skipping, want)
+	}
+}
+
+// FuzzDecode checks that no message has two encodings, but that records may be packed and fields at the end skipped.
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples(f) {
 		f.Add(encode(1, m))
@@ -91,7 +104,7 @@ func FuzzDecode(f *testing.F) {
 			if _, again, err := protocol.Decode(encode(ch, m)); err != nil || !reflect.DeepEqual(again, m) {
 				t.Fatalf("%x holds what no plain frame can: %v", frame, err)
 			}
-		} else if err == nil && !bytes.Equal(encode(ch, m), frame) {
+		} else if err == nil && !bytes.HasPrefix(frame, encode(ch, m)) {
 			t.Fatalf("%x encodes again as %x", frame, encode(ch, m))
 		}
 	})

@@ -23,6 +23,8 @@ type Link struct {
 	chain  identity.Chain
 	since  time.Time
 	closed bool
+	// knows is empty until the other end has greeted this one.
+	knows protocol.Vocabulary
 
 	channels    map[protocol.Channel]*channel
 	lastChannel protocol.Channel
@@ -68,7 +70,7 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	port.Consult(facts{l})
 	n.links = append(n.links, l)
 	if dialed {
-		l.send(&protocol.Hello{Chain: n.cfg.Device.Chain().Marshal()})
+		l.send(&protocol.Hello{Knows: protocol.Known(), Chain: n.cfg.Device.Chain().Marshal()})
 		if r := n.dialer.remote(l.peer); r.dialing {
 			l.liveness.roundTrip = n.now.Sub(r.at) / 2 // Until it is measured: a dial takes two.
 		}
@@ -78,6 +80,13 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 		l.detach()
 	}
 	return l
+}
+
+// Understands reports whether the other end has said that it knows a type of message.
+func (l *Link) Understands(m protocol.Message) bool {
+	l.n.lock()
+	defer l.n.unlock()
+	return l.knows.Has(m)
 }
 
 // Close ends the connection. It is harmless to call it again.

@@ -75,8 +75,10 @@ func (l *Link) on(number protocol.Channel, step func(*channel) error) func() err
 // prepare does the slow part of handling a message, outside the lock, and returns the rest.
 func (l *Link) prepare(number protocol.Channel, m protocol.Message) (func() error, error) {
 	switch m := m.(type) {
-	case *protocol.Beat:
+	case *protocol.Beat, *protocol.Unknown:
 		return nil, nil
+	case *protocol.Welcome:
+		return func() error { l.knows = m.Knows; return nil }, nil
 	case *protocol.Pong:
 		heard := l.n.cfg.Now() // A wait for the lock would look like a queue on the uplink.
 		return func() error { l.liveness.onPong(heard); return nil }, nil
@@ -115,7 +117,11 @@ func (l *Link) prepareHello(m *protocol.Hello) (func() error, error) {
 	if chain.Device() != l.peer {
 		return nil, errNotTheirs
 	}
-	return func() error { l.chain = chain; return nil }, nil
+	return func() error {
+		l.chain, l.knows = chain, m.Knows
+		l.send(&protocol.Welcome{Knows: protocol.Known()})
+		return nil
+	}, nil
 }
 
 // prepareRecords verifies, in parallel, the records that are new.
