@@ -24,3 +24,14 @@ func TestALaterReleasesOptionalMessagesAreSkipped(t *testing.T) {
 		t.Error("the connection was ended")
 	}
 }
+
+func TestPeersOfTwoReleasesTellEachOtherWhatTheyKnow(t *testing.T) {
+	w, n := newNewsroom(t, 1)
+	near, later, welcomes := n.ada.ends[len(n.ada.ends)-1], protocol.Known(), countSent[*protocol.Welcome](w)
+	added := &protocol.Unknown{Type: later[1]}
+	later[1]++
+	near.transmit(bytes.Join(protocol.Encode(0, &protocol.Hello{Knows: later, Chain: n.ada.device.Chain().Marshal()}), nil))
+	if w.run(time.Second); *welcomes != 1 || !near.other.link.Understands(added) || near.link.Understands(added) {
+		t.Errorf("after %d welcomes, an end is wrong about what the other knows", *welcomes)
+	}
+}

@@ -22,25 +22,27 @@ type Unknown struct {
 	Body []byte
 }
 
-// Welcome answers a Hello.
+// Welcome answers a Hello that has another vocabulary, ahead of any Pong.
 type Welcome struct{ Knows Vocabulary }
 
-// Vocabulary has a bit for each type of message that a peer understands.
-type Vocabulary [32]byte
+// Vocabulary is what a peer understands. Types are numbered as they are added, so it counts those below firstOptional, and those from there on.
+type Vocabulary [2]uint8
 
 // Known returns this release's vocabulary.
 var Known = sync.OnceValue(func() (v Vocabulary) {
-	for t := range 8 * len(v) {
+	for t := range len(v) * int(firstOptional) {
 		d := decoder{Reader: flat.NewReader(nil)}
 		if _, skipped := d.message(tag(t)).(*Unknown); !skipped && !errors.Is(d.err, errUnknownType) {
-			v[t/8] |= 1 << (t % 8)
+			v[tag(t)/firstOptional] = uint8(tag(t)%firstOptional) + 1
 		}
 	}
 	return v
 })
 
 // Has reports whether a message's type is in the vocabulary.
-func (v Vocabulary) Has(m Message) bool { return v[m.tag()/8]&(1<<(m.tag()%8)) != 0 }
+func (v Vocabulary) Has(m Message) bool {
+	return uint8(m.tag()%firstOptional) < v[m.tag()/firstOptional]
+}
 
 // extensible reports whether a message only keeps up a connection or asks for something, so that no field of it can limit anyone's rights.
 func extensible(m Message) bool {
@@ -55,4 +57,4 @@ func (m *Unknown) tag() tag { return tag(m.Type) | firstOptional }
 func (*Welcome) tag() tag   { return tagWelcome }
 
 func (m *Unknown) encode(b []byte) ([]byte, [][]byte) { return append(b, m.Body...), nil }
-func (m *Welcome) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b, m.Knows), nil }
+func (m *Welcome) encode(b []byte) ([]byte, [][]byte) { return append(b, m.Knows[:]...), nil }

@@ -40,11 +40,11 @@ type decoder struct {
 func (d *decoder) message(t tag) Message {
 	switch t {
 	case tagHello:
-		m := &Hello{Knows: d.Key(), Chain: d.Rest()}
+		m := &Hello{Knows: Vocabulary{d.Uint8(), d.Uint8()}, Chain: d.Rest()}
 		d.limit("bytes of chain", len(m.Chain), MaxChain)
 		return m
 	case tagWelcome:
-		return &Welcome{Knows: d.Key()}
+		return &Welcome{Knows: Vocabulary{d.Uint8(), d.Uint8()}}
 	case tagBeat:
 		return &Beat{}
 	case tagPing:

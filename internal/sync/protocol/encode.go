@@ -97,7 +97,7 @@ func (*Blob) tag() tag       { return tagBlob }
 func (*Absent) tag() tag     { return tagAbsent }
 
 func (m *Hello) encode(b []byte) ([]byte, [][]byte) {
-	return append(flat.AppendKey(b, m.Knows), m.Chain...), nil
+	return append(append(b, m.Knows[:]...), m.Chain...), nil
 }
 
 func (*Beat) encode(b []byte) ([]byte, [][]byte)      { return b, nil }

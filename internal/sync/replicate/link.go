@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -82,10 +83,13 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	return l
 }
 
-// Understands reports whether the other end has said that it knows a type of message.
+// Understands reports whether the other end is known to understand a type of message.
 func (l *Link) Understands(m protocol.Message) bool {
 	l.n.lock()
 	defer l.n.unlock()
+	if l.dialed && !l.liveness.echoAt.IsZero() {
+		return cmp.Or(l.knows, protocol.Known()).Has(m)
+	}
 	return l.knows.Has(m)
 }
 

@@ -118,8 +118,9 @@ func (l *Link) prepareHello(m *protocol.Hello) (func() error, error) {
 		return nil, errNotTheirs
 	}
 	return func() error {
-		l.chain, l.knows = chain, m.Knows
-		l.send(&protocol.Welcome{Knows: protocol.Known()})
+		if l.chain, l.knows = chain, m.Knows; m.Knows != protocol.Known() {
+			l.send(&protocol.Welcome{Knows: protocol.Known()})
+		}
 		return nil
 	}, nil
 }
