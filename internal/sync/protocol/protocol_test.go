@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"harborline/internal/authority"
@@ -92,6 +94,10 @@ func TestOnlyWhatCannotBearOnAccessTakesUnknownFields(t *testing.T) {
 	}
 }
 
+func skipsFields(m protocol.Message) bool {
+	return slices.Contains(strings.Fields("Welcome Beat Ping Pong Hint Want WantBlobs NoBlobs WantPreview WantHistory WantAhead Skip"), reflect.TypeOf(m).Elem().Name())
+}
+
 // FuzzDecode checks that no message has two encodings, but that records may be packed and fields at the end skipped.
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples(f) {
@@ -104,7 +110,7 @@ func FuzzDecode(f *testing.F) {
 			if _, again, err := protocol.Decode(encode(ch, m)); err != nil || !reflect.DeepEqual(again, m) {
 				t.Fatalf("%x holds what no plain frame can: %v", frame, err)
 			}
-		} else if err == nil && !bytes.HasPrefix(frame, encode(ch, m)) {
+		} else if err == nil && !bytes.Equal(encode(ch, m), frame) && (!skipsFields(m) || !bytes.HasPrefix(frame, encode(ch, m))) {
 			t.Fatalf("%x encodes again as %x", frame, encode(ch, m))
 		}
 	})
