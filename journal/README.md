@@ -83,6 +83,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Items first, blobs after](light.md) | 30 MB is listed in 1.0 s at 5 Mbit/s, against 50.5, and a space need not fit its device |
 | [A preview ahead of history](previews.md) | The first document among 100,000 versions is read in 0.29 s, against 7.0 |
 | [A reader that falls behind takes writes in rounds](rounds.md) | After a burst that outran the readers, they caught up in 16 s and not in over 60 |
+| [Messages that carry no document](upkeep.md) | Five hosts send 56 messages for a write. A patch brings that to 46, but fails three tests of relays |
 | [Devices pull what a full host cannot push](healing.md) | p99 delivered in a heal fell from 6.7 and 9.7 s to 1.6 and 2.7 |
 | [One table of wants, and urgency follows the item](wants.md) | An edit during a 40 MB join is whole on its last reader in 0.09 s in the simulation, against 14.2 |
 | [Wait on evidence before refusing](refusals.md) | A device no longer denies a space that is on its way |
