@@ -13,6 +13,9 @@ func TestEveryPartIsGivenAllThatItNeeds(t *testing.T) {
 	mustDo(t)(nil, err)
 	mustDo(t)(nil, p.Close()) // so that nothing changes while it is read
 	for _, part := range reflect.ValueOf(p.parts).Fields() {
+		if part.Type().Elem().Kind() != reflect.Struct {
+			continue
+		}
 		for need, value := range part.Elem().Fields() {
 			if !need.IsExported() || need.Type.PkgPath() == "sync/atomic" {
 				continue
