@@ -104,7 +104,7 @@ func TestWordsAgainstFilesOfRealPrograms(t *testing.T) {
 	}
 	for i, c := range cases {
 		if got := texts[i]; got.Gap != c.gap || got.Part != c.part {
-			t.Errorf("%s gave %q", c.name, got)
+			t.Errorf("%s gave %+v", c.name, got)
 		}
 		for _, words := range c.words {
 			if !strings.Contains(texts[i].Words, words) {

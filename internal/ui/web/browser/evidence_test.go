@@ -122,7 +122,10 @@ func TestAVideoIsScrubbedUntilItIsErased(t *testing.T) {
 	fetch := func() string {
 		req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil))(t)
 		req.Header.Set("Range", "bytes=1-3")
-		resp := must(http.DefaultClient.Do(req))(t)
+		resp, err := http.DefaultClient.Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer resp.Body.Close()
 		got, _ := io.ReadAll(resp.Body) // It stops short once the document is gone.
 		return string(got)
