@@ -127,6 +127,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Tune the collector, and return idle memory](single-peer-speed.md) | A full host rests at 237 MB, against 368 |
 | [Cache verified chains](signatures.md) | A repeated chain takes 0.25 µs, against about 70 |
 | [Bridges: mutual TLS inside a WebSocket](bridges.md) | A laptop that may use only port 443 saves 0.8 s after its start |
+| [The peer in a browser](phones.md) | A phone is a real device, and its stolen key opens only the spaces that were chosen for it |
 | [A library must gain on the main job](dependencies.md) | Signatures and the client need only the standard library |
 
 ## Measuring and checking

@@ -14,6 +14,8 @@ type Device struct {
 	// LinkedBy is the device that certified it, or empty if the recovery key did.
 	LinkedBy string `json:"linked_by,omitempty"`
 	Retired  bool   `json:"retired"`
+	// Confined marks one that has only the spaces that were chosen for it, as a linked phone does.
+	Confined bool `json:"confined,omitempty"`
 	// New marks a device that the user has not confirmed on this one. See [Client.ConfirmDevice].
 	New bool `json:"new"`
 	// Unreviewed counts the spaces in which a retired device's grants still await review.
@@ -42,6 +44,8 @@ type LinkDeviceRequest struct {
 	// Recovery is the text of the recovery file. With it the new device stands
 	// beside this one; without, below it.
 	Recovery string `json:"recovery,omitempty"`
+	// Spaces, if there are any, are all that the new device can ever enter. It can then link no other. A phone needs some.
+	Spaces []string `json:"spaces,omitempty"`
 	// DryRun only reads the request.
 	DryRun bool `json:"dry_run,omitempty"`
 }
@@ -51,6 +55,9 @@ type LinkedDevice struct {
 	Device string `json:"device"`
 	// Answer goes back to the new device, and is of no use to any other.
 	Answer string `json:"answer,omitempty"`
+	// PhoneLink opens the phone app with the answer, if [Settings] name one. QR is a PNG image for a phone, if the answer fits one.
+	PhoneLink string `json:"phone_link,omitempty"`
+	QR        []byte `json:"qr,omitempty"`
 }
 
 // RenameDeviceRequest names a device. Device is its name, its ID or the start of that, or "this".

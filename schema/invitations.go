@@ -41,7 +41,9 @@ type Invitation struct {
 	State InvitationState `json:"state"`
 	// Link admits whoever uses it first. It is given once, when it is made, and not kept.
 	Link string `json:"link"`
-	// QR is a PNG image of the link.
+	// PhoneLink opens the phone app with the link, if [Settings] name one. Any device takes it in place of the link.
+	PhoneLink string `json:"phone_link,omitempty"`
+	// QR is a PNG image of that, or else of the link.
 	QR      []byte    `json:"qr,omitempty"`
 	Expires time.Time `json:"expires"`
 	// Paused marks an open one on a device that was put back from a backup. It may have been withdrawn since, so it admits nobody until it is kept.

@@ -140,6 +140,8 @@ type Settings struct {
 	FollowStrangers bool `json:"follow_strangers"`
 	// Budget is the bytes that a device may store before it keeps only pinned and recent documents; 0 means as many as fit.
 	Budget int64 `json:"budget"`
+	// PhoneApp is where the cooperative serves the phone app, such as https://app.example.org. Invitations then come with a link that opens it.
+	PhoneApp string `json:"phone_app,omitempty"`
 	// Policy applies to a community peer.
 	Policy Policy `json:"policy"`
 }

@@ -301,7 +301,7 @@ func (b *batch) relay(card identity.Card) {
 
 func (b *batch) enrol(card identity.Card, basis RecordID) {
 	for _, chain := range card.Live() {
-		if chain.Person() == card.Person && b.g.enrolmentOf(chain) == nil && !b.g.Retired(chain) {
+		if chain.Person() == card.Person && b.g.enrolmentOf(chain) == nil && !b.g.Retired(chain) && b.g.admits(chain) {
 			b.add(Draft{Kind: KindDevice, Chain: chain, Target: basis}, nil)
 		}
 	}

@@ -29,6 +29,7 @@ type Graph struct {
 	people       map[identity.PersonID]*person
 	devices      map[identity.DeviceID]deviceEntry
 	enrolments   []*enrolment
+	confined     bool // a record names a confined device
 	cuts         []*cut
 	settings     []*setting     // the latest
 	policies     []*policy      // in order of addition
@@ -143,6 +144,7 @@ func (g *Graph) add(r *Record, void bool) error {
 			}
 		}
 	}
+	g.confined = g.confined || err == nil && r.Chain().IsConfined()
 	g.hosts, g.relays, g.members, g.disputed = nil, nil, nil, nil
 	return err
 }

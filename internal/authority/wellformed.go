@@ -1,6 +1,10 @@
 package authority
 
-import "slices"
+import (
+	"slices"
+
+	"harborline/internal/identity"
+)
 
 // Being well formed depends only on a record and its past, so every peer reaches
 // the same verdict, and none changes it later. Nothing in this file asks
@@ -31,7 +35,7 @@ func (r *Record) checkGenesis() error {
 	if r.Rules() == Rules && r.fields&hasTrustees != 0 {
 		return malformed("a genesis with trustees needs rule set %d", RulesWithSuccession)
 	}
-	if r.Signer() != r.Chain().Device() || !r.list().contains(r.Chain().Person()) {
+	if r.Signer() != r.Chain().Device() || r.Chain().IsConfined() || !r.list().contains(r.Chain().Person()) {
 		return malformed("a genesis must be signed by an owner's device")
 	}
 	return nil
@@ -103,6 +107,9 @@ func (g *Graph) namedScope(at position) (*scope, error) {
 
 // resolveDevice returns the device's person.
 func (g *Graph) resolveDevice(r *Record, l links) (*person, error) {
+	if !g.admits(r.Chain()) {
+		return nil, malformed("the device is confined to other spaces")
+	}
 	id := r.Chain().Person()
 	if r.has(fieldTarget) {
 		if basis := formAt[grant](g, l.target); basis != nil && basis.to != nil && basis.to.id == id {
@@ -112,6 +119,11 @@ func (g *Graph) resolveDevice(r *Record, l links) (*person, error) {
 		return holder, nil
 	}
 	return nil, malformed("a device's person must be an owner, or the audience of the grant that it names")
+}
+
+// admits reports whether a device may be enrolled here at all.
+func (g *Graph) admits(chain identity.Chain) bool {
+	return !chain.IsConfined() || chain.MayEnter(g.At(0).Bytes())
 }
 
 func (g *Graph) resolveGroup(r *Record, l links) (*scope, error) {

@@ -31,6 +31,8 @@ const (
 // where the issuer is the key before. Both signatures cover every byte before
 // the first of them, so a key cannot be placed in a chain without its consent.
 //
+// That of a [Chain.IsConfined] device has more at its end.
+//
 // A Chain is immutable and comparable. The zero Chain has zero keys.
 type Chain struct{ raw string }
 
@@ -51,8 +53,15 @@ func ParseChain(raw []byte) (Chain, error) {
 			return Chain{}, fmt.Errorf("%w: a key appears twice", ErrChain)
 		}
 		end := headerSize + i*certificateSize + 2*keySize
-		if !Verify(issuer, certifyDomain, raw[:end], [64]byte(raw[end:])) ||
-			!Verify(device, countersignDomain, raw[:end], [64]byte(raw[end+signatureSize:])) {
+		var ending []byte
+		if i == c.Len()-1 {
+			_, ending = splitPasses(raw)
+		}
+		signedBy := func(key DeviceID, domain string, at int) bool {
+			domain, message := withPasses(domain, raw[:end], ending)
+			return Verify(key, domain, message, [64]byte(raw[at:]))
+		}
+		if !signedBy(issuer, certifyDomain, end) || !signedBy(device, countersignDomain, end+signatureSize) {
 			return Chain{}, fmt.Errorf("%w: certificate %d: %w", ErrChain, i+1, ErrSignature)
 		}
 		issuer, earlier = device, append(earlier, device)
@@ -63,8 +72,9 @@ func ParseChain(raw []byte) (Chain, error) {
 
 // ParseTrustedChain decodes a chain that was verified before it was stored.
 func ParseTrustedChain(raw []byte) (Chain, error) {
-	n := (len(raw) - headerSize) / certificateSize
-	if n < 1 || len(raw) != headerSize+n*certificateSize {
+	certificates, ending := splitPasses(raw)
+	n := (len(certificates) - headerSize) / certificateSize
+	if n < 1 || len(certificates) != headerSize+n*certificateSize || len(ending)/passSize > MaxPasses {
 		return Chain{}, fmt.Errorf("%w: %d bytes is not a whole number of certificates", ErrChain, len(raw))
 	}
 	if n > MaxChainLength {
@@ -84,7 +94,13 @@ func (c Chain) keyAt(offset int) (key [32]byte) {
 func (c Chain) IsZero() bool { return c.raw == "" }
 
 // Len returns the number of certificates.
-func (c Chain) Len() int { return len(c.raw) / certificateSize }
+func (c Chain) Len() int { return c.end() / certificateSize }
+
+// end returns where the last certificate ends.
+func (c Chain) end() int {
+	certificates, _ := splitPasses(c.raw)
+	return len(certificates)
+}
 
 // Person returns whom the device acts for.
 func (c Chain) Person() PersonID { return c.keyAt(0) }
@@ -93,10 +109,10 @@ func (c Chain) Person() PersonID { return c.keyAt(0) }
 func (c Chain) RecoveryKey() EncryptionKey { return c.keyAt(keySize) }
 
 // Device returns the device that the chain ends at.
-func (c Chain) Device() DeviceID { return c.keyAt(len(c.raw) - certificateSize) }
+func (c Chain) Device() DeviceID { return c.keyAt(c.end() - certificateSize) }
 
 // EncryptionKey returns that device's encryption key.
-func (c Chain) EncryptionKey() EncryptionKey { return c.keyAt(len(c.raw) - certificateSize + keySize) }
+func (c Chain) EncryptionKey() EncryptionKey { return c.keyAt(c.end() - certificateSize + keySize) }
 
 // Devices returns every device in the chain, from the one that the person
 // certified down to Device.
@@ -110,7 +126,7 @@ func (c Chain) Devices() []DeviceID {
 
 // Contains reports whether the chain passes through or ends at device.
 func (c Chain) Contains(device DeviceID) bool {
-	for at := headerSize; at < len(c.raw); at += certificateSize {
+	for at, end := headerSize, c.end(); at < end; at += certificateSize {
 		if c.raw[at:at+keySize] == string(device[:]) {
 			return true
 		}

@@ -50,13 +50,22 @@ func (d *Device) String() string { return "device " + d.ID().String() }
 // Certify answers a new device's request. The new device stands below this
 // one: this one can retire it, and retiring this one retires it too.
 func (d *Device) Certify(request Request) (Certificate, error) {
-	if d.chain.Len() >= MaxChainLength {
-		return Certificate{}, fmt.Errorf("this device is %d links from the recovery key; link from an older device or with the recovery file", MaxChainLength)
-	}
-	if d.chain.Answers(request.Device) {
-		return Certificate{}, errors.New("the request comes from a device that is linked already")
+	if err := d.mayCertify(request); err != nil {
+		return Certificate{}, err
 	}
 	return d.certify(d.chain.Marshal(), request), nil
+}
+
+func (d *Device) mayCertify(request Request) error {
+	switch {
+	case d.chain.IsConfined():
+		return errors.New("this device has only some spaces, and cannot link another")
+	case d.chain.Len() >= MaxChainLength:
+		return fmt.Errorf("this device is %d links from the recovery key; link from an older device or with the recovery file", MaxChainLength)
+	case d.chain.Answers(request.Device):
+		return errors.New("the request comes from a device that is linked already")
+	}
+	return nil
 }
 
 // Retire signs a notice that this device, or one below it, is retired. The
@@ -84,7 +93,7 @@ func ParseDevice(text []byte) (*Device, error) {
 		return nil, fmt.Errorf("read device secret: %w", err)
 	}
 	d := &Device{newKeys(deviceRole, [32]byte(raw)), chain}
-	if d.request() != (Request{chain.Device(), chain.EncryptionKey()}) {
+	if d.request() != (Request{Device: chain.Device(), EncryptionKey: chain.EncryptionKey()}) {
 		return nil, fmt.Errorf("read device secret: %w: it is another device's", ErrChain)
 	}
 	return d, nil

@@ -3,6 +3,8 @@ package identity
 const (
 	// MaxChainLength is the most certificates between a person and a device.
 	MaxChainLength = 8
+	// MaxPasses is the most spaces that a device can be confined to.
+	MaxPasses = 64
 	// MaxAgents is the most devices that one retirement notice may name.
 	MaxAgents = 32
 	// MaxCardDevices is the most devices on a card.

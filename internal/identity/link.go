@@ -8,7 +8,10 @@ import (
 	"harborline/internal/base/codec"
 )
 
-const requestPrefix = "hlrequest1"
+const (
+	requestPrefix = "hlrequest1"
+	phonePrefix   = "hlphone1"
+)
 
 // Request asks to become one of a person's devices. Linking takes two public
 // messages, so no secret travels:
@@ -19,6 +22,8 @@ const requestPrefix = "hlrequest1"
 type Request struct {
 	Device        DeviceID
 	EncryptionKey EncryptionKey
+	// Phone asks to be confined, as a device whose code comes from a web server must be.
+	Phone bool
 }
 
 // NewRequest returns the request of the device whose secret is seed.
@@ -27,23 +32,34 @@ func NewRequest(seed [32]byte) Request {
 	return k.request()
 }
 
-func (k *keys) request() Request { return Request{k.public(), k.EncryptionKey()} }
+func (k *keys) request() Request {
+	return Request{Device: k.public(), EncryptionKey: k.EncryptionKey()}
+}
 
 func (r Request) marshal() []byte { return slices.Concat(r.Device[:], r.EncryptionKey[:]) }
 
 // String returns the request as a pasteable word.
-func (r Request) String() string { return codec.Armor(requestPrefix, r.marshal()) }
+func (r Request) String() string {
+	if r.Phone {
+		return codec.Armor(phonePrefix, r.marshal())
+	}
+	return codec.Armor(requestPrefix, r.marshal())
+}
 
 // ParseRequest reads what String wrote.
 func ParseRequest(text string) (Request, error) {
-	raw, err := codec.Find(requestPrefix, text)
+	prefix := requestPrefix
+	if codec.Mentions(phonePrefix, text) {
+		prefix = phonePrefix
+	}
+	raw, err := codec.Find(prefix, text)
 	if err == nil && len(raw) != 2*keySize {
 		err = codec.ErrEncoding
 	}
 	if err != nil {
 		return Request{}, fmt.Errorf("read link request: %w", err)
 	}
-	return Request{DeviceID(raw), EncryptionKey(raw[keySize:])}, nil
+	return Request{DeviceID(raw), EncryptionKey(raw[keySize:]), prefix == phonePrefix}, nil
 }
 
 // Certificate answers a Request: a chain that lacks only the new device's
@@ -51,10 +67,10 @@ func ParseRequest(text string) (Request, error) {
 type Certificate struct{ raw string }
 
 // certify extends above, the issuer's own chain or a person's header.
-func (k *keys) certify(above []byte, r Request) Certificate {
+func (k *keys) certify(above []byte, r Request, ending ...byte) Certificate {
 	statement := slices.Concat(above, r.marshal())
-	sig := k.Sign(certifyDomain, statement)
-	return Certificate{string(statement) + string(sig[:])}
+	sig := k.Sign(withPasses(certifyDomain, statement, ending))
+	return Certificate{string(statement) + string(sig[:]) + string(ending)}
 }
 
 // MarshalBinary lets a Certificate be a field of a CBOR value.
@@ -76,12 +92,13 @@ func OpenAnswer(seed [32]byte, info, sealed []byte) ([]byte, error) {
 // seed. The caller should show the user whose device it has become.
 func Accept(seed [32]byte, c Certificate) (*Device, error) {
 	k := newKeys(deviceRole, seed)
-	statement := []byte(c.raw[:max(0, len(c.raw)-signatureSize)])
+	certificates, ending := splitPasses([]byte(c.raw))
+	statement := certificates[:max(0, len(certificates)-signatureSize)]
 	if !slices.Equal(statement[max(0, len(statement)-2*keySize):], k.request().marshal()) {
 		return nil, errors.New("the certificate is for another device; answer this device's own request")
 	}
-	sig := k.Sign(countersignDomain, statement)
-	chain, err := ParseChain(append([]byte(c.raw), sig[:]...))
+	sig := k.Sign(withPasses(countersignDomain, statement, ending))
+	chain, err := ParseChain(slices.Concat(certificates, sig[:], ending))
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func (as *Aliases) heirTo(ctx context.Context, space authority.SpaceID) (*Peer, 
 	if as.owns(space) {
 		return nil, identity.Card{}, schema.Errorf(schema.CodeUnavailable, "another of your devices has an alias in that space").WithHint("run this there")
 	}
-	made, keys, err := alias.New(as.pickSeed(), as.everyday.Self.Card().Live())
+	made, keys, err := alias.New(as.pickSeed(), as.everyday.Self.Card().Unconfined())
 	if err = cmp.Or(as.checkRoom(space.String()), err); err != nil {
 		return nil, identity.Card{}, err
 	}

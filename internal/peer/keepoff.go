@@ -158,7 +158,7 @@ func (as *Aliases) owedKeys(kept keptAlias, q *Peer) []identity.Chain {
 		return nil
 	}
 	current := q.Access.IsCaughtUp(kept.Space)
-	return slices.DeleteFunc(kept.Keys.Owed(as.everyday.device.ID(), as.everyday.Self.Card().Live(), q.Self.Card()), func(holder identity.Chain) bool {
+	return slices.DeleteFunc(kept.Keys.Owed(as.everyday.device.ID(), as.everyday.Self.Card().Unconfined(), q.Self.Card()), func(holder identity.Chain) bool {
 		return slices.ContainsFunc(kept.Keys, func(k alias.Key) bool {
 			return kept.Keys.Holder(k.Chain) == holder.Device() && (!current || q.Devices.IsKeptOff(kept.Space, k.Chain))
 		})

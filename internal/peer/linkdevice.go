@@ -21,6 +21,11 @@ func RequestLink(dir string) (identity.Request, error) {
 
 // FinishLink makes dir the device that an answer certifies.
 func FinishLink(dir, answer string, passphrase home.Passphrase) (schema.Identity, error) {
+	return FinishLinkWith(dir, answer, InitOptions{Passphrase: passphrase})
+}
+
+// FinishLinkWith is FinishLink for a home with more options. The answer supplies its name, device and peers.
+func FinishLinkWith(dir, answer string, opts InitOptions) (schema.Identity, error) {
 	seed, err := home.LinkSeed(dir, false)
 	if err != nil {
 		return schema.Identity{}, err
@@ -30,11 +35,12 @@ func FinishLink(dir, answer string, passphrase home.Passphrase) (schema.Identity
 		return schema.Identity{}, schema.Errorf(schema.CodeInvalid, "the answer is not valid: %v", err).
 			WithHint("copy all of the answer to this device's own request; it starts with %s", devices.WelcomePrefix)
 	}
-	made, err := Init(dir, InitOptions{Name: input.NameOrNothing(w.Name), Device: device, Peers: links.HomePeers(w.Seeds), Passphrase: passphrase})
+	opts.Name, opts.Device, opts.Peers = input.NameOrNothing(w.Name), device, links.HomePeers(w.Seeds)
+	made, err := Init(dir, opts)
 	if err != nil {
 		return schema.Identity{}, err
 	}
-	return made.Identity, seedHome(dir, passphrase, w)
+	return made.Identity, seedHome(dir, opts.Passphrase, w)
 }
 
 // seedHome puts the spaces, contacts and known devices in a new home.

@@ -160,7 +160,7 @@ func (p *Peer) openStore() (err error) {
 	p.closers = append(p.closers, p.store.Close)
 	p.life.LogFailure("noting a restore", operator.NoteRestored(p.home.Settings, p.store.Recovery()))
 	var old *archive.Archive
-	if _, leavesNoTrace := fs.(*scratchfs.FS); !leavesNoTrace && !p.Self.IsAlias { // an archive is a file of its own
+	if _, leavesNoTrace := fs.(*scratchfs.FS); archive.Available && !leavesNoTrace && !p.Self.IsAlias { // an archive is a file of its own
 		old = archive.New(StoreDir(p.home.Dir()), p.home.Key())
 		p.closers = append(p.closers, old.Close)
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // Patience bounds every wait. It is generous, because tests never assert on speed.
-const Patience = 30 * time.Second
+const Patience = slowness * 30 * time.Second
 
 // Peer is one peer of a test. It is stopped when the test ends.
 type Peer struct {

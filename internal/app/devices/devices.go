@@ -86,7 +86,7 @@ func (s *Service) List() []schema.Device {
 	card, names := s.Self.Card(), s.Mesh.List()
 	var live, retired []schema.Device
 	for id, chain := range s.ownDevices() {
-		d := schema.Device{Device: id.String(), Name: input.NameOrNothing(string(names[ownlist.Key(deviceEntry, id)])), This: id == s.Device.ID(), New: s.isNew(chain, card)}
+		d := schema.Device{Device: id.String(), Name: input.NameOrNothing(string(names[ownlist.Key(deviceEntry, id)])), This: id == s.Device.ID(), New: s.isNew(chain, card), Confined: chain.IsConfined()}
 		if line := chain.Devices(); len(line) > 1 {
 			d.LinkedBy = line[len(line)-2].String()
 		}

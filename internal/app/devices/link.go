@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/links"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/base/qr"
 	"harborline/internal/identity"
 	"harborline/schema"
 )
@@ -26,7 +27,7 @@ type Welcome struct {
 	Certificate identity.Certificate `cbor:"1,keyasint"`
 	Name        string               `cbor:"2,keyasint,omitempty"`
 	Seeds       []links.Host         `cbor:"3,keyasint,omitempty"`
-	// Spaces and Contacts come this way only if there is no home peer to bring them.
+	// Spaces and Contacts come this way only if there is no home peer to bring them. A confined device is always given its spaces.
 	Spaces   []links.Link       `cbor:"4,keyasint,omitempty"`
 	Contacts []contacts.Contact `cbor:"5,keyasint,omitempty"`
 	// Known are the devices that the user has confirmed, which the new one need not announce.
@@ -38,7 +39,7 @@ func IsLinkAnswer(text string) bool { return codec.Mentions(WelcomePrefix, text)
 
 // Link certifies a new device.
 func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.LinkedDevice, error) {
-	if err := s.Self.CheckManagesDevices(); err != nil {
+	if err := cmp.Or(s.Self.CheckManagesDevices(), s.Self.CheckUnconfined()); err != nil {
 		return schema.LinkedDevice{}, err
 	}
 	request, err := identity.ParseRequest(req.Request)
@@ -52,14 +53,20 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 	}
 	w := Welcome{Name: s.Home.Settings.Get().Name, Seeds: s.Reach.SomeSeeds()}
 	w.Known = slices.Concat(s.Home.Settings.Get().KnownDevices, s.Device.Chain().Devices())
-	if w.Certificate, err = s.certify(request, req.Recovery); err != nil {
+	confined := request.Phone || len(req.Spaces) > 0
+	if confined {
+		err = s.confine(&w, request, req)
+	} else {
+		w.Certificate, err = s.certify(request, req.Recovery)
+	}
+	if err != nil {
 		return schema.LinkedDevice{}, err
 	}
 	out := schema.LinkedDevice{Device: request.Device.String()}
 	if req.DryRun {
 		return out, nil
 	}
-	if len(w.Seeds) == 0 {
+	if len(w.Seeds) == 0 && !confined {
 		w.Contacts = slices.Collect(maps.Values(s.Contacts.Table.Get()))
 		for _, space := range s.Node.Spaces() {
 			if s.Catalog.Membership(space) == authority.Member {
@@ -80,6 +87,10 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 		return schema.LinkedDevice{}, err
 	}
 	out.Answer = codec.Armor(WelcomePrefix, sealed)
+	if request.Phone {
+		out.PhoneLink = links.ForPhone(s.Home.Settings.Get().PhoneApp, out.Answer)
+		out.QR, _ = qr.PNG(cmp.Or(out.PhoneLink, out.Answer)) // with many spaces it does not fit, and must be sent
+	}
 	return out, nil
 }
 

@@ -17,9 +17,9 @@ import (
 // Each device announces the person's other devices until the user has confirmed
 // them on it. Confirmations are not shared, since a thief's device could then confirm itself.
 
-// isNew reports whether a device is one that the user has not confirmed here.
+// isNew reports whether a device is one that the user has not confirmed here. A confined one could do nothing about it.
 func (s *Service) isNew(device identity.Chain, card identity.Card) bool {
-	return s.Self.IsEveryday() && !card.Retired(device) && !s.Device.Chain().Answers(device.Device()) && device.Device() != s.Device.ID() &&
+	return s.Self.IsEveryday() && !s.Device.Chain().IsConfined() && !card.Retired(device) && !s.Device.Chain().Answers(device.Device()) && device.Device() != s.Device.ID() &&
 		!slices.Contains(s.Home.Settings.Get().KnownDevices, device.Device())
 }
 

@@ -28,6 +28,9 @@ import (
 
 // OwnRecovery reads this person's recovery file: the text given, or else one that an earlier version left in the home.
 func (s *Service) OwnRecovery(text string) (*identity.Recovery, error) {
+	if err := s.Self.CheckUnconfined(); err != nil {
+		return nil, err
+	}
 	if text == "" {
 		file, err := os.ReadFile(s.Home.Path(home.RecoveryFile))
 		if errors.Is(err, fs.ErrNotExist) {

@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -188,7 +189,7 @@ func (h *Home) padding(key *atrest.Key) *atrest.Key {
 
 // Lock claims the home for this process until Close, and closes it to other users.
 func (h *Home) Lock() error {
-	if h.transient != nil || h.nest != nil {
+	if h.transient != nil || h.nest != nil || runtime.GOOS == "js" { // A browser lets one worker at a time open the files.
 		return nil
 	}
 	// The directory's mode is all that keeps other users from the API's socket.

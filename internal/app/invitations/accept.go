@@ -23,7 +23,7 @@ import (
 // runs out it accepts regardless, unless this identity may not outlive the wait.
 func (s *Service) accept(ctx context.Context, req schema.JoinRequest) (schema.Joined, error) {
 	t, err := ParseTicket(req.Link)
-	if err != nil {
+	if err = cmp.Or(err, s.Self.CheckUnconfined()); err != nil {
 		return schema.Joined{}, err
 	}
 	id := t.Secret.id()

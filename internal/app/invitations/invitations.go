@@ -160,8 +160,11 @@ func (s *Service) Issue(t ticket, offer Invitation, image bool) (out schema.Invi
 		return schema.Invitation{}, err
 	}
 	out = s.describeInvitation(t.Secret.id(), offer)
-	if out.Link = t.String(); image {
-		if out.QR, err = qr.PNG(out.Link); err != nil {
+	if out.Link = t.String(); !offer.Source {
+		out.PhoneLink = links.ForPhone(s.Home.Settings.Get().PhoneApp, out.Link)
+	}
+	if image {
+		if out.QR, err = qr.PNG(cmp.Or(out.PhoneLink, out.Link)); err != nil {
 			return schema.Invitation{}, err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"harborline/internal/app/links"
 	"harborline/internal/app/ownlist"
 	"harborline/internal/app/reach"
+	"harborline/internal/app/self"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -67,6 +68,9 @@ func (s *Service) JoinByLink(ctx context.Context, req schema.JoinRequest) (schem
 			WithHint("bring the device that linked this one online, or run `harborline recover`")
 	}
 	_, earlier := s.Joined.Lookup(link.Space)
+	if err := self.Unconfined(s.Device); err != nil && !earlier {
+		return schema.Joined{}, err
+	}
 	return s.JoinSpace(ctx, link, req, !earlier)
 }
 

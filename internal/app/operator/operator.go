@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
+	"harborline/internal/app/links"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/codec"
@@ -41,6 +42,10 @@ func (s *Service) Settings() schema.Settings {
 
 // SetSettings replaces them. A policy governs new spaces and new writes. Only hosting for nobody moves spaces away.
 func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (schema.Settings, error) {
+	var err error
+	if settings.PhoneApp, err = links.ParsePhoneApp(settings.PhoneApp); err != nil {
+		return schema.Settings{}, err
+	}
 	policy := &settings.Policy
 	if policy.Quota < 0 || policy.SpaceQuota < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a quota cannot be negative").WithHint("use 0 for no quota")

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -31,11 +32,13 @@ func (s *Service) SomeSeeds() []links.Host {
 	return picked
 }
 
-// someBridges picks bridges at random, for a newcomer who can reach nothing else.
+// someBridges picks bridges at random, for a newcomer who can reach nothing else. One that seems down is better than none.
 func (s *Service) someBridges() (picked []links.Host) {
 	directory := s.Mesh.Directory()
-	for _, i := range rand.Perm(len(directory)) {
-		if e := directory[i]; len(picked) < seedBridges && !e.Down && links.IsDialable(e.Bridge) && links.IsDialable(e.Address) {
+	rand.Shuffle(len(directory), func(i, j int) { directory[i], directory[j] = directory[j], directory[i] })
+	slices.SortStableFunc(directory, func(a, b mesh.Entry) int { return cmp.Compare(a.DownFor, b.DownFor) })
+	for _, e := range directory {
+		if len(picked) < seedBridges && links.IsDialable(e.Bridge) && links.IsDialable(e.Address) {
 			picked = append(picked, links.Host{Key: e.Key, Address: e.Address, Bridge: e.Bridge})
 		}
 	}

@@ -42,6 +42,18 @@ func (s *Self) CheckManagesDevices() error {
 	return nil
 }
 
+// CheckUnconfined refuses a device that was linked to some spaces only.
+func (s *Self) CheckUnconfined() error { return Unconfined(s.Device) }
+
+// Unconfined is [Self.CheckUnconfined] for a device.
+func Unconfined(device *identity.Device) error {
+	if device.Chain().IsConfined() {
+		return schema.Errorf(schema.CodeForbidden, "this device works only within the spaces that were chosen for it").
+			WithHint("do this on the computer that linked it")
+	}
+	return nil
+}
+
 // Identity returns this person's IDs and card.
 func (s *Self) Identity() schema.Identity {
 	return Describe(s.Device.Chain(), s.Card(), s.Home.Settings.Get())

@@ -65,6 +65,9 @@ func (s *Service) Create(ctx context.Context, req schema.SpaceRequest) (schema.S
 // CreateWith makes a space. Given a check of its hosts, it is for a source, and must have hosts that pass.
 // If it was made but not finished, it is returned with the error.
 func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, checkHosts func([]identity.Card) error) (schema.Space, error) {
+	if err := self.Unconfined(s.Device); err != nil {
+		return schema.Space{}, err
+	}
 	discreet := checkHosts != nil
 	if s.Role == mesh.RoleCommunity {
 		return schema.Space{}, schema.Errorf(schema.CodeForbidden, "a community peer only hosts spaces").

@@ -2,6 +2,7 @@
 package qr
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -17,7 +18,11 @@ const (
 
 // encode uses capitals, which take a third less room. Links ignore case.
 func encode(link string) (*goqr.QrCode, error) {
-	code, err := goqr.EncodeText(strings.ToUpper(link), goqr.Low)
+	at := strings.LastIndex(link, "#") + 1 // That sign is not among the compact ones.
+	address, err := goqr.MakeSegments(link[:at])
+	rest, other := goqr.MakeSegments(strings.ToUpper(link[at:]))
+	code, last := goqr.EncodeStandardSegments(append(address, rest...), goqr.Low)
+	err = cmp.Or(err, other, last)
 	if err != nil {
 		return nil, fmt.Errorf("drawing a QR code: %w", err)
 	}

@@ -4,17 +4,12 @@
 package sandbox
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"runtime"
 	"syscall"
-	"time"
 )
 
 // The ways in which a job's process can fail. Its input may cause any of them.
@@ -38,7 +33,8 @@ type Job struct {
 // started for this job it does the work and exits, before main has read a flag
 // or a key. So any program or test that imports a job can run it.
 func NewJob(name string, limits Limits, work func(input []byte, output io.Writer) error) Job {
-	if len(os.Args) == 3 && os.Args[1] == marker && os.Args[2] == name {
+	// A browser has the jobs in another module, and the constant lets the linker leave them out of this one.
+	if runtime.GOOS != "js" && len(os.Args) == 3 && os.Args[1] == marker && os.Args[2] == name {
 		syscall.Exit(serve(limits, work)) // os.Exit would sleep for a second under the race detector
 	}
 	return Job{name, limits, make(chan struct{}, maxProcesses)}
@@ -53,76 +49,5 @@ func (j Job) Run(ctx context.Context, input io.Reader) ([]byte, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	program, err := executable()
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCrashed, err)
-	}
-	in, out := &feed{r: input}, &cappedBuffer{room: j.limits.Output}
-	cmd := exec.CommandContext(ctx, program, marker, j.name)
-	cmd.Env, cmd.Dir, cmd.Stdout = []string{}, string(os.PathSeparator), out
-	cmd.WaitDelay = j.limits.Time // for a process that forked, and left its output open
-	release, err := enclose(cmd)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCrashed, err)
-	}
-	defer release()
-	stdin, err := cmd.StdinPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrCrashed, err))
-	}
-	// The clock starts once the input is in, since fetching that may be slow.
-	_, _ = io.Copy(stdin, in) // a process that stops reading shows in its exit code
-	_ = stdin.Close()
-	deadline := time.AfterFunc(j.limits.Time, func() { _ = cmd.Process.Kill() })
-	err = cmd.Wait()
-	inTime := deadline.Stop()
-	switch {
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case in.err != nil:
-		return nil, in.err
-	case err == nil:
-		return out.kept.Bytes(), nil
-	case !inTime || cmd.ProcessState.ExitCode() == exitTime:
-		return nil, ErrTime
-	case out.room < 0 || cmd.ProcessState.ExitCode() == exitMemory:
-		return nil, ErrMemory
-	}
-	return nil, ErrCrashed
-}
-
-func executable() (string, error) {
-	if runtime.GOOS == "linux" {
-		return "/proc/self/exe", nil // still this version after an upgrade has replaced the file
-	}
-	return os.Executable()
-}
-
-// feed remembers a failure to read the input, which is the caller's and not the job's.
-type feed struct {
-	r   io.Reader
-	err error
-}
-
-func (f *feed) Read(p []byte) (int, error) {
-	n, err := f.r.Read(p)
-	if err != nil && err != io.EOF {
-		f.err = err
-	}
-	return n, err
-}
-
-type cappedBuffer struct {
-	kept bytes.Buffer
-	room int64
-}
-
-func (b *cappedBuffer) Write(p []byte) (int, error) {
-	if b.room -= int64(len(p)); b.room < 0 {
-		return 0, ErrMemory
-	}
-	return b.kept.Write(p)
+	return j.run(ctx, input)
 }

@@ -12,6 +12,7 @@ import (
 
 // Each device publishes the whole list as it knows it, in a slot of its own, sealed to the person's
 // live devices and recovery key. Readers merge all the slots, so no writer can undo another's work.
+// A confined device neither reads the list nor adds to it.
 
 const listDomain = "harborline mesh list"
 
@@ -67,7 +68,7 @@ func (h listHeader) slot() slot {
 }
 
 func listReaders(device *identity.Device, card identity.Card) []identity.EncryptionKey {
-	return slices.Concat([]identity.EncryptionKey{device.Chain().RecoveryKey()}, encryptionKeys(card.Live()))
+	return slices.Concat([]identity.EncryptionKey{device.Chain().RecoveryKey()}, encryptionKeys(card.Unconfined()))
 }
 
 func sealList(device *identity.Device, readers []identity.EncryptionKey, writer, version uint64, list entries) (parcel, error) {

@@ -40,7 +40,7 @@ type noticeContent struct {
 }
 
 func sealNotice(from *identity.Device, to identity.Card, kind string, payload []byte) (parcel, error) {
-	return sealNoticeTo(from, to.Person, encryptionKeys(mergeCards(to.Person, to).Devices), kind, payload)
+	return sealNoticeTo(from, to.Person, encryptionKeys(mergeCards(to.Person, to).Unconfined()), kind, payload)
 }
 
 func sealNoticeTo(from *identity.Device, to identity.PersonID, keys []identity.EncryptionKey, kind string, payload []byte) (parcel, error) {

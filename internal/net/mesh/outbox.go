@@ -41,7 +41,7 @@ func openOutbox(m *Mesh) (*outbox, error) {
 	})
 }
 
-// Notify sends a notice to the live devices on a card. When it returns the notice is durable here,
+// Notify sends a notice to the unconfined devices on a card. When it returns the notice is durable here,
 // and is sent in the background, across restarts, until home peers have acknowledged it. They push
 // it to the devices that are online, and keep it for 30 days for the others.
 func (m *Mesh) Notify(to identity.Card, kind string, payload []byte) error {
@@ -54,10 +54,10 @@ func (m *Mesh) Notify(to identity.Card, kind string, payload []byte) error {
 
 // NotifyPerson is Notify for what the person must hear even if they have lost all those devices. Their recovery key opens it too.
 func (m *Mesh) NotifyPerson(to identity.Card, kind string, payload []byte) error {
-	devices := mergeCards(to.Person, to).Devices
-	keys := encryptionKeys(devices)
-	if len(devices) > 0 {
-		keys = append(keys, devices[0].RecoveryKey())
+	to = mergeCards(to.Person, to)
+	keys := encryptionKeys(to.Unconfined())
+	if len(to.Devices) > 0 {
+		keys = append(keys, to.Devices[0].RecoveryKey())
 	}
 	p, err := sealNoticeTo(m.config.Device, to.Person, keys, kind, payload)
 	if err != nil {

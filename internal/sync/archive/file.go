@@ -18,8 +18,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	bolt "go.etcd.io/bbolt"
 )
 
 // table is one of the file's buckets.
@@ -57,7 +55,7 @@ func (t table) keepsOrder() bool { return t == recentTable || t == printTable }
 
 // file is a bbolt database of encrypted pages. Their names are encrypted too, so nothing relies on their order.
 type file struct {
-	db      *bolt.DB
+	db      database
 	content cipher.AEAD
 	names   cipher.Block
 	prints  cipher.Block
@@ -77,13 +75,12 @@ func openFile(path string, key [32]byte, noSync bool) (_ *file, err error) {
 		}
 	}()
 	defer catch(&err, debug.SetPanicOnFault(true))
-	f.db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, NoSync: noSync, NoGrowSync: noSync, FreelistType: bolt.FreelistMapType, NoStatistics: true})
+	f.db, err = openDatabase(path, noSync)
 	if err != nil {
 		return nil, err
 	}
-	f.db.AllocSize = 1 << 20
 	var salt []byte
-	err = f.db.View(func(tx *bolt.Tx) error {
+	err = f.db.View(func(tx transaction) error {
 		// bbolt maps the file as it finds it. Pages beyond its end would be some other part of the process's memory.
 		if info, err := os.Stat(path); err != nil {
 			return err
@@ -109,13 +106,13 @@ func openFile(path string, key [32]byte, noSync bool) (_ *file, err error) {
 	f.names, f.prints = block("names"), block("fingerprints")
 	f.content, err = cipher.NewGCMWithRandomNonce(block("content"))
 	if err == nil && isNew {
-		err = f.db.Update(func(tx *bolt.Tx) error { return f.start(tx, salt) })
+		err = f.db.Update(func(tx transaction) error { return f.start(tx, salt) })
 	}
 	return f, err
 }
 
 // start gives a new file its tables.
-func (f *file) start(tx *bolt.Tx, salt []byte) error {
+func (f *file) start(tx transaction, salt []byte) error {
 	for t := range tables {
 		if _, err := tx.CreateBucket([]byte{byte(t)}); err != nil {
 			return err
@@ -130,7 +127,7 @@ func (f *file) start(tx *bolt.Tx, salt []byte) error {
 }
 
 // put removes a page that is empty.
-func (f *file) put(tx *bolt.Tx, p page, content []byte) error {
+func (f *file) put(tx transaction, p page, content []byte) error {
 	name, bucket := f.name(p), tx.Bucket([]byte{byte(p.table)})
 	if len(content) == 0 {
 		return bucket.Delete(name)
@@ -155,7 +152,7 @@ func (f *file) name(p page) []byte {
 }
 
 // get returns a page in the memory of a buffer, if that is large enough.
-func (f *file) get(tx *bolt.Tx, p page, buffer []byte) ([]byte, error) {
+func (f *file) get(tx transaction, p page, buffer []byte) ([]byte, error) {
 	name := f.name(p)
 	sealed := tx.Bucket([]byte{byte(p.table)}).Get(name)
 	if sealed == nil {
@@ -178,7 +175,7 @@ func (f *file) visit(look func(content []byte), pages ...page) (err error) {
 	defer catch(&err, debug.SetPanicOnFault(true))
 	buffer, _ := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
-	return f.db.View(func(tx *bolt.Tx) error {
+	return f.db.View(func(tx transaction) error {
 		for _, p := range pages {
 			content, err := f.get(tx, p, buffer[:])
 			if err != nil {
@@ -199,7 +196,7 @@ func (f *file) read(p page) (content []byte, _ error) {
 // edit is a transaction. It encrypts each page once, at the end, and remembers the first error.
 type edit struct {
 	*file
-	tx    *bolt.Tx
+	tx    transaction
 	pages map[page][]byte
 	err   error
 }
@@ -222,7 +219,7 @@ func (f *file) update(change func(*edit)) (err error) {
 	committed := make(chan struct{})
 	defer resting.Wait()
 	defer close(committed)
-	err = f.db.Update(func(tx *bolt.Tx) error {
+	err = f.db.Update(func(tx transaction) error {
 		e := &edit{file: f, tx: tx, pages: map[page][]byte{}}
 		change(e)
 		if e.notePresence(); len(e.pages) > manyPages {
@@ -242,20 +239,20 @@ func (f *file) update(change func(*edit)) (err error) {
 }
 
 // touch counts a visit to some part of the file, and keeps what is mapped of it small.
-func (f *file) touch(tx *bolt.Tx) {
+func (f *file) touch(tx transaction) {
 	if f.reads.Add(1)%readsPerLook == 0 && mappedBytes()-f.released.Load() >= maxMappedBytes {
 		f.release(tx)
 	}
 }
 
-func (f *file) release(tx *bolt.Tx) {
+func (f *file) release(tx transaction) {
 	unmap(tx)
 	f.released.Store(mappedBytes())
 }
 
 // rest gives back all that is mapped.
 func (f *file) rest() {
-	_ = f.db.View(func(tx *bolt.Tx) error { // It fails only once the file is closed.
+	_ = f.db.View(func(tx transaction) error { // It fails only once the file is closed.
 		f.release(tx)
 		return nil
 	})
@@ -271,45 +268,6 @@ func (f *file) restUntil(committed <-chan struct{}) {
 			return
 		case <-ticker.C:
 			f.rest()
-		}
-	}
-}
-
-// scrub overwrites the free pages, in which bbolt leaves what was deleted. A commit must have followed
-// the deletion, since the state before the latest one is what bbolt falls back on.
-func (f *file) scrub() (err error) {
-	defer catch(&err, debug.SetPanicOnFault(true))
-	f.readers.Lock()
-	f.readers.Unlock() //nolint:staticcheck // Later readers cannot reach a page that is free now.
-	raw, err := os.OpenFile(f.db.Path(), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, raw.Close()) }()
-	tx, err := f.db.Begin(true)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, tx.Rollback()) }()
-	size := f.db.Info().PageSize
-	found, zeros := make([]byte, size), make([]byte, size)
-	for id := 2; ; id++ {
-		info, err := tx.Page(id)
-		if info == nil || err != nil {
-			if f.release(tx); err == nil && !f.db.NoSync {
-				err = raw.Sync()
-			}
-			return err
-		}
-		if f.touch(tx); info.Type != "free" {
-			id += info.OverflowCount
-			continue
-		}
-		if _, err = raw.ReadAt(found, int64(id*size)); err == nil && !bytes.Equal(found, zeros) {
-			_, err = raw.WriteAt(zeros, int64(id*size))
-		}
-		if err != nil {
-			return err
 		}
 	}
 }

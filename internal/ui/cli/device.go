@@ -25,6 +25,7 @@ type deviceLinkCmd struct {
 	Text         []string `arg:"" optional:"" help:"The new device's request, or the answer to it; or @FILE, or - for stdin."`
 	Name         string   `help:"With a request: what to call the new device."`
 	RecoveryFile string   `placeholder:"FILE" help:"With a request: certify with the recovery file, so that the new device does not depend on this one."`
+	Space        []string `placeholder:"SPACE" sep:"none" help:"With a request: give the new device only this space, for good. Repeatable. A phone needs it."`
 	Yes          bool     `short:"y" help:"With a request: do not ask."`
 	protectFlags
 }
@@ -75,10 +76,10 @@ func (l deviceLinkCmd) answer(ctx context.Context, e *env, c *client.Client, req
 	if err != nil {
 		return err
 	}
-	req := client.LinkDeviceRequest{Request: request, Name: l.Name, Recovery: recovery, DryRun: !l.Yes}
+	req := client.LinkDeviceRequest{Request: request, Name: l.Name, Spaces: l.Space, Recovery: recovery, DryRun: !l.Yes}
 	linked, err := c.LinkDevice(ctx, req)
 	if err == nil && req.DryRun {
-		e.note("Device %s will read all that you can, and act as you. Link it only if it is yours and shows that ID.", short(linked.Device))
+		e.note("Device %s will read all that you can, and act as you%s. Link it only if it is yours and shows that ID.", short(linked.Device), when(len(l.Space) > 0, ", in those spaces"))
 		if !isTerminal(e.Stdin) {
 			return usage("pass --yes to go ahead", "nothing was changed: there is no terminal to confirm at")
 		}
@@ -92,8 +93,8 @@ func (l deviceLinkCmd) answer(ctx context.Context, e *env, c *client.Client, req
 		return err
 	}
 	return e.result(linked, func() {
-		e.say("%s", linked.Answer)
-		e.note("On the new device, run `harborline device link ANSWER`. Keep this one online until it has your spaces.")
+		e.say("%s", cmp.Or(linked.PhoneLink, linked.Answer))
+		e.note("On the new device, paste this or run `harborline device link ANSWER`. Keep this one online until it has your spaces.")
 		e.note("%s", staysBehind)
 	})
 }
@@ -121,7 +122,7 @@ func (deviceListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return list(e, devices, "No devices.", func(d client.Device) []string {
 		return []string{short(d.Device), cmp.Or(d.Name, "-"), marks(
-			when(d.This, "this device"), when(d.New, "new: confirm or retire it"), when(d.LinkedBy != "", "linked by "+short(d.LinkedBy)), when(d.Retired, "retired"),
+			when(d.This, "this device"), when(d.Confined, "chosen spaces only"), when(d.New, "new: confirm or retire it"), when(d.LinkedBy != "", "linked by "+short(d.LinkedBy)), when(d.Retired, "retired"),
 			when(d.Unreviewed > 0, "grants to review in "+count(d.Unreviewed, "space")),
 		)}
 	})

@@ -67,12 +67,12 @@ func (f linkFlags) show(e *env, invite func() (client.Invitation, error), explai
 		}
 	}
 	if made.QR = nil; f.QR {
-		if err := e.drawQR(made.Link); err != nil {
+		if err := e.drawQR(cmp.Or(made.PhoneLink, made.Link)); err != nil {
 			return err
 		}
 	}
 	return e.result(made, func() {
-		e.say("%s", made.Link)
+		e.say("%s", cmp.Or(made.PhoneLink, made.Link))
 		explain(made)
 	})
 }

@@ -17,6 +17,7 @@ import (
 type settingsCmd struct {
 	FollowStrangers *bool    `negatable:"" help:"Join a space as soon as anyone grants access, without asking."`
 	Budget          *sizeArg `placeholder:"SIZE" help:"The most for this device to store, such as 500MB; past it, it keeps only pinned and recent documents. 0 for as much as fits."`
+	PhoneApp        *string  `placeholder:"URL" help:"Where your cooperative serves the phone app, so that invitations can open it; or \"\"."`
 	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
 	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Turn away new spaces of these owners; or \"nobody\". Repeatable."`
 	Quota           *sizeArg `placeholder:"SIZE" help:"The most to store in all, such as 200GB; 0 for no cap."`
@@ -58,6 +59,7 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		table(e, [][]string{
 			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
 			{"budget", cmp.Or(when(settings.Budget > 0, size(settings.Budget)), "none")},
+			{"phone-app", cmp.Or(settings.PhoneApp, "none")},
 			{"host-for", hostFor},
 			{"refuse", cmp.Or(strings.Join(policy.Refuse, " "), "nobody")},
 			{"quota", cmp.Or(when(policy.Quota > 0, size(policy.Quota)), "none")},
@@ -70,6 +72,9 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 func (s settingsCmd) apply(to *client.Settings) (changed bool) {
 	listed := func(who []string) []string {
 		return slices.DeleteFunc(slices.Clone(who), func(w string) bool { return w == "nobody" })
+	}
+	if s.PhoneApp != nil {
+		to.PhoneApp, changed = *s.PhoneApp, true
 	}
 	if s.FollowStrangers != nil {
 		to.FollowStrangers, changed = *s.FollowStrangers, true

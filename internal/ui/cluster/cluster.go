@@ -28,6 +28,8 @@ type Options struct {
 	// Dir holds the homes: community-0..., device-0...
 	Dir                string
 	Community, Devices int
+	// Bridge makes the first community peer a bridge.
+	Bridge bool
 	// Detach lets the peers outlive this process.
 	Detach bool
 }

@@ -38,6 +38,7 @@ type Peer struct {
 
 	opts      Options
 	community bool
+	bridge    bool
 	seed      string // the card with the address, known before the peer has ever run
 	process   *os.Process
 	exited    chan struct{}
@@ -46,7 +47,8 @@ type Peer struct {
 func newPeer(opts Options, role string, index int) *Peer {
 	name := role + "-" + strconv.Itoa(index)
 	home := filepath.Join(opts.Dir, name)
-	return &Peer{Name: name, Home: home, Client: client.New(home), opts: opts, community: role == "community"}
+	community := role == "community"
+	return &Peer{Name: name, Home: home, Client: client.New(home), opts: opts, community: community, bridge: opts.Bridge && community && index == 0}
 }
 
 // PeerAt returns a device that belongs to no cluster, to be run from a home that the caller makes.
@@ -115,6 +117,13 @@ func (p *Peer) join(ctx context.Context, bootstrap []string) error {
 		flags := []string{"--listen", p.Address}
 		for _, card := range bootstrap {
 			flags = append(flags, "--peer", card)
+		}
+		if p.bridge {
+			address, err := FreeAddress()
+			if err != nil {
+				return err
+			}
+			flags = append(flags, "--bridge", address, "--bridge-listen", address)
 		}
 		if err := p.Start(ctx, flags...); err != nil {
 			return err

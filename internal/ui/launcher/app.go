@@ -7,7 +7,6 @@ package launcher
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"sync"
 
 	"harborline/client"
@@ -22,6 +21,9 @@ type App struct {
 	*web.Server
 	config peer.Config
 	client *client.Client
+	// phone is set in a browser. firstSettings are those of a new home.
+	phone         bool
+	firstSettings client.Settings
 	// life ends when the user stops the app.
 	life context.Context
 	stop context.CancelFunc
@@ -51,29 +53,6 @@ func (r *run) isLive() bool {
 	default:
 		return true
 	}
-}
-
-// Open serves the app on a loopback port, or on a free one if port is 0. It starts no peer, and writes nothing.
-func Open(ctx context.Context, config peer.Config, port uint16) (_ *App, err error) {
-	if config.Home, err = filepath.Abs(config.Home); err != nil {
-		return nil, err
-	}
-	a := &App{config: config, client: client.New(config.Home)}
-	a.mu.Lock() // until there is a server for the operations to use
-	defer a.mu.Unlock()
-	a.life, a.stop = context.WithCancel(ctx)
-	a.Server, err = web.Listen(a.client, port, a.setupOperations(), web.Operations{
-		"stage":        web.Query(func(ctx context.Context) (Standing, error) { return a.Standing(ctx), nil }),
-		"unlock":       web.Command(a.unlock),
-		"autostart":    web.Command(a.setAutostart),
-		"source/begin": web.Call(a.beginVisit),
-		"quit":         web.Command(a.quit),
-	})
-	if err != nil {
-		a.stop()
-		return nil, err
-	}
-	return a, nil
 }
 
 // Standing is how the home stands.
@@ -177,13 +156,6 @@ func (a *App) startPeer(passphrase home.Passphrase) error {
 	case <-r.ended:
 		return r.err
 	}
-}
-
-func (a *App) openDoor() (err error) {
-	if a.door == nil && a.life.Err() == nil {
-		a.door, err = openDoor(a.config.Home, a.OneTimeURL)
-	}
-	return err
 }
 
 func (a *App) quit(context.Context, client.Done) error {

@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,12 +17,13 @@ import (
 	"harborline/internal/ui/web"
 )
 
-// setupOperations are those of the first-run page. None can replace an identity.
+// setupOperations are those of the pages that come before the peer runs. None can replace an identity.
 func (a *App) setupOperations() web.Operations {
 	return web.Operations{
-		"setup/check":   web.Call(checkNewcomer),
+		"stage":         web.Query(func(ctx context.Context) (Standing, error) { return a.Standing(ctx), nil }),
+		"unlock":        web.Command(a.unlock),
+		"setup/check":   web.Call(a.checkNewcomer),
 		"setup/create":  web.Command(a.create),
-		"setup/recover": web.Command(a.recover),
 		"setup/request": web.Query(a.requestLink),
 		"setup/link":    web.Command(a.finishLink),
 	}
@@ -68,11 +70,14 @@ type checked struct {
 	Recovery string `json:"recovery,omitempty"`
 }
 
-func checkNewcomer(_ context.Context, n newcomer) (checked, error) {
+func (a *App) checkNewcomer(_ context.Context, n newcomer) (checked, error) {
 	way, err := parseWayIn(n.WayIn)
 	switch {
 	case err != nil || way.forSource:
 		return checked{ForSource: way.forSource}, err
+	case a.phone && len(way.peers) > 0 && !slices.ContainsFunc(way.peers, func(p home.Peer) bool { return p.Bridge != "" }):
+		return checked{}, client.Errorf(client.CodeInvalid, "a phone needs a bridge to the network, and that names none").
+			WithHint("ask whoever runs its community peers for one, and then for a new invitation")
 	case way.invitation && time.Now().After(way.expires):
 		return checked{}, invitations.Refusal(client.InvitationExpired, way.expires)
 	}
@@ -111,7 +116,7 @@ func (a *App) makeHome(n newcomer) error {
 		return client.Errorf(client.CodeInvalid, "the recovery code is incomplete or mistyped").WithHint("check each group; it starts with hlrecovery1")
 	}
 	return a.settle(n.Passphrase, func(passphrase home.Passphrase) error {
-		_, err := peer.Init(a.config.Home, peer.InitOptions{Name: n.Name, Peers: way.peers, Passphrase: passphrase, Recovery: recovery})
+		_, err := peer.Init(a.config.Home, peer.InitOptions{Name: n.Name, Peers: way.peers, Passphrase: passphrase, Recovery: recovery, Settings: a.firstSettings})
 		return err
 	})
 }
@@ -142,6 +147,7 @@ func (a *App) requestLink(context.Context) (linkRequest, error) {
 	if err != nil {
 		return linkRequest{}, explained(err)
 	}
+	request.Phone = a.phone
 	return linkRequest{request.Device.String(), request.String()}, nil
 }
 
@@ -152,7 +158,7 @@ type linkAnswer struct {
 
 func (a *App) finishLink(_ context.Context, req linkAnswer) error {
 	return a.settle(req.Passphrase, func(passphrase home.Passphrase) error {
-		_, err := peer.FinishLink(a.config.Home, req.Answer, passphrase)
+		_, err := peer.FinishLinkWith(a.config.Home, req.Answer, peer.InitOptions{Passphrase: passphrase, Settings: a.firstSettings})
 		return err
 	})
 }

@@ -93,7 +93,17 @@ func (s *Server) Close() error {
 	return nil
 }
 
-// serveStatic sends a file of the app. The types are spelled out because the system's table can be wrong.
+// TypeOf returns the type of the app's files with an extension. They are spelled out because the system's table can be wrong.
+func TypeOf(extension string) string {
+	if text, ok := map[string]string{
+		".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml", ".txt": "text/plain", ".json": "application/json",
+	}[extension]; ok {
+		return text + "; charset=utf-8"
+	}
+	return client.ContentBinary
+}
+
+// serveStatic sends a file of the app.
 func serveStatic(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("name")
 	if name == "" {
@@ -104,8 +114,6 @@ func serveStatic(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
-	w.Header().Set("Content-Type", map[string]string{
-		".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml", ".txt": "text/plain",
-	}[path.Ext(name)]+"; charset=utf-8")
+	w.Header().Set("Content-Type", TypeOf(path.Ext(name)))
 	_, _ = w.Write(content) // fails only if the browser has gone
 }

@@ -16,6 +16,21 @@ const (
 	keyEnter   = "\ue007"
 )
 
+// becomeNewcomer goes through the first run.
+func (f *firefox) becomeNewcomer() {
+	f.typeInto("[name=name]", "Newcomer")
+	f.click("Continue")
+	f.see("Your recovery code")
+	var code string
+	if err := f.call(&code, `() => document.querySelector('.recovery').innerText`); err != nil {
+		f.t.Fatal(err)
+	}
+	f.click("I have kept it")
+	f.see("Check your copy")
+	f.until(`groups => [...document.querySelectorAll('input')].every(el => el.value = groups[el.name.slice('group'.length) - 1])`, strings.Fields(code))
+	f.click("Finish")
+}
+
 func TestANewcomerInFirefoxWritesWithAColleagueInChromium(t *testing.T) {
 	n, m := newNewsroom(t), newMachine(t)
 	n.editor.Write("Courier:draft.md", "Lead.\n\nEnd.", client.Saved)
@@ -30,17 +45,7 @@ func TestANewcomerInFirefoxWritesWithAColleagueInChromium(t *testing.T) {
 		return true;
 	}`)
 	f.typeInto("[name=way_in]", invitation)
-	f.typeInto("[name=name]", "Newcomer")
-	f.click("Continue")
-	f.see("Your recovery code")
-	var code string
-	if err := f.call(&code, `() => document.querySelector('.recovery').innerText`); err != nil {
-		t.Fatal(err)
-	}
-	f.click("I have kept it")
-	f.see("Check your copy")
-	f.until(`groups => [...document.querySelectorAll('input')].every(el => el.value = groups[el.name.slice('group'.length) - 1])`, strings.Fields(code))
-	f.click("Finish")
+	f.becomeNewcomer()
 
 	f.click("draft.md")
 	colleague := open(t, n.editor)

@@ -72,6 +72,15 @@ func openOnPort(t *testing.T, peer *testnet.Peer, port uint16) *tab {
 // openAt starts someone's browser at an address.
 func openAt(t *testing.T, who, address string) *tab {
 	t.Helper()
+	b := startBrowser(t, who)
+	b.resize(1360, 850)
+	b.installSlowServer()
+	b.do(chromedp.Navigate(address))
+	return b
+}
+
+func startBrowser(t *testing.T, who string, more ...chromedp.ExecAllocatorOption) *tab {
+	t.Helper()
 	program, err := exec.LookPath(cmp.Or(os.Getenv("HARBORLINE_BROWSER"), "chromium"))
 	if err != nil {
 		t.Fatalf("%v: install Chromium, or set HARBORLINE_BROWSER", err)
@@ -83,7 +92,7 @@ func openAt(t *testing.T, who, address string) *tab {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	b.ctx, _ = chromedp.NewContext(allocator)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -98,9 +107,6 @@ func openAt(t *testing.T, who, address string) *tab {
 	})
 	b.check(chromedp.Listen(b.ctx, b.observe))
 	must(chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}))(t)
-	b.resize(1360, 850)
-	b.installSlowServer()
-	b.do(chromedp.Navigate(address))
 	return b
 }
 
@@ -111,7 +117,8 @@ func (b *tab) observe(event any) {
 	case *runtime.EventExceptionThrown:
 		b.faults = append(b.faults, "the page threw: "+e.ExceptionDetails.Exception.Description)
 	case *log.EventEntryAdded:
-		if e.Entry.Level == "error" && e.Entry.Source != "network" && !strings.Contains(e.Entry.Text, "beforeunload") {
+		ofNetwork := e.Entry.Source == "network" || e.Entry.Source == "worker" && strings.HasPrefix(e.Entry.Text, "WebSocket connection to 'ws://127.0.0.1:")
+		if e.Entry.Level == "error" && !ofNetwork && !strings.Contains(e.Entry.Text, "beforeunload") {
 			b.faults = append(b.faults, "the browser complained: "+e.Entry.Text)
 		}
 	case *network.EventRequestWillBeSent:

@@ -3,24 +3,27 @@
 import { call } from './api.js';
 import { deviceID, findSpaces, networkField, recoveryField } from './devices.js';
 import { h } from './dom.js';
+import { onPhone } from './platform.js';
 import { applyAutostart, autostartChoice } from './startup.js';
 import { passphraseFields, passphraseOf, step } from './steps.js';
 import { copyBox, field, pasteBox, toast } from './ui.js';
+import { thisDevice } from './words.js';
 
 /** @typedef {import('./firstrun.js').Enter} Enter */
 
 /**
  * @param {Enter} done
  * @param {() => unknown} back
+ * @param {string} answer The one in the link that opened the app.
  */
-export async function linkThisDevice(done, back) {
+export async function linkThisDevice(done, back, answer = '') {
   const { device, request } = await call('setup/request');
   step({
-    title: 'Link this computer',
+    title: `Link ${thisDevice}`,
     body: [
-      h('p', 'On your other computer, open Settings and choose “Link a device”. Give it this request, and check that it shows the ID ', deviceID(device), '.'),
+      h('p', onPhone ? 'On your computer, open Settings and choose “Link a phone”.' : 'On your other computer, open Settings and choose “Link a device”.', ' Give it this request, and check that it shows the ID ', deviceID(device), '.'),
       copyBox('Request', request),
-      field('The answer from your other computer', pasteBox('answer')),
+      field('The answer from your other computer', Object.assign(pasteBox('answer'), { value: answer })),
       passphraseFields(),
       autostartChoice(),
     ],

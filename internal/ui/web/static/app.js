@@ -9,7 +9,7 @@ import { pendingBanners } from './freshness.js';
 import { homePage } from './home.js';
 import { peoplePage } from './people.js';
 import { publishedPage } from './publish.js';
-import { pages } from './registry.js';
+import { pages, topBanners } from './registry.js';
 import { reviewPage } from './review.js';
 import { scopePage } from './scope.js';
 import { searchPage } from './search.js';
@@ -63,12 +63,14 @@ async function start() {
     await sleep(1000);
   }
   const outage = h('.outage', { role: 'alert' });
+  const above = topBanners.map(() => h('.outage', { role: 'status' }));
+  topBanners.forEach((keep, i) => keep(above[i]));
   fill(
     document.body,
     h('button.skip', { onclick: () => main.focus() }, 'Skip to the page'),
     h('header.topbar', menu, link('#/', 'Harborline', '.brand')),
     sidebar(),
-    h('.stage', outage, pendingBanners(), main),
+    h('.stage', outage, above, pendingBanners(), main),
     toasts,
   );
   fromStore(undefined, () => store.failure && explain(store.failure), (text) => fill(outage, text && banner('bad', text)));

@@ -3,21 +3,27 @@
 import { call } from './api.js';
 import { banner, fill, h, icon, named } from './dom.js';
 import { keepOff, renew } from './keepoff.js';
+import { onPhone } from './platform.js';
 import { reviewKinds, settingsTabs } from './registry.js';
 import { retire } from './retire.js';
 import { changed, fromStore, store } from './store.js';
-import { button, copyBox, dialog, field, input, pasteBox, primary, reviewCard } from './ui.js';
-import { count } from './words.js';
+import { button, checkbox, copyBox, dialog, field, input, pasteBox, primary, qrCode, reviewCard } from './ui.js';
+import { count, scopeName } from './words.js';
 
-/** @typedef {{device: string, name?: string, this?: boolean, linked_by?: string, retired?: boolean, new?: boolean, unreviewed?: number}} Device */
+/** @typedef {{device: string, name?: string, this?: boolean, linked_by?: string, retired?: boolean, confined?: boolean, new?: boolean, unreviewed?: number}} Device */
 
 /** @returns {Device[]} */
 const devices = () => store.devices;
 export const isRetired = () => devices().some((d) => d.this && d.retired);
+/** Reports whether this device has only the spaces that were chosen for it. */
+export const isConfined = () => devices().some((d) => d.this && d.confined);
 export const deviceID = (/** @type {string} */ id) => h('span.code.id', id.slice(0, 12));
 export const deviceName = (/** @type {Device} */ d) => d.name || `Device ${d.device.slice(0, 12)}`;
 
-export const recoveryField = (help = 'Type its groups in order, without their numbers.', more = {}) => field('Recovery code', pasteBox('recovery', { autocapitalize: 'off', ...more }), help);
+/** A phone never asks for the code, since whoever serves the app could take it. */
+export const recoveryField = (help = 'Type its groups in order, without their numbers.', more = {}) => (onPhone
+  ? h('p.muted', 'If this takes your recovery code, do it on a computer. Never type the code on a phone.')
+  : field('Recovery code', pasteBox('recovery', { autocapitalize: 'off', ...more }), help));
 
 /** @param {Device} d */
 function origin({ linked_by }) {
@@ -29,10 +35,11 @@ settingsTabs.push({
   key: 'devices',
   label: 'Devices',
   view: (el, signal) => fromStore(signal, devices, () => fill(el,
-    h('.toolbar', h('p.muted', 'Each of these can read all that you can, and act as you.'), primary('Link a device', linkDevice, { drawing: 'plus' })),
+    h('.toolbar', h('p.muted', 'Each of these can act as you, and read all that you can in the spaces that it has.'),
+      !isConfined() && h('.actions', button('Link a phone', () => linkDevice(true)), primary('Link a device', () => linkDevice(false), { drawing: 'plus' }))),
     h('ul.rows.people', devices().map(deviceRow)),
-    h('section.card', h('h2', 'Spaces missing?'), h('p', 'Your recovery code finds your spaces, contacts and keys again, with none of your other devices online.'), button('Recover', () => findSpaces())),
-    h('section.card', h('h2', 'Back from a trip?'), h('p', 'With your recovery code, this device gets back the spaces that were kept off it.'), button('Get spaces back', renew)))),
+    !onPhone && h('section.card', h('h2', 'Spaces missing?'), h('p', 'Your recovery code finds your spaces, contacts and keys again, with none of your other devices online.'), button('Recover', () => findSpaces())),
+    !onPhone && h('section.card', h('h2', 'Back from a trip?'), h('p', 'With your recovery code, this device gets back the spaces that were kept off it.'), button('Get spaces back', renew)))),
 });
 
 const confirm = (/** @type {Device} */ d) => button('It is mine', () => call('device/confirm', { device: d.device }).then(changed));
@@ -47,7 +54,7 @@ function deviceRow(d) {
     submit: ({ name }) => call('device/rename', { device: d.device, name }),
   });
   return h('li.row', icon('device'),
-    h('span.what', h('strong', named(d.name || 'Unnamed device'), d.this && h('span.tag.note', 'This one'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
+    h('span.what', h('strong', named(d.name || 'Unnamed device'), d.this && h('span.tag.note', 'This one'), d.confined && h('span.tag', 'Chosen spaces only'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
     h('.actions', d.new && confirm(d), !d.retired && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }),
       !d.retired && button('Keep a space off', () => keepOff(d), { 'aria-label': `Keep a space off ${d.this ? 'this device' : deviceName(d)}` }),
       !d.this && (!d.retired || d.unreviewed) && retireButton(d)));
@@ -62,26 +69,38 @@ reviewKinds.push({
 
 const staysBehind = () => h('p.muted', 'Synced folders and open invitations are each device’s own, and do not come along.');
 
-async function linkDevice() {
+/** @returns {{space: string}[]} */
+const spacesForPhones = () => store.scopes.filter((/** @type {{space: string, parent?: string, public?: boolean}} */ s) => !s.parent && !s.public && !store.source_spaces.includes(s.space));
+
+/** @param {boolean} phone */
+async function linkDevice(phone) {
   const asked = await dialog({
-    title: 'Link a device',
+    title: phone ? 'Link a phone' : 'Link a device',
     action: 'Continue',
     body: [
-      h('p', 'Start Harborline on the new computer, and choose “I use it on another computer”.'),
+      h('p', phone ? 'Open Harborline on the phone, and choose “I use it on a computer”.' : 'Start Harborline on the new computer, and choose “I use it on another computer”.'),
       field('Its request', pasteBox('request')),
       field('What to call it', input('name')),
-      h('details', h('summary', 'Make it independent of this one'), recoveryField('Without the code, retiring this device also retires the new one.', { required: false })),
+      phone && [h('p', 'It gets only the spaces that you choose now, and never a source’s.'), spacesForPhones().map((s) => checkbox(named(scopeName(s)), { name: s.space }))],
+      !phone && !onPhone && h('details', h('summary', 'Make it independent of this one'), recoveryField('Without the code, retiring this device also retires the new one.', { required: false })),
     ],
-    submit: async (request) => ({ request, device: (await call('device/link', { ...request, dry_run: true })).device }),
+    submit: async (values) => {
+      const request = { request: values.request, name: values.name, recovery: values.recovery, spaces: spacesForPhones().map((s) => s.space).filter((space) => space in values) };
+      if (phone && !request.spaces.length) throw new Error('choose at least one space');
+      return { request, device: (await call('device/link', { ...request, dry_run: true })).device };
+    },
   });
   const linked = asked && await dialog({
     title: ['Is ', deviceID(asked.device), ' yours?'],
     action: 'Link it',
     danger: true,
-    body: h('p', 'It will read all that you can, and act as you. Link it only if it is in front of you and shows this ID. Never link a request that someone sent you.'),
+    body: h('p', 'It will read all that you can, and act as you', phone && ', in those spaces', '. Link it only if it is in front of you and shows this ID. Never link a request that someone sent you.'),
     submit: () => call('device/link', asked.request),
   });
-  if (linked) await dialog({ title: 'Give it this answer', body: [h('p', 'Paste it on the new computer. It is of no use to any other. Keep this one online until your spaces are there.'), copyBox('Answer', linked.answer), staysBehind()] });
+  if (linked && phone) {
+    await dialog({ title: 'Give it this answer', body: [h('p', 'Scan it with the phone, or send it there. It is of no use to any other. Keep this device online until the spaces are there.'),
+      copyBox('Answer', linked.phone_link ?? linked.answer), linked.qr && h('.dense', qrCode(linked.qr, 'The answer as a QR code'))] });
+  } else if (linked) await dialog({ title: 'Give it this answer', body: [h('p', 'Paste it on the new computer. It is of no use to any other. Keep this one online until your spaces are there.'), copyBox('Answer', linked.answer), staysBehind()] });
 }
 
 export const networkField = (more = {}) => field('Where the network is', Object.assign(pasteBox('way_in'), more), 'Paste any invitation from a colleague, even a used one, or a community peer’s card or address.');

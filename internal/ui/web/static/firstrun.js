@@ -3,11 +3,13 @@
 import { linkThisDevice, recoverHere } from './adopt.js';
 import { call } from './api.js';
 import { banner, h } from './dom.js';
+import { onPhone, opening } from './platform.js';
 import { joinSpace } from './spaces.js';
 import { applyAutostart, autostartChoice } from './startup.js';
 import { passphraseFields, passphraseOf, step } from './steps.js';
 import { button, field, input, pasteBox } from './ui.js';
 import { beginVisit } from './visit.js';
+import { thisDevice } from './words.js';
 
 /** @typedef {(next?: () => unknown) => void} Enter Opens the app, and then calls next. */
 /** @typedef {import('./steps.js').Values} Values */
@@ -16,16 +18,17 @@ import { beginVisit } from './visit.js';
  * @param {Enter} done
  * @param {Values} typed What was in the form, on coming back to it.
  */
-export function firstRun(done, typed = {}) {
-  const back = () => firstRun(done);
+export function firstRun(done, typed = { way_in: opening }) {
+  const back = () => firstRun(done, {});
+  if (typed.way_in?.startsWith('hlanswer1')) return void linkThisDevice(done, back, typed.way_in);
   const wayIn = Object.assign(pasteBox('way_in', { required: false }), { value: typed.way_in ?? '' });
   step({
     title: 'Welcome',
     body: [
       h('.other-ways',
-        button('I am a source', () => beginVisit(back)),
-        button('I use it on another computer', () => linkThisDevice(done, back)),
-        button('I lost my computer', () => recoverHere(done, back))),
+        !onPhone && button('I am a source', () => beginVisit(back)),
+        button(onPhone ? 'I use it on a computer' : 'I use it on another computer', () => linkThisDevice(done, back)),
+        !onPhone && button('I lost my computer', () => recoverHere(done, back))),
       h('h2', 'I am new here'),
       field('Invitation', wayIn, 'Paste the message that a colleague sent you. With none yet, give a community peer’s card or leave this empty.'),
       field('Your name', input('name', { required: false, value: typed.name }), 'Colleagues see it. The machines that store your documents never do.'),
@@ -36,6 +39,7 @@ export function firstRun(done, typed = {}) {
     submit: async (values) => {
       const { name, way_in } = values;
       const { for_source, invitation, recovery } = await call('setup/check', { name, way_in });
+      if (for_source && onPhone) throw new Error('this link is for a source, and the phone app cannot protect one. Use Harborline on a computer');
       if (for_source) return beginVisit(back, way_in);
       const passphrase = passphraseOf(values);
       keepRecoveryCode(recovery, () => firstRun(done, values), async () => {
@@ -60,9 +64,9 @@ function keepRecoveryCode(code, back, kept) {
   const show = () => step({
     title: 'Your recovery code',
     body: [
-      h('p', 'If you lose this computer or forget its passphrase, this code is the only way back to your work. Write it down or print it, and keep it away from your devices.'),
+      h('p', `If you lose ${thisDevice} or forget its passphrase, this code is the only way back to your work. Write it down or print it, and keep it away from your devices.`),
       h('ol.recovery', groups.map((group) => h('li', group))),
-      banner('warn', 'Whoever has it can act as you. It is not kept on this computer, and is never shown again.'),
+      banner('warn', `Whoever has it can act as you. It is not kept on ${thisDevice}, and is never shown again.`),
       button('Print', () => print()),
     ],
     action: 'I have kept it',

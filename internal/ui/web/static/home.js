@@ -1,12 +1,13 @@
 // The first page: what changed lately, or how to begin.
 import { call } from './api.js';
-import { findSpaces, isRetired } from './devices.js';
+import { findSpaces, isConfined, isRetired } from './devices.js';
 import { banner, empty, fill, h, link } from './dom.js';
 import { staleBanner } from './freshness.js';
 import { invitationList } from './invite.js';
 import { documentRow, lockedIn } from './listing.js';
 import { waiting } from './review.js';
 import { leftOut } from './search.js';
+import { onPhone } from './platform.js';
 import { joinSpace, newSpace } from './spaces.js';
 import { aboutScope, fromStore, live, readable, store } from './store.js';
 import { button, copyBox, primary } from './ui.js';
@@ -40,8 +41,8 @@ const nothingToRead = (locked) => (locked
 
 const retired = () => empty('This device has been retired', 'It is locked out of your spaces. If that was not your doing, use your recovery code on another computer.');
 
-const welcome = () => h('.cards',
+const welcome = () => isConfined() ? empty('No space is here', 'This device has only the spaces that were chosen for it, once they have arrived and while you are in them.') : h('.cards',
   h('section.card', h('h2', 'Start a space'), h('p', 'A space holds a newsroom’s or a story’s documents. You decide who is in it, and nobody else can read it.'), primary('New space', newSpace, { drawing: 'plus' })),
   h('section.card', h('h2', 'Join colleagues'), h('p', 'Paste an invitation, or send your card to someone who can share a space with you.'), copyBox('Your card', store.me.card), button('Join with a link', joinSpace)),
-  h('section.card', h('h2', 'Had spaces before?'), h('p', 'Your recovery code finds them again, once this computer knows where the network is.'), button('Find my spaces', () => findSpaces())),
+  !onPhone && h('section.card', h('h2', 'Had spaces before?'), h('p', 'Your recovery code finds them again, once this computer knows where the network is.'), button('Find my spaces', () => findSpaces())),
 );

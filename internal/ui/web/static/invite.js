@@ -2,7 +2,7 @@
 import { call } from './api.js';
 import { fill, h, named } from './dom.js';
 import { aboutAccess, changed, live } from './store.js';
-import { button, copyBox, dialog, field, input, select } from './ui.js';
+import { button, copyBox, dialog, field, input, qrCode, select } from './ui.js';
 import { explain, levels, when } from './words.js';
 
 const states = {
@@ -18,16 +18,14 @@ const states = {
 export const expiry = () => field('The link works for', select('expires', [['1h', 'An hour'], ['24h', 'A day'], ['168h', 'A week'], ['720h', '30 days']], '168h'));
 
 export async function showInvitation(invitation, howToUse) {
-  const src = URL.createObjectURL(new Blob([Uint8Array.from(atob(invitation.qr), (c) => c.charCodeAt(0))], { type: 'image/png' }));
   await dialog({
     title: 'Send this invitation',
     body: [
       h('p', `It lets in whoever uses it first, so send it privately. It expires ${when(invitation.expires)}, and is shown only now. ${howToUse}`),
-      copyBox('Invitation', invitation.link),
-      h('img.qr', { src, alt: 'The invitation as a QR code' }),
+      copyBox('Invitation', invitation.phone_link ?? invitation.link),
+      qrCode(invitation.qr, 'The invitation as a QR code'),
     ],
   });
-  URL.revokeObjectURL(src);
 }
 
 export async function inviteSource() {

@@ -5,7 +5,8 @@ import { isProse, newDocument } from './files.js';
 import { aboutScope, fromStore, live, liveNames, may, scopeOf, statusOf } from './store.js';
 import { droppedFiles, folderActions } from './tree.js';
 import { button, paged, report } from './ui.js';
-import { pickedFiles, uploadFiles } from './uploads.js';
+import { onPhone } from './platform.js';
+import { photoButton, pickedFiles, uploadFiles } from './uploads.js';
 import { baseName, count, docHref, explain, folderHref, folderOf, foldersByHref, size, stateChip, subject, when } from './words.js';
 
 export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
@@ -63,7 +64,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
 
   fill(el, h('.toolbar', trail, writable && h('.actions', picker, folderPicker,
     button('Upload', () => picker.click(), { drawing: 'up' }),
-    button('Upload a folder', () => folderPicker.click()),
+    onPhone ? photoButton(scope, folder) : button('Upload a folder', () => folderPicker.click()),
     button('New document', () => newDocument(scope, folder()), { drawing: 'plus' }))), whole, waiting, locks, rows);
   if (writable) acceptDrops(el, (files) => uploadFiles(scope, folder(), files));
 

@@ -2,6 +2,7 @@
 import { call } from './api.js';
 import { avatar, empty, fill, h, named } from './dom.js';
 import { invitationList, inviteSource } from './invite.js';
+import { onPhone } from './platform.js';
 import { offboard } from './offboard.js';
 import { fromStore, store } from './store.js';
 import { button, copyBox, dialog, field, input, pasteBox, primary } from './ui.js';
@@ -9,7 +10,7 @@ import { button, copyBox, dialog, field, input, pasteBox, primary } from './ui.j
 export function peoplePage(page, signal) {
   const [contacts, invitations] = [h(''), h('')];
   fill(page,
-    h('header.heading', h('h1', 'Contacts'), h('.actions', button('Invite a source', inviteSource), primary('Add a contact', addContact, { drawing: 'plus' }))),
+    h('header.heading', h('h1', 'Contacts'), h('.actions', !onPhone && button('Invite a source', inviteSource), primary('Add a contact', addContact, { drawing: 'plus' }))),
     h('section.card', h('h2', 'Your card'), h('p', 'Send it to anyone who should share a space with you. It holds no name, and opens nothing by itself.'), copyBox('Your card', store.me.card)),
     contacts, invitations);
   fromStore(signal, () => store.contacts, (all) => fill(contacts,

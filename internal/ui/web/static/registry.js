@@ -20,6 +20,12 @@ export const scopeTabs = [];
 export const settingsTabs = [];
 
 /**
+ * What is shown above every page. Each fills its element, and keeps it current.
+ * @type {((el: HTMLElement) => void)[]}
+ */
+export const topBanners = [];
+
+/**
  * More kinds of card under To review. pick finds in the store what waits.
  * @type {{ pick: () => any[], card: (item: any) => Node }[]}
  */

@@ -1,4 +1,5 @@
 // Search, the main pages, and the tree of spaces and groups.
+import { isConfined } from './devices.js';
 import { avatar, fill, h, icon, link, named } from './dom.js';
 import { waiting } from './review.js';
 import { searchBox } from './search.js';
@@ -26,8 +27,8 @@ export function sidebar() {
       link('#/settings', [icon('settings'), 'Settings']),
       h('h2', 'Spaces'),
       tree(),
-      button('New space', newSpace, { style: '.plain', drawing: 'plus' }),
-      button('Join with a link', () => joinSpace(), { style: '.plain', drawing: 'down' }),
+      !isConfined() && button('New space', newSpace, { style: '.plain', drawing: 'plus' }),
+      !isConfined() && button('Join with a link', () => joinSpace(), { style: '.plain', drawing: 'down' }),
     );
     mark();
   });

@@ -2,14 +2,15 @@
 // Starting at login, the passphrase, and stopping.
 import { call } from './api.js';
 import { banner, empty, fill, h } from './dom.js';
+import { onPhone } from './platform.js';
 import { settingsTabs } from './registry.js';
 import { passphraseFields, passphraseOf, showAlone } from './steps.js';
 import { live } from './store.js';
 import { button, checkbox, dialog, field, input, report, toast } from './ui.js';
-import { explain } from './words.js';
+import { explain, thisDevice } from './words.js';
 
 /** @param {object} attributes */
-export const autostartChoice = (attributes = {}) => checkbox('Start Harborline when I log in', { name: 'autostart', checked: true, ...attributes }, 'Your documents sync only while it runs.');
+export const autostartChoice = (attributes = {}) => !onPhone && checkbox('Start Harborline when I log in', { name: 'autostart', checked: true, ...attributes }, 'Your documents sync only while it runs.');
 
 /**
  * Acts on that choice at the first run, which goes on even if this fails.
@@ -28,11 +29,11 @@ settingsTabs.push({
       failed: (/** @type {Error} */ error) => fill(el, banner('bad', explain(error))),
       draw: (/** @type {{autostart: boolean, protected: boolean, runs_peer: boolean}} */ standing) => {
         fill(el,
-          h('section.card', h('h2', 'At login'), autostartBox(standing.autostart, reload)),
+          !onPhone && h('section.card', h('h2', 'At login'), autostartBox(standing.autostart, reload)),
           h('section.card', h('h2', 'Passphrase'),
-            h('p', standing.protected ? 'What Harborline keeps on this computer is encrypted. Synced folders are not.' : 'There is none, so whoever takes this computer can read your documents and act as you.'),
+            h('p', standing.protected ? [`What Harborline keeps on ${thisDevice} is encrypted.`, !onPhone && ' Synced folders are not.'] : `There is none, so whoever takes ${thisDevice} can read your documents and act as you.`),
             button(standing.protected ? 'Change the passphrase' : 'Set a passphrase', () => changePassphrase(standing.protected))),
-          standing.runs_peer && h('section.card', h('h2', 'Stop'), h('p', 'Closing this tab leaves Harborline running. Stopping it ends syncing', standing.protected && ' and locks this computer’s copy', '.'),
+          !onPhone && standing.runs_peer && h('section.card', h('h2', 'Stop'), h('p', 'Closing this tab leaves Harborline running. Stopping it ends syncing', standing.protected && ' and locks this computer’s copy', '.'),
             button('Stop Harborline', stop)));
       },
     });

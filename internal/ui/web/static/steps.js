@@ -2,6 +2,7 @@
 // The frame of the pages that come before the app: one card, with no sidebar.
 import { fill, h } from './dom.js';
 import { button, field, input, onSubmit, toasts } from './ui.js';
+import { thisDevice } from './words.js';
 
 /** @typedef {Record<string, string>} Values */
 
@@ -25,7 +26,7 @@ export function step({ title, body, action, submit, back, below }) {
 /** @param {string} label */
 export const passphraseFields = (label = 'Passphrase (optional)') => [
   field(label, input('passphrase', { type: 'password', required: false, autocomplete: 'new-password' }),
-    'It encrypts all that Harborline keeps on this computer, and is asked for at each start. Use several words, and do not let the browser save it.'),
+    `It encrypts all that Harborline keeps on ${thisDevice}, and is asked for at each start. Use several words, and do not let the browser save it.`),
   field('The passphrase again', input('again', { type: 'password', required: false, autocomplete: 'new-password' })),
 ];
 

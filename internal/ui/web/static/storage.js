@@ -21,8 +21,8 @@ settingsTabs.push({
       h('section.card', h('h2', `${size(used)} used${budget ? `, with a limit of ${size(budget)}` : ''}`),
         budget > 0 && h('progress', { max: budget, value: used, 'aria-label': 'Share of the limit in use' }),
         h('p', light
-          ? `Everything would take ${size(light.whole)}, so this computer keeps recent documents and those that you keep offline. ${count(online_only, 'document needs', 'documents need')} a connection to open.`
-          : 'This computer keeps all your documents. Past a limit, or on a full disk, it keeps the recent ones and fetches the others when you open them.'),
+          ? `Everything would take ${size(light.whole)}, so this device keeps recent documents and those that you keep offline. ${count(online_only, 'document needs', 'documents need')} a connection to open.`
+          : 'This device keeps all your documents. Past a limit, or on a full disk, it keeps the recent ones and fetches the others when you open them.'),
         button(budget ? 'Change the limit' : 'Set a limit', () => setBudget(budget))),
       h('h2.section', 'Kept offline'),
       pinned.length ? paged(h('ul.rows'), pinned, pinnedRow, paging) : h('p.muted', 'With a limit, “Keep offline” on a document’s page keeps it here whatever its age.'));

@@ -129,3 +129,9 @@ export function paged(container, items, row, state, step = 100) {
   draw();
   return container;
 }
+
+/** @type {(png: string, alt: string) => HTMLElement} The image is in base64. */
+export function qrCode(png, alt) {
+  const src = URL.createObjectURL(new Blob([Uint8Array.from(atob(png), (c) => c.charCodeAt(0))], { type: 'image/png' }));
+  return h('img.qr', { src, alt, onload: () => URL.revokeObjectURL(src) });
+}

@@ -19,6 +19,20 @@ const waiting = new Set();
 export const pickedFiles = (/** @type {HTMLInputElement} */ picker) => [...(picker.files ?? [])].map((file) => ({ file, path: file.webkitRelativePath || file.name }));
 
 /**
+ * A button that opens the camera. Cameras give every photo one name, or one that tells the time, so it gets a random one.
+ * @param {string} scope
+ * @param {() => string} folder
+ */
+export function photoButton(scope, folder) {
+  const taken = async (/** @type {{target: HTMLInputElement}} */ { target }) => {
+    await uploadFiles(scope, folder(), pickedFiles(target).map(({ file }) => ({ file, path: file.name.replace(/^.*?(?=\.\w+$|$)/, `photo-${crypto.randomUUID().slice(0, 6)}`) })));
+    target.value = '';
+  };
+  const camera = h('input', { type: 'file', accept: 'image/*', capture: 'environment', hidden: true, onchange: taken });
+  return [camera, button('Take a photo', () => camera.click())];
+}
+
+/**
  * @param {string} scope
  * @param {string} folder
  * @param {import('./tree.js').Chosen[]} files

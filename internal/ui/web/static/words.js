@@ -1,8 +1,10 @@
 // The newsroom's words for the peer's terms, and the app's addresses.
+import { onPhone } from './platform.js';
 import { withoutCommands } from './advice.js';
 import { h, icon } from './dom.js';
 import { isMe, lineage, scopeOf, store } from './store.js';
 
+export const thisDevice = onPhone ? 'this phone' : 'this computer';
 export const count = (n, one, many = one + 's') => `${n.toLocaleString('en')} ${n === 1 ? one : many}`;
 export const list = (items, type = 'conjunction') => new Intl.ListFormat('en', { type }).format(items);
 export const baseName = (path) => path.slice(path.lastIndexOf('/') + 1);

@@ -1,0 +1,50 @@
+package devices
+
+import (
+	"slices"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/input"
+	"harborline/internal/app/links"
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/schema"
+)
+
+// confine makes a welcome that admits a device to the chosen spaces alone. It must name them, since the device cannot read the person's list.
+func (s *Service) confine(w *Welcome, request identity.Request, req schema.LinkDeviceRequest) error {
+	if request.Phone {
+		w.Seeds = slices.DeleteFunc(w.Seeds, func(seed links.Host) bool { return seed.Bridge == "" })
+	}
+	switch {
+	case len(req.Spaces) == 0:
+		return schema.Errorf(schema.CodeInvalid, "a phone gets only the spaces that you choose for it, and none was chosen").
+			WithHint("pass --space SPACE for each")
+	case req.Recovery != "":
+		return schema.Errorf(schema.CodeInvalid, "a device that gets only some spaces cannot be independent of this one").WithHint("leave the recovery code out")
+	case request.Phone && len(w.Seeds) == 0:
+		return schema.Errorf(schema.CodeUnavailable, "a phone needs a bridge, and this device knows none").WithHint("ask whoever runs your community peers")
+	}
+	spaces, err := input.ResolveAll(req.Spaces, s.Names.Space) // A source's is an alias's, and unknown here.
+	if err != nil {
+		return err
+	}
+	var geneses [][]byte
+	for _, space := range codec.SortIDs(spaces) {
+		genesis, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]byte, error) {
+			if g.Membership(s.Device.ID()) != authority.Member {
+				return nil, schema.Errorf(schema.CodeForbidden, "this device is not in one of those spaces").WithHint("link from a device that is")
+			}
+			return g.At(0).Bytes(), nil
+		})
+		if err != nil {
+			return err
+		}
+		geneses, w.Spaces = append(geneses, genesis), append(w.Spaces, s.Reach.LinkTo(space))
+	}
+	if w.Certificate, err = s.Device.Confine(request, geneses); err != nil {
+		return schema.Errorf(schema.CodeInvalid, "%v", err)
+	}
+	return nil
+}

@@ -1,0 +1,5 @@
+//go:build !phone
+
+package testnet
+
+const slowness = 1
