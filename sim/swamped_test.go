@@ -64,6 +64,20 @@ func TestWritersAreHeldBackAndToldWhileMostReadersCannotKeepUp(t *testing.T) {
 	s.awaitAllWrites()
 }
 
+func TestReadersThatGoSilentDoNotHoldWritersBack(t *testing.T) {
+	w, s := newStory(t, 14, 0)
+	w.run(15 * time.Second)
+	writer, gone := s.readers[0], s.readers[1:]
+	w.net.withhold = func(from *end, _ []byte) bool { return slices.Contains(gone, from.owner) }
+	for range 20 {
+		s.write(writer, s.root, "story")
+		w.run(500 * time.Millisecond)
+		if st, _ := writer.node.SpaceStatus(s.id); slices.ContainsFunc(st.Peers, func(p replicate.PeerStatus) bool { return p.Overloaded }) {
+			t.Fatal("the writer is held back")
+		}
+	}
+}
+
 func (s *story) awaitAllWrites() {
 	w := s.w
 	w.t.Helper()

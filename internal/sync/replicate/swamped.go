@@ -30,7 +30,14 @@ func (c *channel) swamped() bool {
 	return !c.host && !c.opener && c.theirs&protocol.Overloaded != 0 && (c.space.host || c.space.relaying)
 }
 
-// swampsReaders reports whether most of a host's readers take rounds, so that its writers should be held back. A few people cannot bring that about.
+// behind reports whether a reader takes rounds, or is seconds late with its echoes. Those show it sooner, since the
+// hints that it judges by wait in the same queue. A reader whose echoes have stopped may just be away.
+func (c *channel) behind() bool {
+	lv := &c.link.liveness
+	return c.swamped() || lv.delayed && c.link.n.now.Sub(lv.echoAt) < freshness.LagAfter
+}
+
+// swampsReaders reports whether most of a host's readers are behind, so that its writers should be held back. A few people cannot bring that about.
 func (s *space) swampsReaders() bool {
 	readers, swamped := 0, 0
 	var people map[identity.PersonID]bool
@@ -38,7 +45,7 @@ func (s *space) swampsReaders() bool {
 		if !c.feed.isReader() {
 			continue
 		}
-		if readers++; !c.swamped() {
+		if readers++; !c.behind() {
 			continue
 		}
 		if chain, known := s.graph.ChainOf(c.link.peer); known {
