@@ -10,7 +10,9 @@ import (
 
 // knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
 var knownFailures = map[string]string{
-	"866 with previews": "lacks the blobs",
+	"756 with previews":                 "and is set aside",
+	"756 with previews from slow hosts": "and is set aside",
+	"866 with previews":                 "lacks the blobs",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

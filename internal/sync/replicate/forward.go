@@ -31,7 +31,10 @@ func (fd *feed) relay() *channel {
 }
 
 // carried reports whether an item goes by a relay: it is so recent that others may lack it too.
-func (e *entry) carried() bool { return e.kind.Carried() && !e.archived && e.seq > e.scope.recent.from }
+// A public one does not, since a relay cannot tell who is due it.
+func (e *entry) carried() bool {
+	return e.kind.Carried() && !e.archived && e.seq > e.scope.recent.from && e.scope.id != e.scope.s.id.Public()
+}
 
 // recent finds a scope's latest versions and parts: between half of carriedItems and all of it. Keys, which may come by the thousand, do not count.
 type recent struct {
