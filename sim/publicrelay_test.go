@@ -11,6 +11,8 @@ import (
 // A relay cannot tell whether a public version from before a reader came is still current, so it sends none.
 func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
 	w, s := newStory(t, 60, 12)
+	s.owner.start()
+	w.run(5 * time.Second)
 	var published []*write
 	for i := range 20 {
 		wr, err := s.tryWrite(s.owner, s.id.Public(), fmt.Sprint("story", i), 50_000)
