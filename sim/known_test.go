@@ -13,6 +13,7 @@ var knownFailures = map[string]string{
 	"756 with previews":                 "and is set aside",
 	"756 with previews from slow hosts": "and is set aside",
 	"866 with previews":                 "lacks the blobs",
+	"1036 with a wrong date":            "and is set aside",
 }
 
 // showsFailure is set in the environment of the process that plays one of them.

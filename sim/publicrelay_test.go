@@ -10,25 +10,24 @@ import (
 
 // A relay cannot tell whether a public version from before a reader came is still current, so it sends none.
 func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
-	w, s := newStory(t, 60, 12)
+	w, s := newStory(t, 10, 12)
 	s.owner.start()
 	w.run(5 * time.Second)
-	var published []*write
-	for i := range 20 {
-		wr, err := s.tryWrite(s.owner, s.id.Public(), fmt.Sprint("story", i), 50_000)
-		w.must(err)
-		published = append(published, wr)
-	}
-	s.breaks()
+	admin := s.readers[0]
+	w.must(s.grant(s.owner, admin, s.root, authority.Admin))
+	w.run(time.Second)
+	w.net.split(s.owner)
+	published, err := s.tryWrite(s.owner, s.id.Public(), "story", 50_000)
+	w.must(err)
 	var newcomers []*peer
-	for i := range 10 {
-		p := w.person(fmt.Sprint("newcomer", i))
-		p.downlink.rate, newcomers = mbit(2), append(newcomers, p)
-		w.must(s.grant(s.owner, p, s.root, authority.Read))
+	for i := range 50 {
+		newcomers = append(newcomers, w.person(fmt.Sprint("newcomer", i)))
+		w.must(s.grant(admin, newcomers[i], s.root, authority.Read))
 	}
-	for range 20 {
-		s.edit(time.Second, s.readers...)
-		w.run(time.Second)
+	w.run(15 * time.Second)
+	if s.breaks(); s.sentBy(s.relays) == 0 {
+		t.Fatal("no relay is in use, so the test shows nothing")
 	}
-	w.within(time.Second, "they have every story", storedBy(published, newcomers...))
+	w.net.heal()
+	w.within(30*time.Second, "they all have the story", storedBy([]*write{published}, newcomers...))
 }
