@@ -29,5 +29,9 @@ func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
 		t.Fatal("no relay is in use, so the test shows nothing")
 	}
 	w.net.heal()
-	w.within(30*time.Second, "they all have the story", storedBy([]*write{published}, newcomers...))
+	for range 100 { // A carrier that sends nothing would be left.
+		s.writeSized(admin, "notes", 30_000)
+		w.run(200 * time.Millisecond)
+	}
+	w.within(time.Second, "they all have the story", storedBy([]*write{published}, newcomers...))
 }
