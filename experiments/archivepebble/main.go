@@ -26,6 +26,7 @@ import (
 	"harborline/internal/sync/archive"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/store"
+	"harborline/tools/crashfs"
 )
 
 var (
@@ -111,7 +112,11 @@ func record(seq uint64) archive.Record {
 
 type pages struct{ *archive.Archive }
 
-func openPages(dir string) engine { return pages{archive.New(dir, nil)} }
+func openPages(dir string) engine {
+	p := pages{archive.New(dir, nil)}
+	must(p.Load(must(store.Open(crashfs.New(1), "store"))))
+	return p
+}
 
 func (p pages) add(list []archive.Record) error {
 	return p.Apply([]*archive.Change{{Scope: archive.Scope{Number: 1}, Add: list}})

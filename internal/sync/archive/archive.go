@@ -98,6 +98,7 @@ type Archive struct {
 
 	readsAtTick, readsAtRest uint32
 
+	log       *store.Store
 	head      header
 	absent    refSet
 	abandoned bool
@@ -153,7 +154,7 @@ var errOutOfStep = errors.New("it was made for another store, key or version")
 func (a *Archive) Load(log *store.Store) (found Contents, err error) {
 	err = a.Close()
 	a.file.Store(nil)
-	a.head, a.lost, a.absent = header{incarnation: log.Incarnation()}, nil, refSet{}
+	a.log, a.head, a.lost, a.absent = log, header{incarnation: log.Incarnation()}, nil, refSet{}
 	if err := errors.Join(err, Convert(a.dir, a.state)); err != nil {
 		return found, err
 	}

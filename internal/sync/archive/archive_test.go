@@ -25,6 +25,7 @@ import (
 type rig struct {
 	*Archive
 	t       *testing.T
+	disk    *crashfs.Mem
 	log     *store.Store
 	homeKey *atrest.Key
 	found   Contents
@@ -48,10 +49,21 @@ func (r *rig) must(err error) {
 	}
 }
 
-func (r *rig) newStore() {
-	var err error
-	r.log, err = store.Open(crashfs.New(1), "store")
+func (r *rig) newStore() { r.openStore(crashfs.New(1)) }
+
+func (r *rig) openStore(disk *crashfs.Mem) {
+	log, err := store.Open(disk, "store")
 	r.must(err)
+	r.disk, r.log = disk, log
+}
+
+// storeEntry makes one durable that no record stands for.
+func (r *rig) storeEntry() store.Ref {
+	_, err := r.log.Append(nil)
+	r.must(err)
+	ref, err := r.log.Commit()
+	r.must(err)
+	return ref
 }
 
 func (r *rig) reopen() {
@@ -289,6 +301,53 @@ func TestAnArchiveOfAnotherStoreIsDiscarded(t *testing.T) {
 	if r.reopen(); r.found.Discarded == nil || r.found.Skip != nil {
 		t.Error("it was kept")
 	}
+}
+
+func TestAnArchiveThatIsNewerThanItsStoreHidesNoEntry(t *testing.T) {
+	for name, afterSnapshot := range map[string]func(*rig){
+		"an entry was erased": func(r *rig) {
+			ref := r.storeEntry()
+			r.must(r.log.Erase([]store.Ref{ref}))
+			r.NoteAbsent(ref, ref)
+			r.drop(1)
+		},
+		"a scope was lost": func(r *rig) {
+			r.storeEntry()
+			r.must(r.Apply([]*Change{{Scope: Scope{Number: 1}, Lost: true}}))
+		},
+	} {
+		r := newRig(t, nil)
+		r.add(10, 1)
+		r.storeEntry()
+		snapshot, incarnation := r.disk.Snapshot(), r.log.Incarnation()
+		afterSnapshot(r)
+		if r.openStore(snapshot); r.log.Incarnation() != incarnation {
+			t.Fatalf("%s: the store has noticed by itself", name)
+		}
+		r.reopen()
+		r.storeEntry()
+		r.disk.Crash()
+		r.openStore(r.disk)
+		r.reopen()
+		read := store.Ref(0)
+		r.must(r.log.ReplayBut(r.found.Skip, func(store.Ref, []byte) error { read++; return nil }))
+		if read != r.log.Last() || r.Purging() {
+			t.Errorf("%s: a start reads %d entries of %d, and goes on to erase some: %t", name, read, r.log.Last(), r.Purging())
+		}
+	}
+}
+
+func TestAnArchiveOutlastsACrashThatTakesUnsyncedEntries(t *testing.T) {
+	r := newRig(t, nil)
+	r.add(10, 1, 2)
+	r.storeEntry()
+	_, err := r.log.Append(nil)
+	r.must(err)
+	r.drop(2)
+	r.disk.Crash()
+	r.openStore(r.disk)
+	r.reopen()
+	r.must(errors.Join(r.found.Discarded, r.verify()))
 }
 
 func TestAnAbandonedArchiveStillListsALostScope(t *testing.T) {

@@ -100,7 +100,7 @@ func (r *rows) encode() []byte {
 // header describes the whole file.
 type header struct {
 	incarnation [16]byte
-	// last is the latest Ref that the file knows of.
+	// last is how far the store was durable at the latest transaction. One that ends sooner has been rolled back.
 	last store.Ref
 	// scopes and shelves are the highest numbers given out.
 	scopes, shelves uint64

@@ -68,6 +68,7 @@ func (a *Archive) write(change func(*writer)) (err error) {
 		a.file.Store(f)
 	}
 	w := &writer{head: a.head, rows: map[page]*rows{}}
+	w.head.last = max(w.head.last, a.log.Durable()) // A change can follow from entries that no record stands for.
 	err = f.update(func(e *edit) {
 		w.edit = e
 		// A commit that reported failure may have happened all the same, and doing it again would count everything twice.

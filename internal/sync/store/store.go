@@ -77,6 +77,13 @@ func (s *Store) Last() Ref {
 	return s.last
 }
 
+// Durable returns the Ref up to which the log is durable.
+func (s *Store) Durable() Ref {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durable
+}
+
 // Size returns the bytes of all the entries held, with their headers.
 func (s *Store) Size() int64 {
 	s.mu.Lock()
