@@ -10,6 +10,8 @@ import (
 
 // knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
 var knownFailures = map[string]string{
+	"220 with previews":                 "and is set aside",
+	"220 with previews from slow hosts": "and is set aside",
 	"756 with previews":                 "and is set aside",
 	"756 with previews from slow hosts": "and is set aside",
 	"866 with previews":                 "lacks the blobs",

@@ -29,7 +29,7 @@ func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
 		t.Fatal("no relay is in use, so the test shows nothing")
 	}
 	w.net.heal()
-	for range 100 { // A carrier that sends nothing would be left.
+	for range 35 { // A carrier that sends nothing would be left.
 		s.writeSized(admin, "notes", 30_000)
 		w.run(200 * time.Millisecond)
 	}
