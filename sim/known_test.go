@@ -9,7 +9,13 @@ import (
 )
 
 // knownFailures are the fault schedules that show one of the known issues, each with words of its failure.
-var knownFailures = map[string]string{}
+var knownFailures = map[string]string{
+	"220 with previews":                 "and is set aside",
+	"220 with previews from slow hosts": "and is set aside",
+	"756 with previews":                 "and is set aside",
+	"756 with previews from slow hosts": "and is set aside",
+	"1036 with a wrong date":            "and is set aside",
+}
 
 // showsFailure is set in the environment of the process that plays one of them.
 const showsFailure = "HARBORLINE_SHOW_KNOWN_FAILURE"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
 
@@ -22,7 +23,7 @@ func (s *space) outrunsReaders() bool {
 		if !c.feed.isReader() {
 			continue
 		}
-		if readers++; !c.follower.behind() && !c.link.liveness.delayed {
+		if readers++; !c.follower.behind() && (!c.link.liveness.delayed || s.n.now.Sub(c.link.liveness.echoAt) >= freshness.LagAfter) {
 			continue
 		}
 		if chain, known := s.graph.ChainOf(c.link.peer); known {
