@@ -146,6 +146,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
 | [Benchmarks of delivery in the simulation](delivery-benchmarks.md) | A slow start, burst, heal or flood of grants replays exactly, in under a minute on one core |
+| [The rebuilt delivery is not merged yet](rebuild.md) | In the simulation a burst is delivered in 0.1 s and not in 8 to 12, but some fault tests fail |
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 
 ## Bugs
