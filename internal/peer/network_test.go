@@ -66,14 +66,12 @@ func TestASecondDeviceFindsThePersonsSpaces(t *testing.T) {
 
 func TestDevicesSyncDirectlyWhenTheHostIsGone(t *testing.T) {
 	t.Parallel()
-	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	host := testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	newSpace(t, ana, "desk", host)
 	ana.Share(ben, "desk", client.Write)
 	ana.Share(cleo, "desk", client.Write)
-	until(t, "Ben to hear from Cleo", func() bool {
-		return slices.ContainsFunc(must(ben.Who(ctx, "desk"))(t), func(a client.Access) bool { return a.Name == "Cleo" })
-	})
+	ben.AwaitIntroduction(cleo, "desk")
 	host.Stop()
 	ana.Stop()
 	ben.Write("desk:a", "no host", client.Saved)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -188,6 +189,19 @@ func (p *Peer) AwaitText(doc, text string) {
 		if err != nil {
 			status, _ := p.Status(p.t.Context())
 			err = fmt.Errorf("%w; the status is %+v", err, status)
+		}
+		return err
+	})
+}
+
+// AwaitIntroduction waits for the note in which another member, who is not a contact, gives their name and address.
+// Until then the two cannot reach each other without a host.
+func (p *Peer) AwaitIntroduction(other *Peer, scope string) {
+	p.t.Helper()
+	Eventually(p.t, p.Self.Name+" to learn of "+other.Self.Name, func() error {
+		who, err := p.Who(p.t.Context(), scope)
+		if err == nil && !slices.ContainsFunc(who, func(a client.Access) bool { return a.Name == other.Self.Name }) {
+			err = fmt.Errorf("it knows of %+v", who)
 		}
 		return err
 	})

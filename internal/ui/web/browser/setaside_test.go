@@ -41,6 +41,8 @@ func TestADisputedDocumentShowsNoTextUntilSomeoneChooses(t *testing.T) {
 	n.editor.Write("Courier:calls/monday.md", "Jo rang.\n", client.Saved)
 	deputy.AwaitText("Courier:calls/monday.md", "Jo rang.\n")
 	intern.AwaitText("Courier:calls/monday.md", "Jo rang.\n")
+	deputy.AwaitIntroduction(intern, "Courier")
+	intern.AwaitIntroduction(deputy, "Courier")
 	n.reporter.Stop()
 	n.editor.Stop()
 	n.host.Stop()
