@@ -33,3 +33,20 @@ With only the change to records, the slowest write after 30,000 grants took 5.1 
 - During a slow preview, a commit to an existing path can find no base. The benchmark now retries. Whether a `put` could then make a second document is not known.
 - In one run of `relay_check.py` on a busy machine, four deliveries took 12 to 13 s.
 - The 3,000 fault schedules have not been played on it, nor several spaces on shared relays.
+
+## The product against the release
+
+Without the patch, d17f6001 measured slower than db50698. Each ran `hot-space.json --rtt 40ms --seed 90210` three times, in turn, on one machine that ran nothing else.
+
+| Range of three runs | db50698 | d17f6001 |
+|---|---|---|
+| p50 saved in the steady phase, ms | 48 to 77 | 89 to 155 |
+| p50 delivered in the steady phase, ms | 50 to 191 | 213 to 387 |
+| p50 delivered in the burst, ms | 317 to 364 | 527 to 976 |
+| p50 delivered once a host is killed, s | 0.7 to 31 | 33 to never |
+| p99 delivered in the steady phase, s | 6.8, 7.1 and never | Never |
+| Violations of `no-centre` | 0 to 7,397 | 9,045 to 25,878 |
+| CPU, s | 2,338 to 2,748 | 2,600 to 2,802 |
+
+"Never" means failed or unanswered. No other check failed. Before the burst the two were alike, with p99 delivered of 74 to 91 ms.
+Each commit built its own load tool, whose links and checks differ, so this does not isolate the product. The next step is one tool for both, and then bisecting. The patch has not been timed this way.
