@@ -152,6 +152,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
 | [Benchmarks of delivery in the simulation](delivery-benchmarks.md) | A slow start, burst, heal or flood of grants replays exactly, in under a minute on one core |
 | [Records and keys travel once](records-once.md) | 30,000 grants reach everyone in 8 s, where they took 60 |
+| [Putting the new delivery together](rebuild.md) | In the simulation a burst is delivered in 0.1 s and not in 8 to 12. Parts that passed alone failed together |
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 
 ## Bugs
