@@ -19,7 +19,7 @@ type chance struct {
 	actions *rand.Rand
 }
 
-// foundWithOneGenerator are the seeds in found_test.go and known_test.go. They show their bugs only if one generator draws everything.
+// foundWithOneGenerator are the seeds in found_test.go, and two more that found bugs. They show their bugs only if one generator draws everything.
 var foundWithOneGenerator = []uint64{731, 1646, 2888, 9030}
 
 func newChance(seed uint64) chance {

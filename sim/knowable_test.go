@@ -50,8 +50,18 @@ type history struct {
 	votes votes.Book
 	// witness is set once it has said that it is one.
 	witness bool
+	// watches has what its present process has seen of each host's clock, in that host's latest run.
+	watches map[*peer]*clockWatch
 	// renewedBefore says, for each cut, when each host had last answered it before that came.
 	renewedBefore map[authority.RecordID]map[identity.DeviceID]time.Time
+}
+
+// clockWatch is one process's comparisons with one run of a host.
+type clockWatch struct {
+	run clocks.Run
+	// answered is the last question that the host has answered, and since when an answer is known to have arrived.
+	answered uint8
+	since    time.Time
 }
 
 func newHistory() history {
@@ -59,8 +69,20 @@ func newHistory() history {
 }
 
 func (p *peer) noteCompared(with *peer, m *protocol.Renewed) {
-	if m.Clock != 0 {
-		p.compared[with.id], p.past.runs[with.id], with.past.run = p.w.now, m.Run, m.Run
+	if m.Clock == 0 {
+		return
+	}
+	p.compared[with.id], p.past.runs[with.id], with.past.run = p.w.now, m.Run, m.Run
+	if watch := p.past.watches[with]; watch == nil || watch.run != m.Run {
+		p.past.watches[with] = &clockWatch{run: m.Run}
+	}
+	p.past.watches[with].answered = m.Ask
+}
+
+// noteAsked follows a question about the time. It shows that the answer to the one before has come.
+func (p *peer) noteAsked(host *peer, m *protocol.Renew) {
+	if watch := p.past.watches[host]; watch != nil && watch.since.IsZero() && m.Ask == watch.answered+1 {
+		watch.since = p.w.now
 	}
 }
 
@@ -99,8 +121,10 @@ func (p *peer) noteHistory(a replicate.Audit) {
 }
 
 // knewAll reports whether it was a host, and had compared its clock with each of some others.
-func (s saver) knewAll(hosts []identity.DeviceID) bool {
-	return s.community && !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return host != s.id && s.compared[host].IsZero() })
+func (s saver) knewAll(hosts []identity.DeviceID) bool { return s.community && s.comparedAll(hosts) }
+
+func (s saver) comparedAll(hosts []identity.DeviceID) bool {
+	return !slices.ContainsFunc(hosts, func(host identity.DeviceID) bool { return host != s.id && s.compared[host].IsZero() })
 }
 
 // startedBetween reports whether a peer has started in some span of time.
@@ -137,7 +161,7 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 			return true
 		}
 		reset, told := r.resetClockAmong(wr, s, hosts)
-		return told && r.dateSurvives(wr, s, first, hosts) && r.enoughHostsRemember(cut, s, reset) && s.at.Add(r.margin(s, hosts)).Before(made)
+		return told && r.dateSurvives(wr, s, first, hosts) && r.enoughHostsRemember(cut, s, reset) && s.at.Add(r.margin(s, hosts, made)).Before(made)
 	})
 }
 
@@ -216,7 +240,7 @@ func (r *schedule) clockSeen(host *peer, cut authority.RecordID, s saver) bool {
 
 // margin is how near to a removal a write may be and still be disputed: a round trip with a lost
 // packet, what the clocks can have drifted unseen, and the doubt about those that were compared only later.
-func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
+func (r *schedule) margin(s saver, hosts []identity.DeviceID, made time.Time) time.Duration {
 	var fastest, slowest float64
 	var ahead, behind time.Duration
 	for _, p := range r.w.peers {
@@ -240,8 +264,33 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID) time.Duration {
 	case !s.community && len(s.compared) == 0:
 		margin += later / 15
 	}
+	if !s.comparedAll(hosts) {
+		disagreement += r.unwatched(made) / 15
+	}
 	if gone { // Its clock can no longer be compared.
 		return margin + disagreement
 	}
 	return margin + min(disagreement, later/15+drift(later))
+}
+
+// unwatched returns how long it took, from some moment, until a host had compared its clock with all the others'.
+// Clocks that agreed all that while look just like clocks that drifted together, as package clocks has a test to show.
+func (r *schedule) unwatched(from time.Time) time.Duration {
+	hosts, shortest := r.owner.graphs[r.id].Hosts(), r.w.now.Sub(from)
+	for _, judge := range hosts {
+		var waits []time.Duration
+		for _, host := range hosts {
+			switch other := r.w.byID[host]; {
+			case host == judge:
+			case r.w.byID[judge].past.watches[other] == nil:
+				waits = append(waits, r.w.now.Sub(from))
+			default:
+				waits = append(waits, earliest(r.w.now, r.w.byID[judge].past.watches[other].since).Sub(from))
+			}
+		}
+		if len(waits) > 0 {
+			shortest = min(shortest, slices.Max(waits))
+		}
+	}
+	return max(0, shortest)
 }

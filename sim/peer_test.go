@@ -165,6 +165,7 @@ func (p *peer) start() {
 	p.destroyed = map[item.ID]authority.ScopeID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	p.compared, p.past.run, p.past.witness = map[identity.DeviceID]time.Time{}, 0, false
+	p.past.watches = map[*peer]*clockWatch{}
 	p.slept = 0 // A start reads the wall clock, which ran on.
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
@@ -418,6 +419,8 @@ func (p *peer) sent(to *peer, frame []byte) {
 			}
 			p.checkReceipt(id)
 		}
+	case *protocol.Renew:
+		p.noteAsked(to, m)
 	case *protocol.Renewed:
 		to.noteCompared(p, m)
 	case *protocol.Votes:

@@ -48,9 +48,17 @@ In `TestClocksThatDriftTogetherGiveNoWrongVerdict` they are 8 s apart at the rem
 |---|---|
 | Always allow for the worst drift | Safe, but it disputes ordinary saved writes. Three cases of `TestAColleagueSavesOnlyWhatCameBeforeTheRemoval` failed |
 | Measure the rate after the heal, and work back | Not built. A clock that is being steered stops drifting once it is right |
-| The judge remembers the range of each clock's lead, over all connections of a run | Chosen. If the range began before the vote, it bounds the drift. Otherwise the worst drift does |
+| The judge remembers the range of each clock's lead, over all connections of a run | Safe. But if the range began after the vote, it allowed the worst drift up to the hearing, so the doubt grew while the clocks were being watched. Schedules 220, 756 and 1036 disputed saved writes |
+| The worst drift until the range began, and the range from then on | Chosen. It mends 756. A first answer that was held up counts as a later one, or drift could hide in its width |
 
-So after a restart of the judge or of either clock's host, a write within a fifteenth of the time since the vote is disputed, even if the clocks agreed all along. Clocks that drifted together leave the same readings.
+So after a restart of the judge or of either clock's host, a write is disputed within a fifteenth of the time for which nobody watched, even if the clocks agreed all along.
+No judge can do better. In `TestAWriteWithinTheUnseenDriftLooksJustLikeALateEdit`, a saver is cut off until 30 s after a removal.
+In one history its clock is right, and it saves 1.08 s before the removal. In the other its clock is behind and gains 5% until the heal, and it saves 0.4 s after. The judge's dates, votes and comparisons are equal to the nanosecond.
+
+The simulation's check was wrong here, as 220 and 1036 showed. It worked out its margin from the clocks' true drift, which no peer knows.
+For a saver that had not compared all the clocks, it now adds a fifteenth of the time until some host had, by the frames.
+Of 880 writes in 160 schedules that it required to count, it now lets 7 be disputed, and none of those is.
+
 A clock that drifts away and back between two comparisons leaves no trace in them.
 
 ## What was not built

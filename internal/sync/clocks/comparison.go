@@ -60,8 +60,10 @@ func (c *Comparison) Add(askedAt, theirs, answeredAt time.Time) {
 	}
 	c.path = min(c.path, answeredAt.Sub(askedAt))
 	o := c.Offset()
-	if c.course.since.IsZero() {
-		c.course = course{askedAt, o.Most, o.Least}
+	if since := askedAt.Add(o.width() * worstDrift); c.course.since.IsZero() {
+		c.course = course{since, o.Most, o.Least}
+	} else if since.Before(c.course.since) {
+		c.course.since = since
 	}
 	c.course.lowest, c.course.highest = min(c.course.lowest, o.Most), max(c.course.highest, o.Least)
 }
@@ -106,7 +108,8 @@ type Offset struct {
 	Run         Run
 	// Path is the round trip to it, which the bounds take to be as long each way.
 	Path time.Duration
-	// Since is when it was first compared in that run, by this clock.
+	// Since is when it was first compared in that run, by this clock. An answer that was held up
+	// counts as later, by as long as the worst drift takes to move the clock by what that leaves in doubt.
 	Since time.Time
 	// Gained is how far its lead is above the lowest that has been seen since, and Lost how far below the highest.
 	Gained, Lost time.Duration

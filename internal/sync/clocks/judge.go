@@ -161,27 +161,32 @@ func (p Present) disagreement() time.Duration {
 }
 
 // gain returns the most that one clock can have gained on another since some moment. That they agree now does not bound it,
-// since they may have drifted together. So it is the worst drift, unless the judge has compared both since before then.
+// since they may have drifted together. So it is the worst drift until the judge had compared both, and what it has seen from then on.
 func (p Present) gain(of, on Offset, since time.Time) time.Duration {
-	worst := p.Now.Sub(since).Abs() / worstDrift
-	if of.Since.After(since) || on.Since.After(since) {
-		return worst
-	}
-	return min(worst, of.Gained+on.Lost)
+	unseen := max(0, of.Since.Sub(since), on.Since.Sub(since))
+	return min(p.Now.Sub(since).Abs()/worstDrift, unseen/worstDrift+of.Gained+on.Lost)
 }
 
 // loss returns the most that a host's clock can have lost since some moment, by whichever other clock says the most.
+// It goes by those that had been compared by then, if any had.
 func (p Present) loss(host Host, since time.Time) time.Duration {
-	var seen []time.Duration
+	var seen, later []time.Duration
 	for other, o := range p.Offsets {
-		if other != host && !o.Since.After(since) {
-			seen = append(seen, p.gain(o, p.Offsets[host], since))
+		switch gain := p.gain(o, p.Offsets[host], since); {
+		case other == host:
+		case o.Since.After(since):
+			later = append(later, gain)
+		default:
+			seen = append(seen, gain)
 		}
 	}
-	if len(seen) == 0 {
-		return p.Now.Sub(since).Abs() / worstDrift
+	switch {
+	case len(seen) > 0:
+		return slices.Max(seen)
+	case len(later) > 0:
+		return slices.Max(later)
 	}
-	return slices.Max(seen)
+	return p.Now.Sub(since).Abs() / worstDrift
 }
 
 // order is that of an item and one vote.
