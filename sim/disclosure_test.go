@@ -44,7 +44,7 @@ func (w *world) disclosureOf(m protocol.Message) disclosure {
 	case *protocol.WantKeys:
 		return about(m.Scope)
 	case *protocol.Heads:
-		return disclosure{heads: slices.Concat(m.Heads, m.Landmarks)}
+		return disclosure{heads: slices.Concat(m.Heads, m.Landmarks, m.BeforeGrants)}
 	case // These keep up a connection or a channel,
 		*protocol.Hello, *protocol.Welcome, *protocol.Beat, *protocol.Ping, *protocol.Pong, *protocol.Open, *protocol.Update, *protocol.SetMode, *protocol.Close,
 		*protocol.Renew, *protocol.Renewed, *protocol.Clock, *protocol.FeedFrom, *protocol.Carry, *protocol.Load,

@@ -95,6 +95,48 @@ func TestACutBehindALongRunArrivesThoughAHostFreezes(t *testing.T) {
 	}
 }
 
+func TestALiveWritePassesARunOfGrants(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.run(15 * time.Second)
+	n.ada.downlink.rate, n.ben.downlink.rate = mbit(0.5), mbit(0.8)
+	grants := n.giveGrants(3000, n.hosts...)
+	w.run(500 * time.Millisecond)
+	w.within(time.Second, "it is saved and delivered", n.write(n.ada, n.root, "story").savedAndReaches(n.ben))
+	if allHave(grants, n.ada)() || allHave(grants, n.ben)() {
+		t.Fatal("the run was over too soon to show anything")
+	}
+	// This one cites all the grants, and may reach the others before those.
+	late := n.write(n.cam, n.root, "sequel")
+	w.within(10*time.Second, "the run ends", allHave(grants, n.ada))
+	w.within(100*time.Millisecond, "the write that cites it is delivered", late.savedAndReaches(n.ada, n.ben))
+}
+
+func TestNoWritePassesARunThatHasACutInIt(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.run(15 * time.Second)
+	n.ada.node.Commit()
+	n.ada.crash()
+	w.within(time.Second, "the owner has the first grants", allHave(n.giveGrants(1500, n.hosts...), n.owner))
+	w.must(n.remove(n.owner, n.cam, n.root))
+	g := n.owner.graphs[n.id]
+	hasCut := allHave([]*authority.Record{g.At(g.Len() - 1)}, n.ada)
+	w.run(time.Second)
+	n.giveGrants(100, n.hosts...)
+	n.ada.downlink.rate = mbit(0.5)
+	n.ada.start()
+	w.onFrame = func(from, _ *peer, m protocol.Message, _ int) {
+		if _, isItem := m.(*protocol.Item); isItem && from == n.ada && !hasCut() {
+			t.Error("an item was sent without a cut that its receiver had announced")
+		}
+	}
+	w.run(500 * time.Millisecond)
+	wr := n.write(n.ada, n.root, "story")
+	if w.run(time.Second); hasCut() {
+		t.Fatal("the run was over too soon to show anything")
+	}
+	w.within(10*time.Second, "it is saved", wr.isSaved)
+}
+
 func TestADeviceSendsAHostAGrantOnlyIfThatLacksIt(t *testing.T) {
 	w, n := newNewsroom(t, 2)
 	w.run(15 * time.Second)

@@ -41,6 +41,7 @@ type Graph struct {
 	admins       []*person            // those ever granted admin
 	void         []RecordID           // in order of addition
 	isVoid       map[RecordID]bool
+	beforeGrants Prefix // zero unless the last record only admits
 
 	badges                 badges
 	hosts, relays, members []identity.DeviceID // caches; nil when stale

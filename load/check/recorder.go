@@ -132,7 +132,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 			sentIDs(v.Heads, v.Withheld, v.Void)
 		}
 	case *protocol.Heads:
-		sentIDs(m.Heads, m.Landmarks)
+		sentIDs(m.Heads, m.Landmarks, m.BeforeGrants)
 	case *protocol.Check:
 		sentIDs(m.Cuts, m.Changes)
 	case *protocol.Checked:

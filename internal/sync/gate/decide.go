@@ -37,6 +37,8 @@ type View struct {
 	// Agreed is set if the sender holds every head that the receiver announced,
 	// and its own records have gone out first.
 	Agreed bool
+	// AgreedOnCuts is set if that is so but for a run of grants, which can take nothing away.
+	AgreedOnCuts bool
 	// Paused is set if the sender knows of records that it lacks.
 	Paused bool
 	// Doubted is set if the receiver's appointment as a host is not known to be confirmed.
@@ -85,7 +87,7 @@ func IsHost(g *authority.Graph, device identity.DeviceID) bool {
 //
 //  1. the receiver may hold the scope by the sender's records now, or is a former member's successor;
 //  2. the sender holds every authority head that the item cites;
-//  3. the two agree about the graph;
+//  3. the two agree about the graph, or for a live write about all of it but a run of grants;
 //  4. the sender knows of no records that it lacks, unless this is a live write passing through;
 //  5. the receiver is a confirmed host with no key, or the sender holds a lease.
 //
@@ -115,7 +117,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Update:
 		return allow(m.Standing == protocol.Declined || v.known(to))
 	case *protocol.Heads:
-		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, m.Heads...) && v.mayKnow(to, m.Landmarks...))
+		return allow((m.Standing == 0 || v.known(to)) && v.mayKnow(to, slices.Concat(m.Heads, m.Landmarks, m.BeforeGrants)...))
 	case *protocol.Records:
 		ids := make([]authority.RecordID, len(m.List))
 		for i, r := range m.List {

@@ -44,7 +44,10 @@ func (p *Port) viewFor(ch protocol.Channel, m protocol.Message) View {
 
 // Foresee predicts the verdict on an item of a scope that has yet to be read from the disk. It lets nothing out.
 func (v View) Foresee(to identity.DeviceID, scope authority.ScopeID, kind item.Kind, live bool) Verdict {
-	if v.Paused = v.Paused && !live; kind.Carried() {
+	if live {
+		v.Agreed, v.Paused = v.Agreed || v.AgreedOnCuts, false // Rules 3 and 4.
+	}
+	if kind.Carried() {
 		return v.content(to, scope)
 	}
 	return v.Content(to, scope)

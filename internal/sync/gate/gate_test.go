@@ -150,6 +150,8 @@ func TestStoredContentWaitsUntilTheSenderIsSure(t *testing.T) {
 		{gate.View{Graph: s.g, Agreed: true, Lease: lease(false)}, gate.Wait, gate.Wait},
 		{gate.View{Graph: s.g, Agreed: true}, gate.Wait, gate.Wait},
 		{gate.View{Graph: s.g, Lease: lease(true)}, gate.Wait, gate.Wait},
+		{gate.View{Graph: s.g, AgreedOnCuts: true, Lease: lease(true)}, gate.Wait, gate.Send},
+		{gate.View{Graph: s.g, AgreedOnCuts: true, Lease: lease(false)}, gate.Wait, gate.Wait},
 		{gate.View{Agreed: true, Lease: lease(true), Invited: true}, gate.Drop, gate.Drop},
 	} {
 		if a, b := gate.Decide(s.reporter.ID(), c.view, stored), gate.Decide(s.reporter.ID(), c.view, live); a != c.stored || b != c.live {

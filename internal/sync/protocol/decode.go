@@ -58,7 +58,8 @@ func (d *decoder) message(t tag) Message {
 	case tagSame:
 		return &Same{Standing: Standing(d.Uint32())}
 	case tagHeads:
-		return &Heads{Standing: Standing(d.Uint32()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks)}
+		return &Heads{Standing: Standing(d.Uint32()), Ask: d.Bool(), Heads: d.recordIDs(item.MaxHeads), Landmarks: d.recordIDs(MaxLandmarks),
+			BeforeGrants: d.recordIDs(item.MaxHeads)}
 	case tagUpdate:
 		return &Update{Standing: Standing(d.Uint32())}
 	case tagSetMode:

@@ -121,7 +121,7 @@ func (m *Open) encode(b []byte) ([]byte, [][]byte) {
 
 func (m *Heads) encode(b []byte) ([]byte, [][]byte) {
 	b = flat.AppendBool(m.Standing.appendTo(b), m.Ask)
-	return flat.AppendKeys(flat.AppendKeys(b, m.Heads), m.Landmarks), nil
+	return flat.AppendKeys(flat.AppendKeys(flat.AppendKeys(b, m.Heads), m.Landmarks), m.BeforeGrants), nil
 }
 
 func (m *Item) encode(b []byte) ([]byte, [][]byte) {

@@ -124,6 +124,8 @@ type Heads struct {
 	// Landmarks are ever older records, which bound what the receiver must send
 	// when it lacks some of the heads.
 	Landmarks []authority.RecordID
+	// BeforeGrants is set if the sender's records end in a long run of grants. These are its heads without that run.
+	BeforeGrants []authority.RecordID
 }
 
 // Update reports a new Standing.

@@ -225,14 +225,15 @@ func (c *channel) view() gate.View {
 		return gate.View{}
 	}
 	return gate.View{
-		Graph:     s.graph,
-		Invited:   c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer) || slices.Contains(s.loader.asked(), c.link.peer)),
-		Agreed:    c.answered() && c.records.allSent(),
-		Paused:    s.fresh.Paused(),
-		Lease:     leaseFor{c},
-		Editions:  editions{s},
-		Successor: c.withSuccessor(),
-		Doubted:   c.host && s.pending.doubts(c.link.peer),
+		Graph:        s.graph,
+		Invited:      c.opener && (slices.Contains(s.routes.seeds, c.link.peer) || s.unchecked.has(c.link.peer) || slices.Contains(s.loader.asked(), c.link.peer)),
+		Agreed:       c.answered() && c.records.allSent(),
+		AgreedOnCuts: c.records.onlyGrantsDiffer(),
+		Paused:       s.fresh.Paused(),
+		Lease:        leaseFor{c},
+		Editions:     editions{s},
+		Successor:    c.withSuccessor(),
+		Doubted:      c.host && s.pending.doubts(c.link.peer),
 	}
 }
 

@@ -66,7 +66,7 @@ func (q *sendQueue) advance() {
 			c.markReady()
 		}
 	}
-	if c.records.owesMany() {
+	if c.records.owesMany() && (first.item == nil || !c.records.yieldsTo(first.item.item())) {
 		first = front{}
 	}
 	q.front = first

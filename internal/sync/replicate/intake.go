@@ -87,8 +87,9 @@ func (in *intake) take(m *protocol.Item) error {
 	if in.awaitsBlobs(it) {
 		return in.onBlobs(m)
 	}
-	if len(s.absent(slices.Clone(it.Heads))) > 0 {
-		c.compare.book(sc.main, retryEvery) // The sender no longer shows this node all of its records.
+	if s.lacksAny(it.Heads) {
+		s.overtakers.hold(c, m)
+		c.compare.book(sc.main, retryEvery) // The sender may no longer show this node all of its records.
 		return nil
 	}
 	if entitled := s.entitled(it); !entitled && s.late.undecided { // The sender may know that a cut is void.

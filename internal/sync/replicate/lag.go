@@ -26,7 +26,7 @@ const (
 	lagQueued lag = 1 << iota
 	// lagWithheld is items that were not queued, and that the next comparison will find.
 	lagWithheld
-	// lagRecords is records that have waited long. No item passes them.
+	// lagRecords is records that have waited long.
 	lagRecords
 )
 

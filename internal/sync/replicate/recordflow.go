@@ -29,6 +29,8 @@ type recordFlow struct {
 	known []authority.RecordID
 	// missing are the heads that it announced and that are not here yet.
 	missing []authority.RecordID
+	// beforeGrants are its heads without the long run of grants that it announced, if it did.
+	beforeGrants []authority.RecordID
 	// Still to be sent are the records at the positions in backlog, and from next on.
 	backlog []int
 	next    int
@@ -38,6 +40,40 @@ type recordFlow struct {
 
 func (f *recordFlow) allSent() bool {
 	return len(f.backlog) == 0 && f.next == f.channel.space.recordCount() && !f.announce
+}
+
+// firstUnsent returns the position of the first record that has yet to be sent.
+func (f *recordFlow) firstUnsent() int {
+	if len(f.backlog) > 0 {
+		return f.backlog[0]
+	}
+	return f.next
+}
+
+// onlyGrantsDiffer reports whether a long run of grants is under way, and neither end lacks any other record of the other's.
+func (f *recordFlow) onlyGrantsDiffer() bool {
+	s := f.channel.space
+	switch {
+	case !f.heard || s.graph == nil:
+		return false
+	case len(f.missing) > 0:
+		if len(f.beforeGrants) == 0 || s.lacksAny(f.beforeGrants) {
+			return false
+		}
+	case !f.offered && len(f.backlog) == 0:
+		return false
+	}
+	ours := s.graph.BeforeGrants()
+	return f.firstUnsent() >= ours.Len || !slices.ContainsFunc(ours.Heads, func(head authority.RecordID) bool { return !s.graph.Covers(f.known, head) })
+}
+
+// yieldsTo reports whether an item that the gate would let out goes ahead of the records that are owed.
+// One that cites them is of no use without them.
+func (f *recordFlow) yieldsTo(it *item.Item) bool {
+	return it != nil && !slices.ContainsFunc(it.Heads, func(head authority.RecordID) bool {
+		at, _ := f.channel.space.graph.Position(head)
+		return at >= f.firstUnsent()
+	})
 }
 
 // backed leaves out of a standing the new claims that rest on records which the other end has yet to hear of.
@@ -154,6 +190,9 @@ func (f *recordFlow) sendHeads() {
 		g := c.space.graph
 		if m.Heads = f.removal; c.membership == authority.Member {
 			m.Heads, f.announced = g.Heads(), g.Len()
+			if before := g.BeforeGrants(); g.Len()-before.Len > recordsPerFrame && len(before.Heads) <= item.MaxHeads {
+				m.BeforeGrants = before.Heads
+			}
 		}
 		// Too many can only be a member's doing. The rest are still pushed, as records that the other end seems to lack.
 		m.Heads = m.Heads[:min(len(m.Heads), item.MaxHeads)]
@@ -186,10 +225,11 @@ func (f *recordFlow) onHeads(m *protocol.Heads) {
 	s := c.space
 	first := !f.heard
 	f.heard, f.announce = true, f.announce || m.Ask
-	if c.admission.strange() && len(m.Heads)+len(m.Landmarks) > maxStrangeHeads {
-		f.heard, m.Heads, m.Landmarks = false, nil, nil // It is asked again if it turns out to be known.
+	if c.admission.strange() && len(m.Heads)+len(m.Landmarks)+len(m.BeforeGrants) > maxStrangeHeads {
+		f.heard, m.Heads, m.Landmarks, m.BeforeGrants = false, nil, nil, nil // It is asked again if it turns out to be known.
 	}
-	if f.known, f.missing = slices.Concat(m.Heads, m.Landmarks), m.Heads; c.withRelay() {
+	f.beforeGrants = m.BeforeGrants
+	if f.known, f.missing = slices.Concat(m.Heads, m.Landmarks, m.BeforeGrants), m.Heads; c.withRelay() {
 		f.missing = nil
 	}
 	c.onStanding(m.Standing)

@@ -294,6 +294,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	}
 	s.loader.afterRecords()
 	s.enrolStrangers()
+	s.overtakers.recordsCame(s)
 	return err
 }
 
@@ -309,6 +310,10 @@ func (s *space) mergeHeads() error {
 		}
 	}
 	return nil
+}
+
+func (s *space) lacksAny(ids []authority.RecordID) bool {
+	return slices.ContainsFunc(ids, func(id authority.RecordID) bool { return !s.graph.Has(id) })
 }
 
 func (s *space) recordCount() int {

@@ -28,7 +28,8 @@ func (fd *feed) isNewsToRelay(m *protocol.Item) bool {
 // One that is far behind is skipped, and fetches it from its host.
 func (p *relayer) passOn(m *protocol.Item, from *channel) error {
 	s := p.space
-	if len(s.absent(slices.Clone(m.Item.Heads))) > 0 {
+	if s.lacksAny(m.Item.Heads) {
+		s.overtakers.hold(from, m)
 		return nil
 	}
 	if !s.entitled(m.Item) {

@@ -3,7 +3,6 @@ package replicate
 import (
 	"time"
 
-	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
 )
 
@@ -23,7 +22,7 @@ func (h *secondHand) note(c *channel, from int) {
 		return
 	}
 	for i := from; i < s.recordCount(); i++ {
-		if r := s.graph.At(i); r.Kind() != authority.KindDevice && (!isGrant(r) || r.Level() == authority.Hold) {
+		if !s.graph.At(i).OnlyAdmits() {
 			return
 		}
 	}

@@ -65,6 +65,7 @@ type space struct {
 	expiries    expiries
 	recordTurn  recordTurn
 	secondHand  secondHand
+	overtakers  overtakers
 
 	// Whom it talks to.
 	routes   routes
@@ -234,6 +235,7 @@ func (s *space) tick() {
 	s.damage.tick(s)
 	s.blobs.orphans.tick(s)
 	s.previews.tick()
+	s.overtakers.tick(s)
 	s.parked.tick()
 	s.asking.tick()
 	s.evidence.tick()
