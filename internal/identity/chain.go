@@ -31,7 +31,7 @@ const (
 // where the issuer is the key before. Both signatures cover every byte before
 // the first of them, so a key cannot be placed in a chain without its consent.
 //
-// That of a [Chain.IsConfined] device has more at its end.
+// That of a [Chain.IsConfined] device has more at its end. One bit of the header says [Chain.BeganInBrowser].
 //
 // A Chain is immutable and comparable. The zero Chain has zero keys.
 type Chain struct{ raw string }
@@ -106,7 +106,11 @@ func (c Chain) end() int {
 func (c Chain) Person() PersonID { return c.keyAt(0) }
 
 // RecoveryKey returns the person's own encryption key.
-func (c Chain) RecoveryKey() EncryptionKey { return c.keyAt(keySize) }
+func (c Chain) RecoveryKey() EncryptionKey {
+	key := c.keyAt(keySize)
+	key[keySize-1] &^= browserBit
+	return key
+}
 
 // Device returns the device that the chain ends at.
 func (c Chain) Device() DeviceID { return c.keyAt(c.end() - certificateSize) }

@@ -32,6 +32,9 @@ func (r *Recovery) String() string { return "recovery key of " + r.Person().Stri
 // Certify answers a new device's request.
 func (r *Recovery) Certify(request Request) Certificate {
 	person, encryption := r.Person(), r.EncryptionKey()
+	if r.BeganInBrowser() {
+		encryption[keySize-1] |= browserBit
+	}
 	return r.certify(slices.Concat(person[:], encryption[:]), request)
 }
 

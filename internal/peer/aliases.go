@@ -238,6 +238,9 @@ func (as *Aliases) tendAll(ctx context.Context) {
 
 // learn adds to the table what the person's list has.
 func (as *Aliases) learn() error {
+	if as.everyday.device.Chain().BeganInBrowser() { // Only a thief could have listed one.
+		return nil
+	}
 	var (
 		listed []alias.Alias
 		keys   alias.Keys

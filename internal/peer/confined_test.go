@@ -1,9 +1,11 @@
 package peer_test
 
 import (
+	"strings"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
@@ -52,4 +54,60 @@ func TestAConfinedDeviceLearnsOfNothingButItsSpaces(t *testing.T) {
 			t.Errorf("request %d: %v", i, err)
 		}
 	}
+}
+
+func beganOnAPhone(t *testing.T, host *testnet.Peer) decider {
+	code := identity.NewBrowserRecovery()
+	phone := testnet.New(t, peer.InitOptions{Name: "Pia", Recovery: code}, host).Start()
+	phone.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+	return decider{phone, code.Secret()}
+}
+
+func wantKeptFromPhones(t *testing.T, what string, err error) {
+	t.Helper()
+	if client.CodeOf(err) != client.CodeForbidden || !strings.Contains(err.Error(), "phone") {
+		t.Errorf("%s: %v", what, err)
+	}
+}
+
+func TestAnIdentityThatBeganOnAPhoneGetsNoAliasOnAnyDevice(t *testing.T) {
+	t.Parallel()
+	host, ctx := testnet.Community(t, 1)[0], t.Context()
+	phone := beganOnAPhone(t, host)
+	newSpace(t, phone.Peer, "paper", host)
+	phone.Write("paper:a", "first", client.Saved)
+	laptop := linkedDevice(t, phone.Peer)
+	laptop.AwaitText("paper:a", "first")
+	recovered := testnet.New(t, peer.InitOptions{Recovery: must(identity.ParseRecovery([]byte(phone.secret)))(t)}, host).Start()
+	for name, p := range map[string]*testnet.Peer{"the phone": phone.Peer, "a linked laptop": laptop, "a recovered laptop": recovered} {
+		_, err := p.InviteSource(ctx, client.SourceRequest{Confirmed: true})
+		if wantKeptFromPhones(t, name+" invites a source", err); aliasHomes(t, p) > 0 {
+			t.Errorf("%s has an alias", name)
+		}
+	}
+}
+
+func TestASourcesSpaceIsNotEntrustedToSomeoneWhoBeganOnAPhone(t *testing.T) {
+	t.Parallel()
+	host, ctx := testnet.Community(t, 1)[0], t.Context()
+	rita, ann, pia := newDecider(t, "Rita", host), newDecider(t, "Ann", host), beganOnAPhone(t, host)
+	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
+	_, err := rita.ProposeOwners(ctx, client.OwnersRequest{Space: "tips", Recovery: rita.secret, Trustees: &client.Quorum{People: []string{pia.Self.Card}}})
+	wantKeptFromPhones(t, "naming a trustee", err)
+	shares := rita.propose(t, client.OwnersRequest{Space: "tips", Trustees: &client.Quorum{People: []string{ann.Self.Card}}}).Shares
+	_, err = ann.ApproveOwners(ctx, client.ApprovalRequest{Text: shares[0].Text, Heir: pia.Self.Card, Recovery: ann.secret})
+	wantKeptFromPhones(t, "naming an heir", err)
+}
+
+func TestASourcesSpaceFromBeforeAliasesIsKeptFromPhones(t *testing.T) {
+	t.Parallel()
+	host, ctx := testnet.Community(t, 1)[0], t.Context()
+	rita, pia := newDecider(t, "Rita", host), beganOnAPhone(t, host)
+	must(rita.Running.Spaces.CreateWith(ctx, client.SpaceRequest{Name: "old"}, peer.AnyHosts))(t)
+	_, err := rita.LinkDevice(ctx, client.LinkDeviceRequest{Request: must(peer.RequestLink(t.TempDir()))(t).String(), Spaces: []string{"old"}})
+	wantKeptFromPhones(t, "choosing it for a phone", err)
+	_, err = rita.Grant(ctx, client.GrantRequest{Scope: "old", Who: pia.Self.Card, Level: client.Read})
+	wantKeptFromPhones(t, "sharing it", err)
+	_, err = rita.ProposeOwners(ctx, client.OwnersRequest{Space: "old", Recovery: rita.secret, Add: []string{pia.Self.Card}})
+	wantKeptFromPhones(t, "adding an owner", err)
 }

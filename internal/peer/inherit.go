@@ -21,7 +21,7 @@ import (
 // If it is interrupted, the same shares finish it.
 func (as *Aliases) inherit(ctx context.Context, estate owners.Estate, w schema.Waiting) (_ schema.OwnerChange, err error) {
 	space := estate.Link.Space
-	if err := as.everyday.Self.CheckManagesDevices(); err != nil {
+	if err := cmp.Or(as.everyday.Self.CheckManagesDevices(), as.everyday.Self.CheckMeetsSources()); err != nil {
 		return schema.OwnerChange{}, err
 	}
 	if as.everyday.catalog.Membership(space) != authority.Stranger {

@@ -34,7 +34,7 @@ func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ sche
 			WithHint("pick another name for another source. If this one's link is lost, use `harborline source invite --replace`")
 	}
 	_, badTicket := as.everyday.Invitations.NewTicket(req.Expires)
-	if err := cmp.Or(as.everyday.Self.CheckManagesDevices(), as.everyday.Self.CheckUnconfined(), as.checkRoom(req.Name), badTicket); err != nil {
+	if err := cmp.Or(as.everyday.Self.CheckManagesDevices(), as.everyday.Self.CheckMeetsSources(), as.checkRoom(req.Name), badTicket); err != nil {
 		return schema.Invitation{}, err
 	}
 	as.everyday.life.Poll(ctx, arrival.ListPatience, as.everyday.Self.Registered.Load) // for the directory, and this person's other devices

@@ -214,7 +214,7 @@ func (s *Service) grantToPerson(ctx context.Context, o *granting, card identity.
 		return err
 	}
 	if card, late = reach.AwaitDevices(ctx, card, late); terms.Level > authority.Hold {
-		err = s.Reach.CheckMayRead(card)
+		err = s.Reach.CheckMayReadIn(scope.Space, card)
 	}
 	if err == nil {
 		err = s.closePast(ctx, scope.Space, terms)

@@ -32,6 +32,9 @@ func (s *Service) confine(w *Welcome, request identity.Request, req schema.LinkD
 	}
 	var geneses [][]byte
 	for _, space := range codec.SortIDs(spaces) {
+		if s.Catalog.KnownForSource(space) { // It is from before aliases.
+			return schema.Errorf(schema.CodeForbidden, "a source's space cannot be chosen, since the device may be a phone").WithHint("leave it out")
+		}
 		genesis, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]byte, error) {
 			if g.Membership(s.Device.ID()) != authority.Member {
 				return nil, schema.Errorf(schema.CodeForbidden, "this device is not in one of those spaces").WithHint("link from a device that is")

@@ -174,7 +174,7 @@ func (s *Service) checkGuest(team vault.Scope, req schema.ShareRequest) (identit
 	if err == nil && has >= wanted {
 		err = schema.Errorf(schema.CodeExists, "they already have %s access to all of %s", has, s.Catalog.ScopePath(team))
 	}
-	return card, cmp.Or(err, s.Access.Reach.CheckMayRead(card))
+	return card, cmp.Or(err, s.Access.Reach.CheckMayReadIn(team.Space, card))
 }
 
 // linkTo returns a document's live share with a person.

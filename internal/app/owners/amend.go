@@ -106,5 +106,5 @@ func (s *Service) cardOf(ctx context.Context, space authority.SpaceID, who strin
 	if card, _ = reach.AwaitDevices(ctx, card, late); err == nil && len(card.Live()) == 0 {
 		err = reach.ErrNoDevices(card)
 	}
-	return card, cmp.Or(err, s.Reach.CheckMayRead(card))
+	return card, cmp.Or(err, s.Reach.CheckMayReadIn(space, card))
 }

@@ -84,7 +84,7 @@ func (s *Service) trusteeOfSource(who string) (identity.Card, error) {
 	case len(card.Live()) == 0:
 		return card, reach.ErrNoDevices(card)
 	}
-	return card, s.Reach.CheckMayRead(card)
+	return card, s.Reach.CheckMayReadSource(card)
 }
 
 // Decree changes a source's space by the approval of one key.
@@ -112,7 +112,7 @@ func (s *Service) passShare(req schema.ApprovalRequest) (schema.OwnerChange, err
 	if len(heir.Live()) == 0 {
 		return schema.OwnerChange{}, reach.ErrNoDevices(heir)
 	}
-	if err := s.Reach.CheckMayRead(heir); err != nil {
+	if err := s.Reach.CheckMayReadSource(heir); err != nil {
 		return schema.OwnerChange{}, err
 	}
 	key, err := s.key(req.Recovery)

@@ -23,6 +23,23 @@ func (s *Service) CheckMayRead(card identity.Card) error {
 	return nil
 }
 
+// CheckMayReadSource is CheckMayRead for someone who would get the keys of a source's space, or a share of them.
+func (s *Service) CheckMayReadSource(card identity.Card) error {
+	if card.BeganInBrowser() {
+		return schema.Errorf(schema.CodeForbidden, "the identity %.12s was started on a phone, so it cannot be trusted with a source's space", card.Person).
+			WithHint("name one that was started on a computer")
+	}
+	return s.CheckMayRead(card)
+}
+
+// CheckMayReadIn is CheckMayReadSource in a source's space, and CheckMayRead in any other.
+func (s *Service) CheckMayReadIn(space authority.SpaceID, card identity.Card) error {
+	if s.Catalog.KnownForSource(space) {
+		return s.CheckMayReadSource(card)
+	}
+	return s.CheckMayRead(card)
+}
+
 // CheckMayEnter keeps a source's space to those who have been in it. The zero person is whoever accepts an invitation.
 // A colleague's everyday key in its graph would tell its hosts, and the source, whose space it is.
 func (s *Service) CheckMayEnter(space authority.SpaceID, person identity.PersonID) error {

@@ -54,6 +54,15 @@ func Unconfined(device *identity.Device) error {
 	return nil
 }
 
+// CheckMeetsSources refuses a device that must not have an alias, since a browser could reach its keys.
+func (s *Self) CheckMeetsSources() error {
+	if s.Device.Chain().BeganInBrowser() {
+		return schema.Errorf(schema.CodeForbidden, "this identity was started on a phone, and whoever took that phone's keys could read its sources").
+			WithHint("meet sources under an identity that you start on a computer, with `harborline --home NEW-FOLDER`")
+	}
+	return s.CheckUnconfined()
+}
+
 // Identity returns this person's IDs and card.
 func (s *Self) Identity() schema.Identity {
 	return Describe(s.Device.Chain(), s.Card(), s.Home.Settings.Get())

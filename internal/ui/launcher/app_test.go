@@ -247,3 +247,20 @@ func TestTheOperationsThatThePagesNameExistAndAreGuarded(t *testing.T) {
 		t.Errorf("the pattern found only %v", checked)
 	}
 }
+
+func TestAPhoneStartsOnlyIdentitiesThatSaySo(t *testing.T) {
+	home := filepath.Join(t.TempDir(), "home")
+	a, n := start(t, home), someone()
+	a.phone = true
+	if err := a.create(t.Context(), n); client.CodeOf(err) != client.CodeForbidden {
+		t.Fatalf("with a computer's recovery code: %v", err)
+	}
+	isAbsent(t, home)
+	n.Recovery = must(a.checkNewcomer(t.Context(), n))(t).Recovery
+	if err := a.create(t.Context(), n); err != nil {
+		t.Fatal(err)
+	}
+	if !must(identity.ParseCard(must(peer.Identify(home))(t).Card))(t).BeganInBrowser() {
+		t.Error("the card does not say that its person began in a browser")
+	}
+}

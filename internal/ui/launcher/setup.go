@@ -84,7 +84,11 @@ func (a *App) checkNewcomer(_ context.Context, n newcomer) (checked, error) {
 	if _, err := input.CleanName(n.Name); err != nil {
 		return checked{}, err
 	}
-	return checked{Invitation: way.invitation, Recovery: identity.NewRecovery().Secret()}, nil
+	newRecovery := identity.NewRecovery
+	if a.phone {
+		newRecovery = identity.NewBrowserRecovery
+	}
+	return checked{Invitation: way.invitation, Recovery: newRecovery().Secret()}, nil
 }
 
 // create makes a new person's home and starts its peer. The page then accepts the invitation.
@@ -114,6 +118,9 @@ func (a *App) makeHome(n newcomer) error {
 	recovery, err := input.ParseRecovery(n.Recovery)
 	if err != nil {
 		return client.Errorf(client.CodeInvalid, "the recovery code is incomplete or mistyped").WithHint("check each group; it starts with hlrecovery1")
+	}
+	if a.phone && !recovery.BeganInBrowser() {
+		return client.Errorf(client.CodeForbidden, "a phone does not take a recovery code that was made on a computer").WithHint("link it from that computer")
 	}
 	return a.settle(n.Passphrase, func(passphrase home.Passphrase) error {
 		_, err := peer.Init(a.config.Home, peer.InitOptions{Name: n.Name, Peers: way.peers, Passphrase: passphrase, Recovery: recovery, Settings: a.firstSettings})
