@@ -56,7 +56,7 @@ func BenchmarkDeliver(b *testing.B) {
 	r := alone(b)
 	e := ok(r.owner.Commit(b.Context(), r.root, Write{Path: "a"}, tenChunks(0, noise(1, 1500))))
 	var events []replicate.Event
-	for round := range 2 * maxRecentItems {
+	for round := range maxRecentBytes / 3000 {
 		e = ok(r.owner.Commit(b.Context(), r.root, Write{Resource: e.Resource}, tenChunks(round+1, noise(1, 1500))))
 		it, payload, err := r.owner.node.Reader.Load(r.root.Space, e.Version)
 		r.check(err)

@@ -32,8 +32,10 @@ const spellPause = 5 * time.Minute
 // Caps on memory, and on the work that another member can cause.
 const (
 	// The latest small versions stay in memory, with their blobs.
-	maxRecentItems = 32
-	maxRecentBytes = 256 << 10
+	maxRecentVersion = 160 << 10
+	maxRecentBytes   = 1 << 20
+	// maxOpenedBytes bounds the concurrent versions that stay open. It holds about 2,000 small ones.
+	maxOpenedBytes = 16 << 20
 	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use and the largest. It holds about 350,000 documents.
 	maxIndexBytes = 128 << 20
 	// maxStale is how many changed documents a path index leaves for its next user.

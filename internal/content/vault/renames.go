@@ -56,6 +56,9 @@ func (s *scope) afterGap(resource item.ResourceID, id item.ID) bool {
 
 // belated returns those of a document's open heads that are. Deletions are its withheld heads that are known to be such.
 func (s *scope) belated(resource item.ResourceID, heads []*version, deletions []item.ID) (stale []item.ID, _ error) {
+	if !slices.ContainsFunc(heads, func(ver *version) bool { return ver.Action == document.Renamed || ver.Action == document.Joined }) {
+		return nil, nil
+	}
 	eraser, written, renamed := &s.v.node.Eraser, slices.Clone(deletions), map[item.ID]sources{}
 	for _, head := range heads {
 		of, err := s.sourcesOf(head)

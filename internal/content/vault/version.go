@@ -83,7 +83,7 @@ func (ver *version) entry() Entry {
 
 // version opens a version. A zero resource accepts any.
 func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) {
-	it, err := s.item(item.Version, id)
+	ver, it, err := s.findVersion(id)
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +91,19 @@ func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) 
 		return nil, ErrNotFound
 	} else if s.inMargin(it) {
 		return nil, errMargin
+	} else if ver != nil {
+		return ver, nil
 	}
 	return s.v.recent.opened(id, func() (*version, error) { return s.openVersion(it) })
+}
+
+// findVersion returns a version's item, and the version itself if it is still open.
+func (s *scope) findVersion(id item.ID) (*version, *item.Item, error) {
+	if ver := s.v.recent.head(id); ver != nil && ver.item.Scope == s.ID && s.v.node.Reader.Holds(s.Space, id) {
+		return ver, ver.item, nil
+	}
+	it, err := s.item(item.Version, id)
+	return nil, it, err
 }
 
 func (s *scope) openVersion(it *item.Item) (*version, error) {
@@ -193,6 +204,9 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 		if open = append(open, ver); !ver.Deleted {
 			shown.edited = append(shown.edited, head)
 		}
+	}
+	if len(open) > 1 {
+		s.v.recent.keepHeads(open)
 	}
 	if doc.Previewed && slices.ContainsFunc(open, func(ver *version) bool {
 		return len(doc.Heads) > 1 && ver.Action == document.Renamed || ver.Marks.Has(document.Unbased)

@@ -141,6 +141,15 @@ func reading(find func(authority.SpaceID, item.ID) (location, error), space auth
 	}
 }
 
+// Holds reports whether an item is here to be read, as far as is known without reading it.
+func (rd *Reader) Holds(space authority.SpaceID, id item.ID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, id)
+	return err == nil && !e.erased && !e.damaged && !e.stub
+}
+
 // Item returns a held item.
 func (rd *Reader) Item(space authority.SpaceID, id item.ID) (it *item.Item, _ error) {
 	err := reading(rd.locate, space, id, func(at location) (err error) {

@@ -1,0 +1,51 @@
+package vault
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"testing"
+
+	"harborline/internal/sync/item"
+)
+
+func TestAChangeToADocumentDoesNotOpenItsOtherHeadsAgain(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		base := r.owner.put(r.root, "story", "text")
+		branch := func(n int) Entry {
+			return ok(r.owner.Put(t.Context(), r.root, Write{Resource: base.Resource, Parents: []item.ID{base.Version}}, strings.NewReader(strconv.Itoa(n))))
+		}
+		for n := range 50 {
+			branch(n)
+		}
+		r.settle()
+		r.owner.restart()
+		s, opened := ok(r.owner.scope(r.root)), map[item.ID]*version{}
+		for _, head := range ok(r.owner.Stat(r.root, base.Resource, item.ID{})).Heads {
+			opened[head] = ok(s.version(base.Resource, head))
+		}
+		if branch(50); len(opened) != 50 {
+			t.Fatalf("it has %d heads", len(opened))
+		}
+		for head, before := range opened {
+			if ok(s.version(base.Resource, head)) != before {
+				t.Fatal("a head was read and decrypted again")
+			}
+		}
+	})
+}
+
+func TestAVersionThatWasOpenedAsItWasErasedIsNotShown(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		named := r.owner.put(r.root, "story", "with a name")
+		r.owner.put(r.root, "story", "without")
+		r.settle()
+		ver := ok(ok(r.owner.scope(r.root)).version(named.Resource, named.Version))
+		ok(r.owner.EraseVersions(t.Context(), r.root, named.Resource, []item.ID{named.Version}))
+		r.settle()
+		r.owner.recent.keepHeads([]*version{ver}) // A slow reader ends only now.
+		if _, err := r.owner.Stat(r.root, named.Resource, named.Version); !errors.Is(err, ErrNotFound) {
+			t.Errorf("the erased version gives %v", err)
+		}
+	})
+}
