@@ -29,7 +29,7 @@ With only the change to records, the slowest write after 30,000 grants took 5.1 
 - `TestBlobsThatWereAskedForBeforeAScopeWasLostHoldUpNoOthersOnceTheyHaveCome` failed without the feed. Requests that a host ignored during a removal seem to stay owed.
 - Packing frames of four records made `TestADeviceOnASlowLinkGetsEachLargeItemOnce` get an item twice. Raising that to 16 hides the fault, and is no fix.
 - Two limits in the pacer's new tests were loosened after its results were seen, and other seeds miss them.
-- During a slow preview, a commit to an existing path can find no base. The benchmark now retries. Whether a `put` could then make a second document is not known.
+- During a slow preview, a commit to an existing path could find no base, and a `put` [made a second document](bugs/put-during-a-preview.md). That is fixed.
 - In one run of `relay_check.py` on a busy machine, four deliveries took 12 to 13 s.
 - The 3,000 fault schedules have not been played on it, nor several spaces on shared relays.
 

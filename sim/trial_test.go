@@ -200,8 +200,7 @@ func (tr *trial) edit(author *trialDevice, doc int, chunks []vault.Chunk) *timed
 	try = func() {
 		if author.vault.KeyIsComing(tr.scopeOf(doc)) {
 			tr.w.after(5*time.Millisecond, try)
-		} else if err := tr.commit(e.write, doc, chunks); errors.Is(err, replicate.ErrHistoryToCome) ||
-			errors.Is(err, vault.ErrNoBase) && author.node.SpaceFreshness(tr.id).State.InProgress() {
+		} else if err := tr.commit(e.write, doc, chunks); errors.Is(err, replicate.ErrHistoryToCome) {
 			tr.w.after(50*time.Millisecond, try)
 		} else {
 			tr.w.must(err)

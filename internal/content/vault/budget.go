@@ -45,7 +45,7 @@ func (s *scope) used() {
 func (s *scope) shed() {
 	if x := &s.paths; x.mu.TryLock() {
 		s.v.indexBytes.Add(-x.bytes.Swap(0))
-		x.slots, x.byPath, x.clashes, x.renamed, x.order, x.locked, x.unread, x.replacements = nil, nil, nil, nil, nil, nil, nil, nil
+		x.slots, x.byPath, x.clashes, x.renamed, x.order, x.locked, x.unshown, x.unread, x.replacements = nil, nil, nil, nil, nil, nil, nil, nil, nil
 		x.staleMu.Lock()
 		x.stale = nil
 		x.staleMu.Unlock()

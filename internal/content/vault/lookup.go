@@ -3,10 +3,13 @@ package vault
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -30,23 +33,54 @@ func markedName(clash, mark string) string {
 	return dir + strings.ToValidUTF8(stem[:min(len(stem), room)], "") + suffix
 }
 
-func (s *scope) lookup(name string) (view, error) {
+// lookup finds the document that has a name, or had it. It also returns the previewed documents that may have it, and cannot be shown yet.
+func (s *scope) lookup(name string) (_ view, unshown []item.ResourceID, _ error) {
 	if err := document.CheckPath(name); err != nil {
-		return view{}, err
+		return view{}, nil, err
 	}
 	for {
 		var found *slot
 		var failure error
-		s.withPaths(func(x *pathIndex) { found, failure = x.find(name), x.failure() })
+		s.withPaths(func(x *pathIndex) {
+			if found, failure, unshown = x.find(name), x.failure(), nil; len(x.unshown) > 0 && (found == nil || !found.live) {
+				unshown = codec.SortIDs(slices.Collect(maps.Keys(x.unshown)))
+			}
+		})
 		if failure != nil {
-			return view{}, failure
+			return view{}, nil, failure
 		} else if found == nil {
-			return view{}, ErrNotFound
+			return view{}, unshown, ErrNotFound
 		}
 		shown, err := s.view(found.resource)
+		if err != nil && shown.locked && shown.doc.Previewed { // The index has yet to hear.
+			unshown = append(unshown, found.resource)
+		}
 		if err != nil || !s.overtaken(found, shown) {
+			return shown, unshown, err
+		}
+	}
+}
+
+// occupant is lookup for a write. A path is not free while a preview may yet show a document there, so it waits for that.
+func (e *edit) occupant(name string) (view, error) {
+	s := e.s
+	for settled := []item.ResourceID(nil); ; {
+		shown, unshown, err := s.lookup(name)
+		if len(unshown) == 0 && !errors.Is(err, ErrNotFound) && (err != nil || shown.live()) {
 			return shown, err
 		}
+		switch waited, refusal := s.v.node.Latest.AwaitListing(e.ctx, s.Space, s.ID, unshown); {
+		case refusal != nil:
+			return view{}, refusal
+		case waited:
+			s.v.node.AwaitObserver(e.ctx)
+		case slices.Equal(unshown, settled):
+			return shown, err
+		}
+		for _, resource := range unshown {
+			s.touch(resource)
+		}
+		settled = unshown
 	}
 }
 
@@ -111,7 +145,7 @@ func (v *Vault) lookup(in Scope, name string) (_ Entry, live bool, _ error) {
 	if err != nil {
 		return Entry{}, false, err
 	}
-	shown, err := s.lookup(name)
+	shown, _, err := s.lookup(name)
 	if err != nil {
 		return Entry{}, false, err
 	}

@@ -62,7 +62,7 @@ func (v *Vault) reserve(ctx context.Context, in Scope, path string, resource ite
 	if err != nil {
 		return nil, err
 	}
-	there, err := e.s.lookup(path)
+	there, err := e.occupant(path)
 	if err == nil && there.live() && there.doc.Resource != resource {
 		err = fmt.Errorf("%w: remove or rename it first", ErrExists)
 	}

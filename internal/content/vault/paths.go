@@ -40,6 +40,8 @@ type pathIndex struct {
 	order   *ordering
 	// locked are the documents whose latest version waits for its key.
 	locked map[item.ResourceID]struct{}
+	// unshown are those of them that are known only from a preview, and so have no path until their history comes.
+	unshown map[item.ResourceID]struct{}
 	// unread are those whose reading failed, and why. Each use of the index tries them again.
 	unread map[item.ResourceID]error
 	// contested are documents of this device that have met a clash, and have yet to be announced.
@@ -146,7 +148,7 @@ func (s *scope) updatePaths() {
 		docs = s.v.node.Latest.Documents(s.Space, s.ID)
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
 		x.locked, x.unread = map[item.ResourceID]struct{}{}, map[item.ResourceID]error{}
-		x.replacements = map[forerunner]map[item.ResourceID]bool{}
+		x.unshown, x.replacements = map[item.ResourceID]struct{}{}, map[forerunner]map[item.ResourceID]bool{}
 	}
 	for resource := range x.unread {
 		doc, _ := s.v.node.Latest.Document(s.Space, resource)
@@ -181,6 +183,9 @@ func (s *scope) updatePaths() {
 		}
 		if delete(x.locked, doc.Resource); locked[i] {
 			x.locked[doc.Resource] = struct{}{}
+		}
+		if delete(x.unshown, doc.Resource); locked[i] && doc.Previewed && found[i] == nil {
+			x.unshown[doc.Resource] = struct{}{}
 		}
 	}
 }

@@ -224,7 +224,12 @@ func (e *edit) locate(w *Write) (err error) {
 		if err := e.take(turn{scope: e.s, path: w.Path}); err != nil {
 			return err
 		}
-		shown, err := e.s.lookup(w.Path)
+		var shown view
+		if w.New {
+			shown, _, err = e.s.lookup(w.Path)
+		} else {
+			shown, err = e.occupant(w.Path)
+		}
 		if errors.Is(err, ErrNotFound) || (err == nil && !shown.live()) {
 			if w.Seed = e.s.replacing(shown); !w.New {
 				w.Action = document.Placed // A deleted document keeps its history to itself.

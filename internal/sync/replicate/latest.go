@@ -238,3 +238,43 @@ func (lt *Latest) AwaitHistory(ctx context.Context, space authority.SpaceID, res
 	}
 	return err
 }
+
+// AwaitListing waits for the rest of a scope's preview, and for the history of some documents that cannot be shown from it.
+// It reports whether it had to. Nobody waits for a preview that no host keeps up to date.
+func (lt *Latest) AwaitListing(ctx context.Context, space authority.SpaceID, in authority.ScopeID, unshown []item.ResourceID) (waited bool, _ error) {
+	n := lt.node
+	coming := func() (*broadcast, error) {
+		if sc := n.openScope(space, in); sc != nil && sc.s.previews.of(sc) != nil && sc.s.previews.of(sc).brings(unshown) {
+			return &sc.s.previews.changed, nil
+		}
+		return nil, nil
+	}
+	n.lock()
+	changed, _ := coming()
+	n.unlock()
+	if changed == nil {
+		return false, nil
+	} else if n.cfg.NeverWait {
+		return false, errListingToCome
+	}
+	ctx, cancel := context.WithTimeout(ctx, aheadPatience)
+	defer cancel()
+	if err := n.wait(ctx, coming); !errors.Is(err, context.DeadlineExceeded) {
+		return true, err
+	}
+	return true, errListingToCome
+}
+
+var errListingToCome = fmt.Errorf("a document that may have this path cannot be shown yet: %w", ErrHistoryToCome)
+
+// brings reports whether more of the list is on its way, or the history of one of some documents, which it asks for.
+func (p *previewed) brings(unshown []item.ResourceID) bool {
+	coming := p.stage == listComing && p.fed() && p.from.link.well()
+	for _, resource := range unshown {
+		if !p.lapsed() && p.lacksHistory(resource) {
+			p.askHistory(resource)
+			coming = true
+		}
+	}
+	return coming
+}
