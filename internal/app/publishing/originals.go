@@ -82,6 +82,8 @@ func (s *Service) tend(ctx context.Context, register publication.Register, due p
 		return nil
 	case !s.isCurrent(last.Scope) || !s.isCurrent(cmp.Or(due.Public.Scope, original.Scope)):
 		return trails.ErrTooEarly // It may since have been restored, and published again.
+	case !s.Publications().StillDue(due):
+		return trails.ErrTooEarly // The verdict's reads lay on both sides of a change, or before this device caught up.
 	case withdraws && register.MayHaveMoved(due):
 		return s.relinkOrWithdraw(ctx, register, due)
 	case withdraws:
