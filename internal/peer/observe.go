@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/guests"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
+	"harborline/internal/app/leftovers"
 	"harborline/internal/app/note"
 	"harborline/internal/app/ownlist"
 	"harborline/internal/content/vault"
@@ -64,7 +65,8 @@ func (p *Peer) observeVault(e vault.Event) {
 	if e.Kind == vault.Erased || e.Scope.ID == e.Scope.Space.Public() { // Neither changes a trail.
 		p.originals.Review(e.Scope.Space)
 	}
-	if e.Kind == vault.Erased && p.node.Eraser.WasErased(e.Scope.Space, e.Scope.ID, e.Resource) {
+	if e.Kind == vault.NoteChanged && leftovers.IsTopic(e.Topic) ||
+		e.Kind == vault.Erased && (p.node.Eraser.WasErased(e.Scope.Space, e.Scope.ID, e.Resource) || p.node.Eraser.CountFor(e.Scope.Space, e.Scope.ID, e.Resource) > 0) {
 		p.erased.Review(e.Scope.Space)
 	}
 	p.pinned.Handle(e)

@@ -71,3 +71,55 @@ func TestAnEraserIsToldOfARestoredTextWhichStays(t *testing.T) {
 	c.cat.AwaitText("news:later", "text")
 	c.awaitPaths(c.cat, "news", "later", "story.md")
 }
+
+// eraseMovedText erases just the version that the move made.
+func (c *colleagues) eraseMovedText() {
+	const moved = "news/legal:story.md"
+	first := must(c.ana.Stat(c.Context(), testnet.Doc(moved)))(c.T).Version
+	c.ana.Write(moved, "A clerk told us.", client.Saved)
+	must(c.ana.Erase(c.Context(), eraseOf(moved, first)))(c.T)
+}
+
+func TestAMovedTextWhoseVersionWasErasedAtTheOtherEndIsNotRestored(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	original := c.moveOutOfSight()
+	c.eraseMovedText()
+	c.ana.Write("news:later", "text", client.Saved)
+	c.cat.AwaitText("news:later", "text")
+	until(t, "Cat to hear of it", func() bool {
+		_, err := c.cat.Restore(ctx, original, c.story.Version, client.WriteOptions{})
+		refusal, _ := errors.AsType[*client.Error](err)
+		return refusal.Disclosure == nil
+	})
+	_, err := c.cat.Restore(ctx, original, c.story.Version, confirmedAndSaved)
+	wantCode(t, err, client.CodeMoved)
+	c.awaitUnerased(c.ana, "news:story.md")
+	must(c.ana.Erase(ctx, client.EraseRequest{Doc: original, Version: c.story.Version}))(t)
+	c.awaitUnerased(c.ana)
+}
+
+func TestARestoreThatCrossedTheErasureOfAMovedVersionIsTakenBack(t *testing.T) {
+	c := newColleagues(t)
+	original := c.moveOutOfSight()
+	online := offline(c.cat)
+	c.eraseMovedText()
+	opts := confirmedAndSaved
+	opts.Wait = client.Local
+	must(c.cat.Restore(t.Context(), original, c.story.Version, opts))(t)
+	online()
+	c.awaitPaths(c.cat, "news")
+	c.cat.Write("news:later", "text", client.Saved)
+	c.awaitPaths(c.ana, "news", "later")
+}
+
+func TestErasingALaterVersionAtTheOtherEndDoesNotStopARestore(t *testing.T) {
+	c, moved := newColleagues(t), "news/legal:story.md"
+	original := c.moveOutOfSight()
+	second := c.ana.Write(moved, "Ines told us.", client.Saved).Version
+	c.ana.Write(moved, "A clerk told us.", client.Saved)
+	must(c.ana.Erase(t.Context(), eraseOf(moved, second)))(t)
+	c.ana.Write("news:later", "text", client.Saved)
+	c.cat.AwaitText("news:later", "text")
+	must(c.cat.Restore(t.Context(), original, c.story.Version, confirmedAndSaved))(t)
+	c.ana.AwaitText("news:story.md", draft)
+}

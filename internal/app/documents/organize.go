@@ -118,7 +118,7 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 			return vault.Entry{}, err
 		}
 		restored, err := s.Vault.Restore(ctx, at.Scope, old.Resource, old.Version)
-		if doc := (vault.Doc{Scope: at.Scope, Resource: old.Resource}); errors.Is(err, vault.ErrMoved) && s.Vault.Trail(doc).Fate == vault.FateUnseen && !leftovers.MayBe(s.Vault, doc, leftovers.History) {
+		if doc := (vault.Doc{Scope: at.Scope, Resource: old.Resource}); errors.Is(err, vault.ErrMoved) && s.Vault.Trail(doc).Fate == vault.FateUnseen && !leftovers.MayBe(s.Vault, doc, leftovers.History, leftovers.Text) {
 			return s.restoreAnew(ctx, old, opts.Consent)
 		}
 		return restored, err

@@ -9,12 +9,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // topic, with a document's ID, holds a [Kind].
@@ -29,7 +31,12 @@ const (
 	Copy Kind = iota + 1
 	// History is that of a document which has been erased where it moved to.
 	History
+	// Text is that of a document which goes on where it moved to, but without the version that the move made.
+	Text
 )
+
+// IsTopic reports whether a note is about a leftover.
+func IsTopic(about string) bool { return strings.HasPrefix(about, topic) }
 
 // Note says that a document stays. The public scope has no notes.
 func Note(v *vault.Vault, doc vault.Doc, kind Kind) error {
@@ -40,10 +47,25 @@ func Note(v *vault.Vault, doc vault.Doc, kind Kind) error {
 	return err
 }
 
-// MayBe reports whether a document is noted as a kind of leftover, or its notes cannot be read.
-func MayBe(v *vault.Vault, doc vault.Doc, kind Kind) bool {
+// Is reports whether a document is noted as one of some kinds of leftover.
+func Is(v *vault.Vault, doc vault.Doc, kinds ...Kind) (bool, error) {
 	notes, err := v.Notes(doc.Scope, topic+doc.Resource.String())
-	return err != nil || slices.ContainsFunc(notes, func(n vault.Note) bool { return len(n.Value) == 1 && Kind(n.Value[0]) == kind })
+	return slices.ContainsFunc(notes, func(n vault.Note) bool { return len(n.Value) == 1 && slices.Contains(kinds, Kind(n.Value[0])) }), err
+}
+
+// MayBe is [Is], and also true if the notes cannot be read.
+func MayBe(v *vault.Vault, doc vault.Doc, kinds ...Kind) bool {
+	is, err := Is(v, doc, kinds...)
+	return is || err != nil
+}
+
+// NoteText notes a document that has moved away, if the text that it took along has been erased further on.
+func NoteText(v *vault.Vault, end vault.Entry) error {
+	doc := vault.Doc{Scope: end.Scope, Resource: end.Resource}
+	if !v.ErasedAlong(v.Trail(doc), end.Version) || MayBe(v, doc, Copy, History) {
+		return nil
+	}
+	return Note(v, doc, Text)
 }
 
 // Finder finds leftovers in the scopes that this device reads.
@@ -70,25 +92,33 @@ func (f Finder) Departures() (into map[item.ResourceID][]vault.Entry, failed err
 
 // NoteHistories notes what a space's erased documents have left where they were moved from. It is a [trails.Job].
 func (f Finder) NoteHistories(_ context.Context, space authority.SpaceID) ([]vault.Trail, error) {
-	var gone []item.ResourceID
-	eraser := &f.Catalog.Node.Eraser
+	var touched []item.ResourceID
+	v, eraser, gone := f.Catalog.Vault, &f.Catalog.Node.Eraser, map[item.ResourceID]bool{}
 	for _, in := range f.Catalog.ReadableScopes(space) {
 		for resource := range eraser.ErasedIn(space, in) {
-			if eraser.WasErased(space, in, resource) {
-				gone = append(gone, resource)
+			if gone[resource] = eraser.WasErased(space, in, resource); gone[resource] {
+				touched = append(touched, resource)
+			} else if v.FirstErased(vault.Doc{Scope: vault.Scope{Space: space, ID: in}, Resource: resource}) {
+				touched = slices.Insert(touched, 0, resource) // Those that are gone are followed first.
 			}
 		}
 	}
-	if len(gone) == 0 {
+	if len(touched) == 0 {
 		return nil, nil
 	}
 	into, failed := f.Departures()
-	for ; len(gone) > 0; gone = gone[1:] {
-		for _, old := range into[gone[0]] {
-			gone = append(gone, old.Resource)
-			failed = errors.Join(failed, Note(f.Catalog.Vault, vault.Doc{Scope: old.Scope, Resource: old.Resource}, History))
+	for len(touched) > 0 {
+		next := touched[len(touched)-1]
+		touched = touched[:len(touched)-1]
+		for _, old := range into[next] {
+			if touched = append(touched, old.Resource); gone[next] {
+				gone[old.Resource] = true
+				failed = errors.Join(failed, Note(v, vault.Doc{Scope: old.Scope, Resource: old.Resource}, History))
+			} else {
+				failed = errors.Join(failed, NoteText(v, old))
+			}
 		}
-		delete(into, gone[0]) // Writers can make the moves go round.
+		delete(into, next) // Writers can make the moves go round.
 	}
 	return nil, failed
 }
@@ -130,7 +160,11 @@ func (f Finder) asks(doc vault.Doc) bool {
 
 func (f Finder) stays(doc vault.Doc, kind Kind) bool {
 	v := f.Catalog.Vault
-	if kind == History { // The erasure may have been refused.
+	if kind == Text {
+		end, _ := v.Stat(doc.Scope, doc.Resource, item.ID{}) // One that is erased has none.
+		fate, _ := f.Catalog.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, v.TextOf(doc, end.Version))
+		return end.Action == document.MovedAway && fate != replicate.Erased
+	} else if kind == History { // The erasure may have been refused.
 		t := v.Trail(doc)
 		return len(t.Docs) > 1 && t.Fate == vault.FateErased || t.Fate == vault.FateUnseen && t.Current.Action == document.MovedAway
 	}

@@ -253,6 +253,8 @@ func (s Service) end(ctx context.Context, m Move) error {
 	}
 	if s.Settler.Node.Eraser.WasErased(m.To.Scope.Space, m.To.Scope.ID, m.To.Resource) {
 		s.Life.LogFailure("noting an erased document's history", leftovers.Note(v, from, leftovers.History))
+	} else if s.wasErased(m.To, m.Copy) {
+		s.Life.LogFailure("noting an erased text", leftovers.NoteText(v, ended))
 	}
 	// What fails here stays for review.
 	s.Life.LogFailure("moving concurrent versions", s.Settler.Follow(ctx, from.Scope, from.Resource, func(vault.Entry) bool { return true }))

@@ -17,17 +17,19 @@ import (
 func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space authority.SpaceID) (failed error) {
 	node, v, erased := s.Settler.Node, s.Settler.Vault, map[item.ResourceID]bool{}
 	for _, id := range c.ReadableScopes(space) {
-		if !node.Eraser.Any(space, id) {
+		in := vault.Scope{Space: space, ID: id}
+		restored := leftovers.RestoredUnseen(v, in, s.Settler.Device)
+		if len(restored) == 0 && !node.Eraser.Any(space, id) {
 			continue
 		} else if node.Freshness(space, id).State.InProgress() {
 			return trails.ErrTooEarly
 		}
-		in := vault.Scope{Space: space, ID: id}
 		for _, resource := range v.ErasedApart(in) {
 			erased[resource] = true
 		}
-		for _, resource := range leftovers.RestoredUnseen(v, in, s.Settler.Device) {
-			if node.Eraser.WasErased(space, id, resource) {
+		for _, resource := range restored {
+			noted, err := leftovers.Is(v, vault.Doc{Scope: in, Resource: resource}, leftovers.History, leftovers.Text)
+			if failed = errors.Join(failed, err); noted || node.Eraser.WasErased(space, id, resource) {
 				failed = errors.Join(failed, s.dropCopiesOf(ctx, map[item.ResourceID]bool{resource: true}, in))
 			}
 		}
