@@ -2,55 +2,109 @@ package peer
 
 import (
 	"errors"
+	"io"
+	"io/fs"
 	"slices"
 
-	"harborline/internal/app/audience"
+	"harborline/internal/app/handouts"
 	"harborline/internal/app/home"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
-// handoutFiles store what the audience guard knows of the documents that were read. A small file takes each before it is read.
-type handoutFiles [audience.Shelves]*home.File[[]audience.Handout]
-
-func loadHandouts(h *home.Home) (_ *handoutFiles, err error) {
-	var files handoutFiles
-	for shelf, name := range []string{"read.json", "read-recently.json", "read-lately.json"} {
-		if files[shelf], err = home.Load[[]audience.Handout](h, name); err != nil {
-			return nil, err
-		}
+// openHandouts opens the record of what has left as a file. An alias has its own, which is hidden and destroyed with its home.
+func (p *Peer) openHandouts() (err error) {
+	p.handouts, err = handouts.Open(p.sideDisk(), p.home.Path(home.HandoutsDir), func(err error) { p.life.LogFailure("remembering what was read", err) })
+	if err == nil {
+		p.closers = append(p.closers, p.handouts.Close)
 	}
-	return &files, nil
+	return err
 }
 
-// Rewrite writes them as they are.
-func (f *handoutFiles) Rewrite() error {
-	return errors.Join(f[0].Rewrite(), f[1].Rewrite(), f[2].Rewrite())
+func (p *Peer) allHandouts() []*handouts.Record {
+	all := []*handouts.Record{p.everyday().handouts}
+	for _, q := range p.everyday().Aliases.running() {
+		all = append(all, q.handouts)
+	}
+	return all
 }
 
-// handoutKeeper only logs a failure, since a full disk must not stop reading.
-func (p *Peer) handoutKeeper(files *handoutFiles) audience.Keeper {
-	fit := func(out audience.Handout) bool {
-		node := p.holder(out.Space).node
-		// A download outlives the thinning of its version. After an erasure, its sum could confirm a guess at what was erased.
-		if doc, _ := node.Reader.Document(out.Space, out.Resource); doc.Versions > 0 && node.Eraser.CountFor(out.Space, out.Scope, out.Resource) == 0 {
-			return true
-		}
-		_, err := node.Latest.Item(out.Space, out.Version)
-		return err == nil
+// noteUnsent records work that is kept as its scope is lost. That outlasts an alias, so it must not name an alias's space.
+func (p *Peer) noteUnsent(from vault.Scope, content io.Reader) {
+	if p.Self.IsAlias {
+		from = vault.Scope{}
 	}
-	return audience.Keeper{Fit: fit, Write: func(shelf int, list []audience.Handout) bool {
-		if slices.EqualFunc(list, files[shelf].Get(), func(a, b audience.Handout) bool {
-			return a.Turn == b.Turn && a.Version == b.Version && a.Several == b.Several
-		}) {
-			return true
-		}
-		err := files[shelf].Set(list)
-		p.life.LogFailure("remembering what was read", err)
-		return err == nil
-	}}
+	p.everyday().handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: from}, Inexact: true, Unsent: true}, content)
 }
 
-func (p *Peer) saveHandouts() {
-	if p.keptHandouts != nil {
-		p.disclosure.Handed.StoreAll()
+// tendHandouts forgets only on evidence, so a download outlives the thinning of its version and the loss of the store.
+func (p *Peer) tendHandouts() {
+	eraser := &p.node.Eraser
+	fateOf := func(in vault.Scope) handouts.Fate {
+		return handouts.Fate{Gone: p.hasLost(in) || eraser.WasErased(in.Space, in.ID, item.ResourceID{}), Touched: eraser.ErasedIn(in.Space, in.ID)}
 	}
+	p.life.LogFailure("forgetting what was erased", p.handouts.Forget(fateOf, func(from handouts.Origin) bool {
+		in := from.Scope
+		_, err := p.node.Latest.Item(in.Space, from.Version)
+		return eraser.WasErased(in.Space, in.ID, from.Resource) ||
+			errors.Is(err, replicate.ErrNotFound) && eraser.CountFor(in.Space, in.ID, from.Resource) > int(from.Erasures)
+	}))
+}
+
+// hasLost reports whether this device has left a scope or been removed from it. One that is on its way back is not lost.
+func (p *Peer) hasLost(in vault.Scope) bool {
+	switch p.catalog.Membership(in.Space) {
+	case authority.Stranger:
+		_, joined := p.Joining.Joined.Lookup(in.Space)
+		return !joined
+	case authority.Member:
+		return in.ID != in.Space.Public() && !slices.Contains(p.catalog.ReadableScopes(in.Space), in.ID) && !p.node.SpaceFreshness(in.Space).State.InProgress()
+	default:
+		return true
+	}
+}
+
+// earlierHandout is one as releases up to 0.5.0 kept it.
+type earlierHandout struct {
+	Space    authority.SpaceID `json:"space"`
+	Scope    authority.ScopeID `json:"scope"`
+	Resource item.ResourceID   `json:"resource"`
+	Version  item.ID           `json:"version"`
+	Several  bool              `json:"several"`
+	Head     []byte            `json:"head"`
+}
+
+// upgradeHandouts takes those into the records, once the aliases run.
+func (p *Peer) upgradeHandouts() error {
+	if p.Self.IsAlias {
+		return nil
+	}
+	for _, name := range []string{"read.json", "read-recently.json", "read-lately.json"} {
+		file, err := home.Load[[]earlierHandout](p.home, name)
+		if err != nil {
+			return err
+		}
+		lists := map[*Peer][]handouts.Handout{}
+		for _, old := range file.Get() {
+			doc, holder := vault.Doc{Scope: vault.Scope{Space: old.Space, ID: old.Scope}, Resource: old.Resource}, p.holder(old.Space)
+			if it, err := holder.node.Latest.Item(old.Space, old.Version); err == nil { // The earliest kept no resource.
+				doc.Resource = it.Resource
+			}
+			out := handouts.Handout{Origin: handouts.Origin{Doc: doc, Version: old.Version, Inexact: old.Several}}
+			copy(out.Head[:], old.Head)
+			lists[holder] = append(lists[holder], out)
+		}
+		for holder, list := range lists {
+			err = errors.Join(err, holder.handouts.Add(list...))
+		}
+		if err == nil {
+			err = p.home.Files().Remove(p.home.Path(name))
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			p.life.LogFailure("remembering what was read", err) // The next start tries again.
+		}
+	}
+	return nil
 }

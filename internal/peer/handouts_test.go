@@ -3,17 +3,21 @@ package peer_test
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/internal/app/handouts"
+	"harborline/internal/app/home"
 	"harborline/tools/testnet"
 )
 
@@ -54,8 +58,14 @@ func TestWhatWasReadFromANarrowerScopeIsHeldWhenItComesBack(t *testing.T) {
 
 	must(rita.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("paper/desk:short")}))(t)
 	rita.Stop()
-	if kept := must(os.ReadFile(filepath.Join(rita.Config.Home, "read.json")))(t); bytes.Count(kept, []byte(`"head"`)) != 1 {
-		t.Errorf("after one of two was erased, the home remembers %s", kept)
+	var kept []byte
+	for _, path := range must(filepath.Glob(filepath.Join(rita.Config.Home, home.HandoutsDir, "*")))(t) {
+		kept = append(kept, must(os.ReadFile(path))(t)...)
+	}
+	for text, want := range map[string]int{short: 0, long: 1} {
+		if head := handouts.HeadOf([]byte(text)); bytes.Count(kept, head[:]) != want {
+			t.Errorf("after one of two was erased, the home does not have %d sums of %.30q", want, text)
+		}
 	}
 }
 
@@ -121,9 +131,9 @@ func TestTheGuardKnowsADownloadInACommitAndAfterACrash(t *testing.T) {
 	_, err := n.editor.Commit(ctx, testnet.Doc("paper:memo.md"), []client.Piece{client.NewChunk([]byte(memo))}, local)
 	wantCode(t, err, client.CodeHeld)
 
-	// A crash leaves the home's small files as they are now, without what a clean stop adds.
+	// A crash leaves the record's files as they are now, without what a clean stop adds.
 	atCrash := map[string][]byte{}
-	pattern := filepath.Join(n.editor.Config.Home, "read*.json")
+	pattern := filepath.Join(n.editor.Config.Home, home.HandoutsDir, "*")
 	for _, path := range must(filepath.Glob(pattern))(t) {
 		atCrash[path] = must(os.ReadFile(path))(t)
 	}
@@ -190,4 +200,81 @@ func TestTheGuardRemembersADownloadThatWasThinnedButKeepsNoSumAfterAnErasure(t *
 	wantCode(t, putAfterRestart(), client.CodeHeld)
 	must(rita.Erase(ctx, eraseOf(name, first)))(t)
 	must(0, putAfterRestart())(t)
+}
+
+func TestTheGuardKnowsADownloadHoweverManyFollowIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it reads thousands of documents")
+	}
+	const memo, readers, each = "The clerk is called Ines.", 32, 260
+	n, ctx := newPaper(t), t.Context()
+	must(n.editor.CreateSpace(ctx, client.SpaceRequest{Name: "leak", NoHosts: true}))(t)
+	must(n.editor.Import(ctx, "leak", func(yield func(client.File, error) bool) {
+		for i := range readers * each {
+			if text := fmt.Sprint("This is invoice number ", i); !yield(client.File{Path: fmt.Sprint(i), Size: int64(len(text)), Content: strings.NewReader(text)}, nil) {
+				return
+			}
+		}
+	}, local))(t)
+	n.editor.Write("paper/probe:memo.md", memo, client.Saved)
+	n.editor.AwaitText("paper/probe:memo.md", memo)
+	var all sync.WaitGroup
+	for reader := range readers {
+		all.Go(func() {
+			for i := range each {
+				if _, err := n.editor.ReadAll(ctx, client.Doc{Scope: "leak", Path: fmt.Sprint(reader*each + i)}, ""); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	all.Wait()
+	n.editor.Stop()
+	_, err := n.editor.Start().Put(ctx, testnet.Doc("paper:memo.md"), strings.NewReader(memo), local)
+	wantCode(t, err, client.CodeHeld)
+}
+
+func TestTheGuardKnowsADownloadAfterTheStoreIsLost(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	const memo = "The clerk is called Ines."
+	n.editor.Write("paper:news.md", "News.", client.Replicated)
+	n.editor.Write("paper/probe:memo.md", memo, client.Replicated)
+	n.editor.AwaitText("paper/probe:memo.md", memo)
+	n.editor.Stop()
+	n.host.Stop()
+	must(0, os.RemoveAll(filepath.Join(n.editor.Config.Home, home.StoreDir)))(t)
+	n.editor.Start().Stop()
+	n.host.Start()
+	n.editor.Start().AwaitText("paper:news.md", "News.")
+	_, err := n.editor.Put(ctx, testnet.Doc("paper:memo.md"), strings.NewReader(memo), local)
+	wantCode(t, err, client.CodeHeld)
+}
+
+func TestTheGuardKnowsADownloadThatAnEarlierReleaseRecorded(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	const memo = "The clerk is called Ines."
+	written, head := n.editor.Write("paper/probe:memo.md", memo, client.Saved), handouts.HeadOf([]byte(memo))
+	in, path := must(n.editor.Resolve(ctx, "paper/probe"))(t), filepath.Join(n.editor.Config.Home, "read.json")
+	n.editor.Stop()
+	must(0, os.WriteFile(path, must(json.Marshal([]map[string]any{{"space": in.Space, "scope": in.Scope, "version": written.Version, "head": head[:], "turn": 1}}))(t), 0o600))(t)
+	n.editor.Start().Stop()
+	if _, err := os.Stat(path); err == nil {
+		t.Error("the old file stays, where no erasure reaches it")
+	}
+	_, err := n.editor.Start().Put(ctx, testnet.Doc("paper:memo.md"), strings.NewReader(memo), local)
+	wantCode(t, err, client.CodeHeld)
+}
+
+func TestTheGuardKnowsWorkThatWasKeptWhenAccessWasLost(t *testing.T) {
+	n, ctx := newPaper(t), t.Context()
+	const memo = "The clerk is called Ines."
+	n.reporter.Write("paper/probe:first.md", "First.", client.Saved)
+	online := offline(n.reporter)
+	must(n.editor.Revoke(ctx, client.RevokeRequest{Who: n.reporter.Self.Card, Scope: "paper/probe"}))(t)
+	n.reporter.Write("paper/probe:memo.md", memo, client.Local)
+	online()
+	until(t, "the work to be kept", func() bool { return len(must(n.reporter.Unsaved(ctx))(t)) == 1 })
+	n.reporter.Stop()
+	_, err := n.reporter.Start().Put(ctx, testnet.Doc("paper:memo.md"), strings.NewReader(memo), local)
+	wantCode(t, err, client.CodeHeld)
 }

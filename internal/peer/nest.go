@@ -54,7 +54,7 @@ func (as *Aliases) unseen(startOrStop func()) {
 	as.tendNest()
 }
 
-// blurTimes keeps a sealed home's times of change from telling when a source was invited, named or read.
+// blurTimes keeps a sealed home's times of change from telling when a source was invited or named.
 // The files that aliases share with the everyday identity are written again while the peer runs, changed or not.
 func (as *Aliases) blurTimes(ctx context.Context) {
 	for await.Sleep(ctx, blurEvery) == nil {
@@ -65,7 +65,7 @@ func (as *Aliases) blurTimes(ctx context.Context) {
 func (as *Aliases) rewriteShared() {
 	if p := as.everyday; p.home.Sealed() {
 		p.mesh.SaveProfile()
-		p.life.LogFailure("writing the home's files again", errors.Join(p.Contacts.Table.Rewrite(), p.keptHandouts.Rewrite()))
+		p.life.LogFailure("writing the home's files again", p.Contacts.Table.Rewrite())
 	}
 }
 

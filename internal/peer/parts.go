@@ -1,13 +1,11 @@
 package peer
 
 import (
-	"slices"
 	"time"
 
 	"harborline/internal/app/access"
 	"harborline/internal/app/accesslog"
 	"harborline/internal/app/arrival"
-	"harborline/internal/app/audience"
 	"harborline/internal/app/budget"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/comments"
@@ -19,6 +17,7 @@ import (
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
 	"harborline/internal/app/guests"
+	"harborline/internal/app/handouts"
 	"harborline/internal/app/health"
 	"harborline/internal/app/hosting"
 	"harborline/internal/app/invitations"
@@ -90,8 +89,7 @@ type parts struct {
 	keeper      *repair.Keeper
 	successors  *successors.Finder
 
-	// keptHandouts is nil in an alias.
-	keptHandouts *handoutFiles
+	handouts *handouts.Record
 }
 
 // newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.
@@ -241,14 +239,8 @@ func (p *Peer) wireParts(kept tables) {
 		Counters: p.counters, Node: p.node,
 		Life: p.life, Names: p.Names,
 	}
-	handed := everyday.disclosure.Handed
-	if !p.Self.IsAlias {
-		handed = audience.NewHandouts(kept.handouts[0].Get())
-		handed.KeepWith(slices.Concat(kept.handouts[1].Get(), kept.handouts[2].Get()), p.handoutKeeper(kept.handouts))
-		p.keptHandouts = kept.handouts
-	}
 	*p.disclosure = disclosure.Checker{
-		Handed: handed, IsAlias: p.Self.IsAlias,
+		Handed: p.allHandouts, IsAlias: p.Self.IsAlias,
 		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault, Catalog: p.catalog, Names: p.Names,
 		Who:    p.Access.Who,
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },
@@ -262,7 +254,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Documents = documents.Service{
 		Device: p.device, Home: p.home, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Moving: kept.moves, Vault: p.vault, TypingSlack: p.config.TypingSlack,
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure, Publishing: p.Publishing, Guests: p.Guests,
+		Disclosure: p.disclosure, Publishing: p.Publishing, Guests: p.Guests, Handouts: p.handouts,
 	}
 	p.departures = moves.Departures{Table: kept.departures, Service: p.Documents.Moves()}
 	*p.Comments = comments.Service{

@@ -47,7 +47,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.Aliases, p.restart = &Aliases{everyday: p, wake: await.NewBell()}, await.NewBell()
 	p.hostedChanged = await.NewBell()
 	p.closed = sync.OnceValue(p.shutDown)
-	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.Aliases.startAll, p.beginVisit, ctx.Err} {
+	for _, step := range []func() error{p.open, p.Arrival.LoadSyncTimes, p.openShared, p.Following.Start, p.Aliases.startAll, p.upgradeHandouts, p.beginVisit, ctx.Err} {
 		if err := step(); err != nil {
 			_ = p.Close() // the first failure is the one to report
 			return nil, err
@@ -154,6 +154,9 @@ func (p *Peer) openStore() (err error) {
 	if scratch, ok := fs.(*scratchfs.FS); ok {
 		p.closers = append(p.closers, scratch.Close)
 	}
+	if err := p.openHandouts(); err != nil {
+		return err
+	}
 	if p.store, err = store.Open(p.home.LogFS(fs), StoreDir(p.home.Dir())); err != nil {
 		return err
 	}
@@ -196,12 +199,20 @@ func (p *Peer) openStore() (err error) {
 		exportDir = ""
 	}
 	p.vault = vault.New(vault.Config{
-		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Log: p.log,
+		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Exporting: p.noteUnsent, Log: p.log,
 		ExportKey: p.everyday().home.Key(), RemarkWords: comments.Words, HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
 		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
 	})
 	p.settling = p.newSettleWatcher()
 	return nil
+}
+
+// sideDisk is for the logs that are kept beside the store. They end with the process if that does.
+func (p *Peer) sideDisk() store.FS {
+	if scratch, ok := p.config.FS.(*scratchfs.FS); ok {
+		return p.home.LogFS(scratch)
+	}
+	return p.home.LogFS(store.OS)
 }
 
 // freeBytes returns the room for the store, if it is on the system's own disk.

@@ -25,7 +25,6 @@ type tables struct {
 	departures  home.Table[item.ResourceID, moves.Departure]
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	unreleased  home.Table[item.ResourceID, publishing.Unreleased]
-	handouts    *handoutFiles
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -51,9 +50,6 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.cancelled, err = home.LoadTable[authority.SpaceID, bool](h, "cancelled.json"); err != nil {
-		return t, err
-	}
-	if t.handouts, err = loadHandouts(h); err != nil {
 		return t, err
 	}
 	t.notices, err = home.LoadTable[string, joining.PendingNotice](h, "notices.json")

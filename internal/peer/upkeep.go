@@ -39,7 +39,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	jittered := func() time.Duration { return p.config.ReviewEvery/2 + rand.N(p.config.ReviewEvery) }
 	review := time.NewTimer(jittered())
 	defer review.Stop()
-	defer p.saveHandouts()
+	defer p.tendHandouts()
 	timesSaved, absentees := time.Now(), access.Absentees{Access: p.Access}
 	for {
 		select {
@@ -62,7 +62,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 				p.Arrival.SaveSyncTimes()
 				timesSaved = time.Now()
 			}
-			p.saveHandouts()
+			p.tendHandouts()
 			review.Reset(jittered())
 			continue
 		case <-p.upkeep.Due():

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/app/handouts"
 	"harborline/internal/authority"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
@@ -39,7 +40,7 @@ type Guard struct {
 	// IsLeftover reports whether a name is one that programs give to their lock files, backups and the like. It may be nil.
 	IsLeftover func(name string) bool
 	// Handed knows what has been read out of the peer. It may be nil.
-	Handed *Handouts
+	Handed handouts.Records
 	// Synced returns a finder of the synced folders' files, or nil. Those of wanted scopes are found even if they have not been sent. It may be nil.
 	Synced func(wanted func(vault.Scope) bool) Finder
 	// Open reads a version, or the current one. It is needed with Handed or Synced.
@@ -119,7 +120,7 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 		g = g.Towards(p.To)
 	}
 	if len(p.From) == 0 && !p.Confirmed && g.mayRecognise() { // 5
-		head, err := readStart(content, StartSize)
+		head, err := io.ReadAll(io.LimitReader(content, StartSize))
 		if err != nil {
 			return Passed{}, err
 		}

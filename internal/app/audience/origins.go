@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"harborline/internal/app/handouts"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -31,7 +32,7 @@ func (g Guard) Towards(to vault.Scope) Guard {
 }
 
 // mayRecognise reports whether anything has been read out of the peer.
-func (g Guard) mayRecognise() bool { return g.synced != nil || g.Handed.any() }
+func (g Guard) mayRecognise() bool { return g.synced != nil || g.Handed.Any() }
 
 // GainOver is Gain for a write over a document, which its guests read too.
 func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {
@@ -46,27 +47,19 @@ func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {
 	return gain
 }
 
-// origin is a version that begins as some file does. No version stands for the current one.
-type origin struct {
-	vault.Doc
-	version item.ID
-	// several is set if the file may as well be another version.
-	several bool
-}
-
 // Origins returns the scopes that a file with this start was read from, or is synced with, and that lack some of the target's readers.
 // It leaves one out if those readers have the very same file in another such place.
 func (g Guard) Origins(start []byte, to vault.Scope, over Target) (scopes []vault.Scope) {
-	if len(start) < minRecognised {
+	if len(start) < handouts.MinSize {
 		return nil
 	}
-	found := g.Handed.find(start)
+	found := g.Handed.Find(start)
 	if g.synced != nil {
 		for _, doc := range g.synced(start[:min(len(start), StartSize)]) {
-			found = append(found, origin{Doc: doc})
+			found = append(found, handouts.Origin{Doc: doc})
 		}
 	}
-	var narrow, wide []origin
+	var narrow, wide []handouts.Origin
 	for _, from := range found {
 		if g.GainOver(from.Doc, to, over).Any() {
 			narrow = append(narrow, from)
@@ -75,7 +68,7 @@ func (g Guard) Origins(start []byte, to vault.Scope, over Target) (scopes []vaul
 		}
 	}
 	for _, from := range narrow {
-		if !slices.Contains(scopes, from.Scope) && !slices.ContainsFunc(wide, func(other origin) bool { return g.shows(other.Doc, from, start) }) {
+		if !slices.Contains(scopes, from.Scope) && !slices.ContainsFunc(wide, func(other handouts.Origin) bool { return g.shows(other.Doc, from, start) }) {
 			scopes = append(scopes, from.Scope)
 		}
 	}
@@ -83,17 +76,18 @@ func (g Guard) Origins(start []byte, to vault.Scope, over Target) (scopes []vaul
 }
 
 // shows reports whether a document is now known to have the same bytes as a file.
-func (g Guard) shows(doc vault.Doc, file origin, start []byte) bool {
-	shown := g.sumOf(origin{Doc: doc})
-	if len(start) < headSize { // which is then all of it
-		return bytes.Equal(shown, sumOfHead(start))
+func (g Guard) shows(doc vault.Doc, file handouts.Origin, start []byte) bool {
+	shown := g.sumOf(handouts.Origin{Doc: doc})
+	if len(start) < handouts.HeadSize { // which is then all of it
+		whole := handouts.HeadOf(start)
+		return bytes.Equal(shown, whole[:])
 	}
-	return shown != nil && !file.several && bytes.Equal(shown, g.sumOf(file))
+	return shown != nil && !file.Inexact && bytes.Equal(shown, g.sumOf(file))
 }
 
-// sumOf returns nil for what cannot be read.
-func (g Guard) sumOf(file origin) []byte {
-	content, err := g.Open(file.Doc, file.version)
+// sumOf returns nil for what cannot be read. No version stands for the current one.
+func (g Guard) sumOf(file handouts.Origin) []byte {
+	content, err := g.Open(file.Doc, file.Version)
 	if err != nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/audience"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/folder"
+	"harborline/internal/app/handouts"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/publication"
@@ -39,8 +40,8 @@ type Checker struct {
 
 	Catalog *catalog.Catalog
 	Names   *naming.Resolver
-	// Handed is shared by a person's aliases.
-	Handed *audience.Handouts
+	// Handed covers all of a person's aliases.
+	Handed handouts.Records
 	// Synced is [audience.Guard.Synced].
 	Synced func(wanted func(vault.Scope) bool) audience.Finder
 

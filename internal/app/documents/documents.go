@@ -4,6 +4,7 @@ package documents
 import (
 	"cmp"
 	"context"
+	"io"
 	"io/fs"
 	"math"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"harborline/internal/app/disclosure"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/guests"
+	"harborline/internal/app/handouts"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
@@ -37,6 +39,7 @@ import (
 // Service has the operations on documents.
 type Service struct {
 	Device   *identity.Device
+	Handouts *handouts.Record
 	Home     *home.Home
 	Node     *replicate.Node
 	Role     mesh.Role
@@ -176,7 +179,8 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 			return nil, locate.About(doc, err)
 		}
 	}
-	s.Disclosure.Handed.Note(r)
+	s.Handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: r.Entry.Scope, Resource: r.Entry.Resource}, Version: r.Entry.Version}, r)
+	_, _ = r.Seek(0, io.SeekStart) // only a negative offset fails
 	return &locate.Content{
 		ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size,
 		SetAside: current.SetAside, Clashes: s.Settler().Clashes(s.Life.Ctx, current),

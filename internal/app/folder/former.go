@@ -63,7 +63,7 @@ func (m *Manager) retire(location string, scope vault.Scope, files *index) error
 		return err
 	}
 	former := m.former.Load()
-	// With the latest time, it is the last to be trimmed.
+	// The latest time marks a directory.
 	former.put(record{Kind: departed, Sum: directoryMark(location), File: identifyPath(location), Stamp: stamp{Modified: math.MaxInt64}, From: scope})
 	if files != nil {
 		files.eachForeign(scope, vault.Scope{}, func(r *record, from vault.Scope) {

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"maps"
 	"path"
 	"slices"
@@ -220,7 +219,6 @@ func (x *index) logged(r *record, ref store.Ref) {
 // first: a record too few is made up for by comparing content. Those of renamed,
 // added and leaving files go last, so that no document loses its file. Earlier lengths go before the records that they replace.
 func (x *index) commit() error {
-	x.trimDeparted()
 	if _, err := x.log.Sync(); err != nil { // which also clears an earlier failure
 		return err
 	}
@@ -266,16 +264,4 @@ func (x *index) compact() error {
 		x.garbage = nil
 	}
 	return err
-}
-
-// trimDeparted drops the files that were changed longest ago.
-func (x *index) trimDeparted() {
-	if len(x.records[departed]) <= maxDeparted {
-		return
-	}
-	list := x.all(departed)
-	slices.SortFunc(list, func(a, b *record) int { return cmp.Compare(b.Stamp.Modified, a.Stamp.Modified) })
-	for _, r := range list[maxDeparted*9/10:] {
-		x.forget(r)
-	}
 }

@@ -157,3 +157,18 @@ func TestTheHashesThatAnEarlierReleaseKeptLeaveTheDisk(t *testing.T) {
 		t.Errorf("the hash is still there, or the lengths are %v", x.lengths(resource))
 	}
 }
+
+func TestTheIndexForgetsNoFileThatHasGone(t *testing.T) {
+	const files = 50_001
+	x, err := openIndex(store.OS, t.TempDir(), loosest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer x.log.Close()
+	for i := range files {
+		x.put(record{Kind: departed, Sum: sumOf(fmt.Append(nil, i))})
+	}
+	if err := x.commit(); err != nil || len(x.records[departed]) != files {
+		t.Errorf("it has %d, %v", len(x.records[departed]), err)
+	}
+}

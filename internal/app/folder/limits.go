@@ -39,8 +39,6 @@ const (
 	sketchSize, phraseWords = 32, 3
 	// headSize is how much of a file is hashed to know a copy of it that is still being made.
 	headSize = 64 << 10
-	// maxDeparted is how many deleted files are recognised in other folders.
-	maxDeparted = 50_000
 	// maxLengths is how many of a file's earlier lengths are kept.
 	maxLengths = 64
 	// maxOutlines is how many unlike texts of one document are told from other files.

@@ -5,6 +5,7 @@
 //	*.json          card, contacts, spaces, pending notices, invitations
 //	aliases/        one file, with an inner home for each source
 //	folders/        the index of each synced folder
+//	handouts/       what the guard knows of the files that have left
 //	outbox/         notices not yet acknowledged
 //	unsaved/        work exported when access to a scope was lost
 //	store/          everything that can be fetched again
@@ -42,6 +43,7 @@ const (
 	NetworkDir   = "network"
 	AliasesDir   = "aliases"
 	FoldersDir   = "folders"
+	HandoutsDir  = "handouts"
 	OutboxDir    = "outbox"
 	UnsavedDir   = "unsaved"
 	StoreDir     = "store"

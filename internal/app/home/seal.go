@@ -103,7 +103,7 @@ func (h *Home) convert(key *atrest.Key, to atrest.State) error {
 	}
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case slices.Contains([]string{StoreDir, FoldersDir, NetworkDir, OutboxDir, UnsavedDir}, name):
+		case slices.Contains([]string{StoreDir, FoldersDir, HandoutsDir, NetworkDir, OutboxDir, UnsavedDir}, name):
 			err = h.convertDir(name, key, to)
 		case name == AliasesDir:
 			err = sealedlog.Convert(h.Path(name), key, to)

@@ -92,6 +92,9 @@ func (x *exporter) exportRemark(id item.ID) error {
 }
 
 func (x *exporter) add(of item.ID, name string, open func() io.Reader) error {
+	if exporting := x.v.config.Exporting; exporting != nil {
+		exporting(x.Scope, open())
+	}
 	err := x.v.exportFile(open, x.batch+"/"+name, x.batch+"/"+of.String()[:16]+".unsaved")
 	x.wrote = x.wrote || err == nil
 	return err

@@ -10,6 +10,7 @@ package vault
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -53,6 +54,8 @@ type Config struct {
 	// With an ExportKey it is sealed there, names too.
 	ExportDir string
 	ExportKey *atrest.Key
+	// Exporting, if set, sees each such file first.
+	Exporting func(from Scope, content io.Reader)
 	// RemarkWords, if set, returns what a person wrote in a remark's data, so that an unsaved one can be exported.
 	RemarkWords func(data []byte) string
 	// Undecided, if set, reports whether a file may have what one of its [Vault.Rivals] took out.

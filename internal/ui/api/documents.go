@@ -54,6 +54,8 @@ func documentRoutes() []route {
 				return c.peer.Documents.LogPage(c.doc(), after, limit)
 			}),
 		post("/v1/search", "Find documents by their words and names", (*peer.Peer).Search),
+		command("/v1/handouts", "Have the guard treat a file that was made of a document as a download of it",
+			func(p *peer.Peer, _ context.Context, file client.Handout) error { return p.Documents.NoteHandout(file) }),
 		post("/v1/pin", "Keep a document on this device whatever its budget, or stop doing so",
 			func(p *peer.Peer, ctx context.Context, req client.PinRequest) (client.Document, error) {
 				return p.Documents.Pin(ctx, req)

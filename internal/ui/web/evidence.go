@@ -76,10 +76,31 @@ func (s *Server) openPart(ctx context.Context, req readRequest) (*client.Content
 	if err == nil {
 		file, err = filetext.Unpack(ctx, filetext.Place{File: file, Trail: req.Trail})
 	}
+	if err == nil {
+		err = s.noteMadeOf(ctx, req, file)
+	}
 	if err != nil {
 		return nil, unshowable(err)
 	}
 	return &client.Content{ReadCloser: io.NopCloser(bytes.NewReader(file)), Size: int64(len(file))}, nil
+}
+
+// noteMadeOf tells the guard of a file before the browser gets it, since the user can save it from there.
+func (s *Server) noteMadeOf(ctx context.Context, req readRequest, file []byte) error {
+	if req.Followed {
+		return nil
+	}
+	return s.peer.NoteHandout(ctx, client.Handout{Doc: client.Doc{Scope: req.Scope, Resource: req.Resource}, Version: req.Version, Start: file})
+}
+
+type draftRequest struct {
+	client.Doc
+	Text string `json:"text"`
+}
+
+// noteDraft does so for a text that the page is about to save as a file.
+func (s *Server) noteDraft(ctx context.Context, req draftRequest) (client.Done, error) {
+	return client.Done{}, s.peer.NoteHandout(ctx, client.Handout{Doc: req.Doc, Start: []byte(req.Text)})
 }
 
 func (s *Server) offerPart(ctx context.Context, req readRequest) (ticket, error) {

@@ -89,9 +89,10 @@ func (s *Server) documentOperations() Operations {
 		"view/download": call(s.offerPart),
 		"view/play":     call(s.offerRecording),
 
-		"typing/save":    call(c.SaveTyped),
-		"typing/updates": call(c.Typed),
-		"changes":        call(s.changes),
+		"typing/save":     call(c.SaveTyped),
+		"typing/updates":  call(c.Typed),
+		"typing/download": call(s.noteDraft),
+		"changes":         call(s.changes),
 
 		"documents": call(func(ctx context.Context, r listRequest) ([]client.Document, error) {
 			return c.List(ctx, r.Scope, client.ListOptions{Deleted: r.Deleted, SetAside: r.SetAside, Partial: true}) // the page says if some wait for a key

@@ -2,9 +2,12 @@ package web
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
 	"harborline/internal/base/sandbox"
@@ -86,7 +89,16 @@ type drawRequest struct {
 }
 
 // drawPages gives pictures of some pages of a PDF or TIFF file, so that no part of the file itself reaches the browser.
-func (s *Server) drawPages(ctx context.Context, req drawRequest) (drawing pdf.Drawing, _ error) {
+func (s *Server) drawPages(ctx context.Context, req drawRequest) (pdf.Drawing, error) {
+	drawing, err := s.draw(ctx, req)
+	var noting errgroup.Group // so that they share a sync
+	for _, page := range drawing.Pages {
+		noting.Go(func() error { return s.noteMadeOf(ctx, req.readRequest, page.JPEG) })
+	}
+	return drawing, cmp.Or(err, noting.Wait())
+}
+
+func (s *Server) draw(ctx context.Context, req drawRequest) (drawing pdf.Drawing, _ error) {
 	content, err := s.openPart(ctx, req.readRequest)
 	if err != nil {
 		return drawing, err

@@ -2,7 +2,10 @@ package web
 
 import (
 	"archive/zip"
+	"bufio"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"io"
 	"path"
 	"slices"
@@ -60,19 +63,34 @@ func (s *Server) offerTree(ctx context.Context, at client.Doc) (treeTicket, erro
 	return treeTicket{ticket{s.downloads.issue(offer{name + ".zip", func(ctx context.Context) (*client.Content, error) {
 		r, w := io.Pipe()
 		go func() { w.CloseWithError(s.writeArchive(ctx, w, name, files)) }()
-		return &client.Content{ReadCloser: r, Size: unknownSize}, nil
+		stream := bufio.NewReaderSize(r, client.HandoutStart)
+		start, _ := stream.Peek(client.HandoutStart) // A pipe fails again at the next read.
+		if err := s.peer.NoteHandout(ctx, client.Handout{Doc: client.Doc{Scope: at.Scope}, Start: start}); err != nil {
+			return nil, cmp.Or(err, r.Close())
+		}
+		return &client.Content{ReadCloser: struct {
+			io.Reader
+			io.Closer
+		}{stream, r}, Size: unknownSize}, nil
 	}})}, len(leftOut)}, nil
 }
 
+// salt returns an extra field of random bytes, which readers of archives skip.
+// The guard's sum of the archive's start then confirms no guess at a document in it that is later erased.
+func salt() []byte {
+	random := rand.Text()
+	return append([]byte{'h', 'l', byte(len(random)), 0}, random...)
+}
+
 func (s *Server) writeArchive(ctx context.Context, w io.Writer, top string, files []folder.Export) error {
-	archive := zip.NewWriter(w)
+	archive, extra := zip.NewWriter(w), salt()
 	for _, file := range files {
 		content, err := s.peer.Get(ctx, client.Doc{Scope: file.Scope, Resource: file.Resource}, file.Version)
 		if err != nil {
 			return err
 		}
-		entry, err := archive.CreateHeader(&zip.FileHeader{Name: top + "/" + file.Name, Modified: file.Time.UTC()})
-		if err == nil {
+		entry, err := archive.CreateHeader(&zip.FileHeader{Name: top + "/" + file.Name, Modified: file.Time.UTC(), Extra: extra})
+		if extra = nil; err == nil {
 			_, err = io.Copy(entry, content)
 		}
 		if _ = content.Close(); err != nil { // it was only read

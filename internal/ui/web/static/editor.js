@@ -49,7 +49,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
     const key = JSON.stringify([problem, orphaned, moved, notice]);
     if (key === shownNotes) return;
     shownNotes = key;
-    const rescue = () => button('Download my text', () => downloadText(doc.path, draft.text));
+    const rescue = () => button('Download my text', () => downloadText(doc, draft.text));
     fill(notes,
       problem && banner('bad', draft.unsent ? `Your latest typing is not saved. ${problem} Keep this tab open.` : problem, draft.unsent && rescue()),
       orphaned && banner('bad', 'Someone deleted this while you were writing. Your text is still here.', button('Bring it back with my text', () => draft.sync({ revive: true })), rescue()),

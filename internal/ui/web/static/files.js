@@ -37,10 +37,15 @@ export async function settled({ resource }) {
   if (draft?.stuck) throw new Error('your latest typing is not saved yet');
 }
 
+const [guardedLength, rescueWait] = [40000, 2000];
+
 /** Saves text that exists only in the page. */
-export function downloadText(path, text) {
+export async function downloadText(doc, text) {
+  // The guard is told first. But this is also how a text is rescued from a peer that no longer answers.
+  const told = call('typing/download', { ...ref(doc), text: text.slice(0, guardedLength) }).catch(() => {});
+  await Promise.race([told, new Promise((resolve) => { setTimeout(resolve, rescueWait); })]);
   const href = URL.createObjectURL(new Blob([text], { type: 'application/octet-stream' }));
-  save(href, baseName(path));
+  save(href, baseName(doc.path));
   setTimeout(() => URL.revokeObjectURL(href), 60000);
 }
 

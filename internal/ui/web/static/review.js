@@ -114,5 +114,5 @@ function draftCard(draft) {
   const discard = () => dialog({ title: 'Discard your text?', body: h('p', 'This tab has the only copy.'), action: 'Discard', danger: true, submit: () => draft.discard() });
   return card(['Your typing in ', named(draft.doc.path), ' is not saved'],
     h('p', draft.failure ? explain(draft.failure) : 'Someone deleted the document.', ' The text is only in this tab.'),
-    button('Discard', discard), link(docHref(draft.doc), 'Open', '.button'), primary('Download my text', () => downloadText(draft.doc.path, draft.text)));
+    button('Discard', discard), link(docHref(draft.doc), 'Open', '.button'), primary('Download my text', () => downloadText(draft.doc, draft.text)));
 }

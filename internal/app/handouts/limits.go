@@ -1,0 +1,14 @@
+package handouts
+
+import "harborline/schema"
+
+const (
+	// HeadSize is how much of its start a file is recognised by.
+	HeadSize = schema.HandoutStart
+	// MinSize is the shortest file that is recognised. A shorter one could be anybody's.
+	MinSize = 16
+	// maxAlike is how many handouts of one scope with the same start are told apart. Any more count as one that nothing excuses.
+	maxAlike = 16
+	// reserve is the room that the log takes on the disk ahead of what it has written.
+	reserve = 64 << 10
+)
