@@ -164,7 +164,8 @@ func (f Finder) stays(doc vault.Doc, kind Kind) bool {
 		end, _ := v.Stat(doc.Scope, doc.Resource, item.ID{}) // One that is erased has none.
 		fate, _ := f.Catalog.Node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, v.TextOf(doc, end.Version))
 		return end.Action == document.MovedAway && fate != replicate.Erased
-	} else if kind == History { // The erasure may have been refused.
+	}
+	if kind == History { // The erasure may have been refused.
 		t := v.Trail(doc)
 		return len(t.Docs) > 1 && t.Fate == vault.FateErased || t.Fate == vault.FateUnseen && t.Current.Action == document.MovedAway
 	}
