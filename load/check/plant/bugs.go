@@ -57,7 +57,7 @@ var bugs = []bug{
 		{replicate + "recordcopies.go", "list = append(list, e.record)", "if e.record.IsCut() {\nbreak\n}\nlist = append(list, e.record)"},
 	}},
 	{"cited-heads-ignored", check.NoNewEnemy, []edit{
-		{replicate + "intake.go", "if len(s.absent(slices.Clone(it.Heads))) > 0 {", "if false {"},
+		{replicate + "intake.go", "if s.lacksAny(it.Heads) {", "if false {"},
 		{replicate + "accept.go", "return len(s.absent(slices.Clone(it.Heads))) == 0 &&", "return len(s.absent(slices.Clone(it.Heads))) > 0 ||"},
 		{gate, " || !v.holdsAll(it.Heads)", ""},
 	}},
