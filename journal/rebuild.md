@@ -25,9 +25,23 @@ With only the change to records, the slowest write after 30,000 grants took 5.1 
 
 ## What failed when they met
 
-- `TestANewDocumentWithPartsGoesAheadOfAHeal`, and `TestAnEditOnSixtyMissedVersionsGoesAheadOfAHeal` with relays, miss their limits once the parts meet. They passed with the feed alone.
-- `TestBlobsThatWereAskedForBeforeAScopeWasLostHoldUpNoOthersOnceTheyHaveCome` failed without the feed. Requests that a host ignored during a removal seem to stay owed.
-- Packing frames of four records made `TestADeviceOnASlowLinkGetsEachLargeItemOnce` get an item twice. Raising that to 16 hides the fault, and is no fix.
+Each test plays one seed, so any change of traffic made others fail. We played each on 6 to 30 seeds, and read the frames of those that failed.
+
+| Test | Cause | Change | Seeds that failed, before and after |
+|---|---|---|---|
+| `TestANewDocumentWithPartsGoesAheadOfAHeal` | A host waited 150 ms for each part that a fellow had hinted at, though the link that should have brought it had only just opened | It asks at once until it is in step with every host | 2 of 9, then 3: no gain alone |
+| | Envelopes that came as repairs waited behind the reader's backlog | A reader's keys always go first. With it, repairs no longer pass a large write | 3 of 9, then 2 |
+| | The standby owed 500 KB of backlog, which took half of the reader's link | A source that sends no live writes owes 100 ms' worth, not 400 | 2 of 9, then none |
+| `TestAnEditOnSixtyMissedVersionsGoesAheadOfAHeal`, with relays | A reader hung up on its old carrier after 500 ms, with the write on its way. The new carrier began after that write | It listens until what was named by then has come, for up to 4 s more | Only the test's own seed was compared |
+| `TestBlobsThatWereAskedForBeforeAScopeWasLost...` | A host drops a removed device's requests. The device then excused its silence for as long as another host sent anything | It asks again once it has the scope back, and excuses silence for 10 s at most. Requests outlast their source by a second | 3 of 30, then none |
+| `TestADeviceOnASlowLinkGetsEachLargeItemOnce` | Three hosts shared 0.5 Mbit/s, so no item was complete within 10 s, and all three were given up. Packing records only shifted the timing | Sources that are sending excuse each other | 2 of 18, then none of 30 with frames of four records packed |
+| `TestABacklogThatManyReadersShareGoesByTheirRelays` | A reader moved to a relay and back between two looks at its requests, which the host had dropped | The host hands them to the relay, and a reader that leaves one asks again | 2 of 3, then none of 6 |
+| `TestHostsThatShareAnOverloadStillHoldTheWritersBack` | The feed sent 742 versions that their readers had fetched elsewhere | A cursor heeds `Skip` | 2 of 3, then none of 6 |
+
+Asking again at once on every change of relay was the first try, and sent a tenth of the backlog twice.
+
+These are left:
+
 - Two limits in the pacer's new tests were loosened after its results were seen, and other seeds miss them.
 - During a slow preview, a commit to an existing path could find no base, and a `put` [made a second document](bugs/put-during-a-preview.md). That is fixed.
 - In one run of `relay_check.py` on a busy machine, four deliveries took 12 to 13 s.

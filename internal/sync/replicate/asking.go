@@ -146,7 +146,7 @@ func (c *channel) suppliesBlobs() bool {
 func (a *asking) describe(c *channel) wants.Source[*channel] {
 	s := a.space
 	src := wants.Source[*channel]{Peer: c, Well: c.link.well(), RoundTrip: c.link.liveness.distance(), Received: c.link.port.Received(),
-		Holds:    func(id authority.ScopeID) bool { return c.shares(s.byScope[id].main) },
+		Holds: func(id authority.ScopeID) bool { return c.shares(s.byScope[id].main) },
 		Usual: c == s.routes.primary, Patience: a.patience(c), Binds: c.hintsBind(),
 		Delayed: c.theirs&protocol.Lagging != 0 || slices.ContainsFunc(s.sets, s.isPromised)}
 	switch {
@@ -197,14 +197,6 @@ func (a *asking) awaitsFeed(c *channel) bool {
 	return c == a.space.routes.primary && (c.isBehind() || a.table.HintedBy(c.link.n.now.Add(-markEvery), c))
 }
 
-// reachesEveryHost reports whether this host has a working channel to each of the others.
-func (rt *routes) reachesEveryHost() bool {
-	s := rt.space
-	return !slices.ContainsFunc(s.graph.Hosts(), func(host identity.DeviceID) bool {
-		return host != s.n.self && !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == host && c.usable() })
-	})
-}
-
 // hintsBind reports whether the other end is a host that this node counts on. Its hint stands
 // in for a push, so the two are not in step until the item is here.
 func (c *channel) hintsBind() bool {
@@ -227,7 +219,7 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	case len(m.IDs) == 0:
 		c.compare.onBulkHint(sc.main)
 	}
-	cutOff := s.host && c.host && !s.routes.reachesEveryHost() // The usual way may be the link that is down.
+	cutOff := s.host && c.host && !s.hearsAllHosts() // The usual way may be a link that is down, or was when the item was written.
 	for _, id := range m.IDs {
 		switch e := s.item(id); {
 		case e != nil:
@@ -247,6 +239,17 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	}
 	a.look()
 	s.wakeAt(a.table.Next())
+}
+
+// leftCarrier sees to it that a host is asked again for the blobs that were to come by a relay. One that works may yet send them.
+func (a *asking) leftCarrier(host *channel, carrier identity.DeviceID, failed bool) {
+	switch s := a.space; {
+	case !s.graph.IsRelay(carrier):
+	case failed:
+		a.table.Remind(s.n.now, host)
+	default:
+		a.table.Remind(s.n.now.Add(feedOverlap), host)
+	}
 }
 
 // need asks for an item that another waits for.

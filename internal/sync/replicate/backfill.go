@@ -126,6 +126,9 @@ func (sb *spaceBlobs) came(e *entry, from *channel) {
 	if asked != nil && (from == nil || asked != from && asked != from.feed.supplier()) {
 		asked.skip(e.scope, []item.ID{e.id})
 	}
+	if usual := s.routes.liveSource(); usual != nil && usual != from && usual != asked && (s.asking.trailing || s.routes.primary.isBehind()) {
+		usual.skip(e.scope, []item.ID{e.id}) // Its feed may have yet to get there.
+	}
 	if urgency == wants.Read {
 		s.n.fetches.changed.fire()
 	}

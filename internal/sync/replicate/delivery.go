@@ -46,6 +46,7 @@ func (d spaceDelivery) withdrawDestroyed() {
 // withdrawScope forgets what is in memory to be sent of a scope.
 func (d spaceDelivery) withdrawScope(sc *scope) {
 	d.withdraw(func(o *outgoing) bool { it := o.item(); return it != nil && it.Scope == sc.id })
+	d.s.asking.table.Lost(d.s.n.now, sc.id)
 }
 
 // doubt is channelDelivery.doubt for every channel.

@@ -113,12 +113,18 @@ func (rt *routes) toCarrier() {
 			c.feed.useCarrier(nobody, nobody)
 		}
 	}
-	if former := rt.formerFeed.channel; former != nil && !former.closed && former != rt.primary && !rt.space.n.reached(rt.formerFeed.until) {
+	if former := rt.formerFeed.channel; former != nil && !former.closed && former != rt.primary && rt.awaitsFormerFeed() {
 		rt.openFeed(former.link.peer)
-		rt.chooseAt(rt.formerFeed.until)
+		rt.chooseAt(later(rt.formerFeed.until, rt.space.n.now.Add(markEvery/2)))
 	} else {
 		rt.formerFeed = formerFeed{}
 	}
+}
+
+// awaitsFormerFeed reports whether versions may still be on their way from the carrier that was left. The next one starts after them.
+func (rt *routes) awaitsFormerFeed() bool {
+	s, until := rt.space, rt.formerFeed.until
+	return !s.n.reached(until) || !s.n.reached(until.Add(carrierPatience)) && s.asking.table.HintedBy(until, rt.primary)
 }
 
 // chooseCarrier returns the carrier to use. The one that was asked for has failed if it has stopped working, or has not begun in time.
@@ -170,6 +176,7 @@ func (fd *feed) useCarrier(carrier, failed identity.DeviceID) {
 	}
 	fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier, Failed: failed})
 	if was != nobody && was != carrier {
+		s.asking.leftCarrier(fd.channel, was, was == failed)
 		s.routes.formerFeed = formerFeed{s.routes.openedTo(was), s.n.now.Add(feedOverlap)}
 	}
 }

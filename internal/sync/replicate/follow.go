@@ -23,6 +23,8 @@ type spaceFeed struct {
 	// repairs counts those that have gone in since repairsFrom.
 	repairs     int
 	repairsFrom time.Time
+	// lastLive is the serial of the latest entry that is of a new write.
+	lastLive uint64
 }
 
 // fedRepair are the flags of a listing in a feed that is not of a new write.
@@ -50,6 +52,9 @@ func (sf *spaceFeed) add(e *entry, m protocol.Message, flags protocol.ItemFlags,
 	}
 	if st != nil {
 		f.blobs = st.next
+	}
+	if flags&protocol.Live != 0 {
+		sf.lastLive = f.serial
 	}
 	sf.Append(f, f.size())
 }
@@ -108,6 +113,8 @@ type follower struct {
 	cursor  shared.Cursor
 	// pieces counts the blobs that have been queued of each version that is under way.
 	pieces map[*stream]int
+	// skipped are versions that it has had another way since it fell behind.
+	skipped map[item.ID]bool
 	// markAt is when to send the next mark, or zero.
 	markAt time.Time
 }
@@ -124,7 +131,9 @@ func (fl *follower) extend() {
 		c.queue.dropPushes()
 		return
 	}
-	fl.recover()
+	if fl.recover(); fl.cursor.Idle() {
+		fl.skipped = nil
+	}
 	fl.channel.space.feed.Extend(&fl.cursor)
 	fl.wake()
 }
@@ -145,6 +154,15 @@ func (fl *follower) stop() {
 		s.feed.Stop(&fl.cursor)
 	}
 	fl.pieces = nil
+}
+
+// skip follows the other end's word that it has some items.
+func (fl *follower) skip(ids []item.ID) {
+	for _, id := range ids {
+		if !fl.cursor.Idle() && len(fl.skipped) < maxFeedEntries {
+			put(&fl.skipped, id, true)
+		}
+	}
 }
 
 // recover gives up on a follower that the feed has left behind. It finds what it has missed by comparing, or by its host's marks.
@@ -185,7 +203,7 @@ func (fl *follower) coming() iter.Seq[*fed] {
 func (fl *follower) concerns(f *fed) bool {
 	c := fl.channel
 	peer := c.link.peer
-	return !f.withdrawn() && peer != f.sender && (peer != f.author || f.flags&protocol.Live == 0 || c.feed.isReader()) &&
+	return !f.withdrawn() && (fl.skipped == nil || !fl.skipped[f.id()]) && peer != f.sender && (peer != f.author || f.flags&protocol.Live == 0 || c.feed.isReader()) &&
 		(c.shares(f.scope.main) || c.withRelay() || c.space.holds(peer, f.scope))
 }
 
@@ -205,6 +223,7 @@ func (fl *follower) behind() bool {
 
 // refill puts one turn's worth into the live lane, if that is empty. Once the follower is late,
 // all else that it lacks goes first: the feed builds on that, and need never end.
+// Repairs pass a large write only for the sake of a live one behind them.
 func (fl *follower) refill() {
 	c := fl.channel
 	q := &c.queue
@@ -214,7 +233,7 @@ func (fl *follower) refill() {
 	asked := q.head(storedLane) != nil // Small messages do not wait for the feed.
 	for bytes := 0; bytes < uplink.SmallWrite; c.space.feed.Pass(&fl.cursor) {
 		f := fl.next()
-		if f == nil || len(q.lanes[largeLane]) >= maxQueuedLive ||
+		if f == nil || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
 			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || asked || c.backlog.owes()) {
 			return
 		}

@@ -1,8 +1,7 @@
 package replicate
 
 import (
-	"maps"
-
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -22,11 +21,27 @@ func (c *channel) leavesToRelay(o *outgoing) bool {
 		(c.feed.relay() != nil || c.mode != protocol.Full && !c.withRelay() && len(c.space.steering.relays) > 0 && c.space.routes.sharesHosts())
 }
 
-// leaveToRelay follows a reader's move to a relay, by which it asks again for the blobs that it was owed.
+// leaveToRelay follows a reader's move to a relay, which takes over the blobs that the reader was owed.
 func (c *channel) leaveToRelay() {
 	unbegun := func(o *outgoing) bool { return o.lane >= storedLane && c.link.writer.offsetOf(o.lane, o) == 0 }
-	maps.DeleteFunc(c.backlog.owed, func(e *entry, _ bool) bool { return e.carried() })
-	c.queue.drop(func(o *outgoing) bool { return o.backfill && o.entry != nil && o.entry.carried() && unbegun(o) })
+	var owed batches[protocol.Priority, item.ID]
+	c.queue.drop(func(o *outgoing) bool {
+		moves := o.backfill && o.entry != nil && o.entry.carried() && unbegun(o)
+		if moves && o.lane == storedLane {
+			owed.add(protocol.Soon, o.entry.id)
+		} else if moves {
+			owed.add(protocol.Later, o.entry.id)
+		}
+		return moves
+	})
+	for _, e := range c.backlog.blobs {
+		if c.backlog.owed[e] && e.carried() {
+			owed.add(protocol.Later, e.id)
+		}
+	}
+	owed.each(func(p protocol.Priority, ids []item.ID) {
+		c.backlog.onWantBlobs(&protocol.WantBlobs{Priority: p, IDs: ids})
+	})
 	for _, queue := range c.queue.lanes[storedLane:] {
 		for i, o := range queue {
 			if c.leavesToRelay(o) && unbegun(o) { // The one that it replaces may be being read from disk, so that is left alone.

@@ -121,16 +121,6 @@ func (p *parking) forget(pi *parkedItem) {
 	p.space.asking.remove(pi.message.Item.ID, p.space.byScope[pi.message.Item.Scope], pi.from)
 }
 
-// clear drops them all, ahead of a comparison that brings them again in order.
-func (p *parking) clear() {
-	for _, pi := range p.list {
-		if !pi.gone {
-			p.release(pi)
-		}
-	}
-	p.list, p.freed, p.overdue = nil, nil, false
-}
-
 // retry tries again the items whose wait is over.
 func (p *parking) retry() {
 	for len(p.freed) > 0 {

@@ -126,6 +126,7 @@ func (q *sendQueue) onSkip(m *protocol.Skip) {
 	for _, id := range m.IDs {
 		skipped[id] = true
 	}
+	q.channel.follower.skip(m.IDs)
 	// A host that skips what another has promised may hold it bare, and have asked for the blobs.
 	blobsToo := !q.channel.host
 	for _, e := range q.channel.space.entries(m.IDs) {

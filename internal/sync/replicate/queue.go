@@ -44,16 +44,19 @@ func (q *sendQueue) liveBytes() (bytes int) {
 func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	c := q.channel
 	lane, limit := storedLane, maxQueuedLive
-	if m.Flags&protocol.Bulk != 0 {
+	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
+	switch {
+	case o.ofKeys() && c.feed.isReader(): // However they came here, the next live write may need them.
+		lane = liveLane
+	case m.Flags&protocol.Bulk != 0:
 		lane, limit = bulkLane, maxQueuedBulk
-	} else if m.Flags&protocol.Live != 0 {
+	case m.Flags&protocol.Live != 0:
 		lane = liveLane
 	}
 	if q.length(lane) >= limit {
 		q.giveUp()
 		return
 	}
-	o := &outgoing{entry: e, flags: m.Flags, pushed: true, listable: true}
 	if lane != liveLane && c.leavesToRelay(o) || m.Flags&protocol.Repair != 0 && c.mayList(o) && (q.length(lane) > 0 || q.uplinkFull()) {
 		c.list(o)
 	} else if c.link.writer.heldBytes+sizeOf(m) <= maxHeldBytes {

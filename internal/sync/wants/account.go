@@ -14,9 +14,13 @@ type account[P comparable] struct {
 	// window is the bytes that it may owe, and owes what it does at each urgency.
 	window int
 	owes   [urgencies]int
+	// aside is set if live writes come from another source. This one cannot let them go first, so it is asked for less at a time.
+	aside bool
 	// since is when it began to owe, or last brought blobs. checked is what had been received at checkedAt.
 	since, checkedAt time.Time
 	checked          uint64
+	// movedAt is when it was last found to have sent more than a trickle while it owed blobs.
+	owingSince, movedAt time.Time
 	// lacks are what it has refused since refusedAt. One that let a request lapse is left alone until restUntil.
 	lacks                map[item.ID]bool
 	refusedAt, restUntil time.Time
@@ -44,7 +48,11 @@ func (a *account[P]) offers(now time.Time, row *blobRow[P]) bool {
 
 // pace widens the window while blobs come promptly, which doubles it in a round trip, and otherwise narrows it.
 func (a *account[P]) pace(now time.Time, row *blobRow[P]) {
-	if now.Sub(row.askedAt) > windowTime+2*a.RoundTrip {
+	span := windowTime
+	if a.aside {
+		span = asideWindowTime
+	}
+	if now.Sub(row.askedAt) > span+2*a.RoundTrip {
 		a.window = max(a.window-row.Size/2, minWindow)
 	} else if 2*a.load(row.askedAs) >= a.window {
 		a.window = min(a.window+row.Size, maxWindow)
@@ -52,24 +60,32 @@ func (a *account[P]) pace(now time.Time, row *blobRow[P]) {
 }
 
 // update brings the accounts in line with the sources, and takes back what was asked of those that have gone.
-func (b *blobRows[P]) update(sources []Source[P]) {
+func (b *blobRows[P]) update(now time.Time, sources []Source[P]) {
 	old := make(map[P]*account[P], len(b.accounts))
 	for _, a := range b.accounts {
 		old[a.Peer] = a
 	}
 	b.accounts = b.accounts[:0]
+	someUsual := slices.ContainsFunc(sources, func(src Source[P]) bool { return src.Usual })
 	for _, src := range sources {
 		if a := old[src.Peer]; src.Tier > 0 && src.Well {
-			if a == nil {
+			aside := someUsual && !src.Usual
+			if a == nil && aside {
+				a = &account[P]{window: asideFirstWindow}
+			} else if a == nil {
 				a = &account[P]{window: firstWindow}
 			}
-			a.Source, b.accounts = src, append(b.accounts, a)
+			a.Source, a.aside, b.accounts = src, aside, append(b.accounts, a)
 			delete(old, src.Peer)
 		}
 	}
 	slices.SortStableFunc(b.accounts, func(x, y *account[P]) int { return cmp.Compare(x.Tier, y.Tier) })
 	if len(old) > 0 {
-		b.takeBack(b.askedOf(func(a *account[P]) bool { return old[a.Peer] == a }))
+		orphaned := b.askedOf(func(a *account[P]) bool { return old[a.Peer] == a })
+		for _, row := range orphaned {
+			row.keptUntil = now.Add(askAgainAfter)
+		}
+		b.takeBack(orphaned)
 	}
 }
 
@@ -93,13 +109,19 @@ func (b *blobRows[P]) inspect(now time.Time, r *Ready[P]) {
 		a.window, a.restUntil = minWindow, now.Add(silentFor)
 	}
 	b.asked = slices.DeleteFunc(b.asked, func(row *blobRow[P]) bool {
-		if a := row.of; a != nil && (row.by != a.Relay || a.relayed() && now.Sub(row.remindedAt) >= askAgainAfter+2*a.RoundTrip) {
-			row.remindedAt, row.by = now, a.Relay
+		if a := row.of; a != nil && a.mayHaveLost(now, row) {
+			row.remindedAt, row.remindAt = now, time.Time{}
 			request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.askedAs}, row.ID)
 		}
 		row.listed = row.of != nil
 		return !row.listed
 	})
+}
+
+// mayHaveLost reports whether it is time to repeat a request.
+func (a *account[P]) mayHaveLost(now time.Time, row *blobRow[P]) bool {
+	return !row.remindAt.IsZero() && !now.Before(row.remindAt) && a.Holds(row.Scope) ||
+		a.relayed() && now.Sub(row.remindedAt) >= askAgainAfter+2*a.RoundTrip
 }
 
 // lapsed reports whether to give up on a source. What it owes may be queued behind much else.
@@ -111,18 +133,33 @@ func (b *blobRows[P]) lapsed(now time.Time, a *account[P]) bool {
 	if patience = max(patience, 2*a.RoundTrip); a.owed() == 0 || now.Sub(a.checkedAt) < patience {
 		return false
 	}
-	// A relay is silent while it waits for its own copy. Every reader who then went to a host would cost that a copy more.
-	silent := a.Received-a.checked < trickleBytes && (!a.relayed() || a.owes[Read] > 0)
-	if a.checked, a.checkedAt = a.Received, now; a.load(Live) == 0 && b.othersFillLink(now, a) {
-		a.since = b.cameAt
+	silent := a.Received-a.checked < trickleBytes
+	if a.checked, a.checkedAt = a.Received, now; !silent {
+		a.movedAt = now
+	}
+	// What it has sent may be queued behind the others' on this node's own link, and asking elsewhere would bring it twice and no sooner.
+	if at := b.othersMovedAt(a); a.load(Live) == 0 && now.Sub(at) < 2*patience && now.Sub(later(a.movedAt, a.owingSince)) < busyFor {
+		a.since = later(a.since, at)
 		return false
 	}
-	return now.Sub(a.since) >= busyFor || silent && now.Sub(a.since) >= patience
+	// A relay is silent while it waits for its own copy. Every reader who then went to a host would cost that a copy more.
+	return now.Sub(a.since) >= busyFor || silent && (!a.relayed() || a.owes[Read] > 0) && now.Sub(a.since) >= patience
 }
 
-// othersFillLink reports whether blobs keep coming from other peers. What a silent one has sent may then
-// be queued behind them on this node's own link, and asking elsewhere would bring it twice and no sooner.
-func (b *blobRows[P]) othersFillLink(now time.Time, a *account[P]) bool {
-	waited := now.Sub(b.cameAt)
-	return waited < silentFor || waited < busyFor && slices.ContainsFunc(b.accounts, func(other *account[P]) bool { return other != a && other.owed() > 0 })
+// othersMovedAt returns when blobs last came, or another source was last seen to be sending some.
+func (b *blobRows[P]) othersMovedAt(a *account[P]) time.Time {
+	at := b.cameAt
+	for _, other := range b.accounts {
+		if other != a {
+			at = later(at, other.movedAt)
+		}
+	}
+	return at
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }

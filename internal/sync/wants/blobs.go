@@ -1,6 +1,7 @@
 package wants
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,10 +55,12 @@ type blobRow[P comparable] struct {
 	of                  *account[P]
 	askedAs             Urgency
 	askedAt, remindedAt time.Time
-	// by is the relay that it was then to come by.
-	by P
+	// remindAt is when a reminder is due, or zero.
+	remindAt time.Time
 	// listed is set while it is among the asked.
 	listed bool
+	// keptUntil is how long it keeps its place with nobody to ask, once its source has gone.
+	keptUntil time.Time
 	// tried are the sources that have failed a reader in this round, and restUntil is when the next round may begin.
 	tried     []P
 	rounds    int
@@ -100,7 +103,7 @@ func (t *Table[P]) Forget() {
 	b := &t.blobs
 	for urgency := range Read {
 		for _, row := range b.queues[urgency] {
-			if b.byID[row.ID] == row && row.of == nil && row.urgency != Read {
+			if b.byID[row.ID] == row && row.askedAt.IsZero() && row.urgency != Read {
 				delete(b.byID, row.ID)
 			}
 		}
@@ -171,6 +174,22 @@ func (t *Table[P]) Refused(now time.Time, from P, ids []item.ID) {
 	t.blobs.takeBack(back)
 }
 
+// Lost follows this node's loss of a scope. The sources drop its requests without a word, so those are made again should it come back.
+func (t *Table[P]) Lost(now time.Time, scope authority.ScopeID) {
+	for _, row := range t.blobs.asked {
+		if row.Scope == scope {
+			row.remindAt = now
+		}
+	}
+}
+
+// Remind has the requests that a source has now made again at some time, since it may have lost them.
+func (t *Table[P]) Remind(at time.Time, peer P) {
+	for _, row := range t.blobs.askedOf(func(a *account[P]) bool { return a.Peer == peer }) {
+		row.remindAt = cmp.Or(row.remindAt, at)
+	}
+}
+
 func (b *blobRows[P]) close(row *blobRow[P]) {
 	row.of.owes[row.askedAs] -= row.Size
 	row.of = nil
@@ -195,10 +214,10 @@ func (t *Table[P]) askBlobs(now time.Time, sources []Source[P], connecting bool,
 	b := &t.blobs
 	if len(b.byID) == 0 {
 		*b = blobRows[P]{accounts: b.accounts}
-		b.update(sources)
+		b.update(now, sources)
 		return
 	}
-	if b.update(sources); !now.Before(b.lookAt) {
+	if b.update(now, sources); !now.Before(b.lookAt) {
 		b.lookAt = now.Add(LookEvery)
 		b.inspect(now, r)
 	}
@@ -229,7 +248,7 @@ func (b *blobRows[P]) fill(now time.Time, urgency Urgency, connecting bool, r *R
 		switch {
 		case a != nil:
 			b.ask(now, row, a, false, r)
-		case urgency == Read && (connecting && len(b.accounts) == 0 || len(b.accounts) > 0 && row.rests(now)):
+		case urgency == Read && (connecting && len(b.accounts) == 0 || len(b.accounts) > 0 && row.rests(now)), urgency < Read && now.Before(row.keptUntil):
 			resting = append(resting, row)
 		default: // It must not hold up what others can send.
 			delete(b.byID, row.ID)
@@ -278,12 +297,12 @@ func (b *blobRows[P]) hasRoom(a *account[P], urgency Urgency) bool {
 
 func (b *blobRows[P]) ask(now time.Time, row *blobRow[P], a *account[P], again bool, r *Ready[P]) {
 	if a.owed() == 0 || row.urgency == Read && a.owes[Read] == 0 {
-		a.since, a.checkedAt, a.checked = now, now, a.Received
+		a.since, a.owingSince, a.checkedAt, a.checked = now, now, now, a.Received
 	}
 	if !row.listed {
 		row.listed, b.asked = true, append(b.asked, row)
 	}
-	row.of, row.askedAs, row.askedAt, row.remindedAt, row.by = a, row.urgency, now, now, a.Relay
+	row.of, row.askedAs, row.askedAt, row.remindedAt, row.remindAt = a, row.urgency, now, now, time.Time{}
 	a.owes[row.urgency] += row.Size
 	b.open++
 	request(&r.Blobs, Request[P]{To: a.Peer, Urgency: row.urgency, Again: again || row.Coming && a.Usual}, row.ID)

@@ -44,4 +44,7 @@ const (
 	firstWindow = 256 << 10
 	minWindow   = 32 << 10
 	maxWindow   = 64 << 20
+	// These are for a source that sends no live writes.
+	asideWindowTime  = 100 * time.Millisecond
+	asideFirstWindow = 96 << 10
 )

@@ -25,7 +25,7 @@ var rewrite = flag.Bool("rewrite", false, "write what the table does into the tr
 //	source NAME [tier=N] [patience=D] [relay=NAME] [usual] [binds] [delayed] [unwell] [busy]   adds a peer, or describes it anew
 //	gone NAME
 //	hint NAME ID...   need NAME D ID...   parked ID   passed NAME ID   stored ID...
-//	plan KB ID...   current KB ID...   live KB ID...   read KB ID...   came ID...   refuse NAME ID...   forget
+//	plan KB ID...   current KB ID...   live KB ID...   read KB ID...   came ID...   refuse NAME ID...   forget   lost
 //	connecting   wait D   overdue NAME
 func TestTranscripts(t *testing.T) {
 	files, _ := filepath.Glob("testdata/*.txt")
@@ -134,7 +134,9 @@ func (p *player) describe(verb string, args []string) bool {
 		}
 		p.busy[s.Peer] = has("busy")
 		if i := slices.IndexFunc(p.sources, func(old wants.Source[string]) bool { return old.Peer == s.Peer }); i >= 0 {
-			s.Received = p.sources[i].Received
+			if s.Received = p.sources[i].Received; p.sources[i].Relay != "" && s.Relay != p.sources[i].Relay {
+				p.table.Remind(p.now, s.Peer)
+			}
 			p.sources[i] = s
 		} else {
 			p.sources = append(p.sources, s)
@@ -196,6 +198,8 @@ func (p *player) aboutBlobs(verb string, args []string) bool {
 		for _, name := range args[1:] {
 			p.table.Refused(p.now, args[0], []item.ID{idOf(name)})
 		}
+	case "lost":
+		p.table.Lost(p.now, authority.ScopeID{})
 	case "forget":
 		p.table.Forget()
 	default:
