@@ -1,0 +1,29 @@
+# The guard's record of downloads is a log
+
+## The problem
+
+The record was three JSON files, written whole, so it had to be capped at 8,192. One export of a leak pushed out every earlier download, and most of its own.
+A review of every way that bytes leave found more of the kind: attachments and parts of archives, a folder's ZIP file, pictures of pages, a rescued draft, unsent work, all downloads once the store was lost, and a synced folder's files past 50,000 that had gone.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Larger files | Not built. Each commit already cost two syncs and a pass over the whole record |
+| Hash every document that the device holds, and record nothing | Not built. It would ask about files that never left, and could not know a part |
+| Entries in the main store | Not built. That may be thrown away, and this cannot be fetched again |
+| **A store of its own for each identity** | Chosen. An earlier entry dismissed a log as needing its own sealing and erasing. That was wrong: package `store` has both, and shares syncs |
+
+Exporting 20,000 files of 1 KB on three cores, in turn, at a load of 25 to 45: 8.2, 7.6 and 8.8 s before, and 5.7, 4.2 and 3.8 s after. The peer's CPU time fell from 10 to 13 s to under 6.
+The 19 s that were measured earlier were at a load of 140. `cp -r` takes 0.9 s. What is left is a request for each file, and writing each under a temporary name.
+
+One log for a person was the first plan. But closing a source would have left holes in it and none in the main store, which shows in a sealed home. An alias's log is inside the aliases' file.
+
+## What is forgotten
+
+A hash confirms a guess, so it goes with an erasure, or when the scope is lost and no erasure would arrive. It used to go whenever the version could not be found, and now goes only on evidence.
+A folder's archive belongs to no one document. It begins with random bytes instead, so its hash confirms nothing.
+
+What another program takes out of a download never passed through the peer as a file, and counts as an edit. Knowing it would take parsing every mail and archive as it is read, and was not built.
+
+A handout costs about 200 bytes of disk and 50 of memory, for good. The start reads them all.
