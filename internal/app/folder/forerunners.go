@@ -2,22 +2,22 @@ package folder
 
 import (
 	"cmp"
-	"path"
+	"encoding/binary"
 	"slices"
-	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
 // forerunner is a document that has had other files in one of this device's folders. It is good for one batch.
 type forerunner struct {
 	vault.Doc
-	*revival.Former
+	there    revival.Scope
+	now      vault.Entry
 	outlines []revival.Outline
 	// unanswered are those that are left after the user's answers. They are for questions that rest on the outline alone.
 	unanswered []revival.Outline
@@ -25,23 +25,27 @@ type forerunner struct {
 	unread error
 	// own is set if this device's user made that version, by saving or deleting a file.
 	own, erased bool
-	// stem is that of its name, folded.
-	stem string
+	// taken is set unless all its former files went by such changes.
+	taken bool
 }
 
 // forerunnerOf returns nil for a document that can raise no question: the user's own change is all that could be undone.
 func (f *folder) forerunnerOf(r *record, in vault.Scope) *forerunner {
-	there, d := f.revivalIn(in), &forerunner{Doc: vault.Doc{Scope: in, Resource: r.Resource}, outlines: r.Outlines.All}
-	now, err := there.Vault.Stat(in, r.Resource, item.ID{})
-	d.own = now.Author == f.Holder(in.Space).Device && (now.Deleted && now.Action != document.Mirrored || revival.IsFile(now))
-	if d.erased = f.hasErasure(d.Doc); d.own && !d.erased {
-		if doc, _ := there.Node.Reader.Document(in.Space, r.Resource); doc.Versions == 2 || !slices.ContainsFunc(d.outlines, revival.Outline.IsOfWords) {
+	d := &forerunner{Doc: vault.Doc{Scope: in, Resource: r.Resource}, there: f.revivalIn(in), outlines: r.Outlines.All}
+	d.now, d.unread = d.there.Vault.Stat(in, r.Resource, item.ID{})
+	d.own, d.erased = isOwnChange(d.now, f.Holder(in.Space).Device), f.hasErasure(d.Doc)
+	if d.taken = r.Outlines.Taken || d.erased || !d.own; !d.taken {
+		if doc, _ := d.there.Node.Reader.Document(in.Space, r.Resource); doc.Versions == 2 || !slices.ContainsFunc(d.outlines, revival.Outline.IsOfWords) {
 			return nil
 		}
 	}
-	d.Former, d.unread, d.stem = there.Former(now), err, loosest.fold(stem(now.Path))
 	d.unanswered = r.Outlines.after(f.index.outlinesOf(r.Resource))
 	return d
+}
+
+// isOwnChange reports whether a device's user made a version, by saving or deleting a file.
+func isOwnChange(version vault.Entry, device identity.DeviceID) bool {
+	return version.Author == device && (version.Deleted && version.Action != document.Mirrored || revival.IsFile(version))
 }
 
 // traceOutlines finds the documents that each upload may have been made from.
@@ -97,12 +101,7 @@ func (f *folder) forerunnersIn(indexes map[*index]vault.Scope) func(revival.Run)
 // pickForerunners reports false if a text has more than most. What an edit's own document was like already is no news.
 func (f *folder) pickForerunners(u *upload, under func(revival.Run) []*forerunner, most int) bool {
 	before := sync.OnceValue(func() revival.Matcher { return f.shapeOf(u.was).Matcher() })
-	if !u.shape.HasWords() {
-		if u.was == nil || before().Kind != u.shape.Kind {
-			u.forerunners = under(u.shape.Keys()[0])
-		}
-		return true
-	}
+	u.pickUncompared(u.shape.SortKeys(before), under)
 	seen := set[*forerunner]{}
 	for _, key := range u.shape.Keys() {
 		for _, d := range under(key) {
@@ -119,57 +118,53 @@ func (f *folder) pickForerunners(u *upload, under func(revival.Run) []*forerunne
 	return true
 }
 
-// askOfForerunners compares a file with each of those.
-func (f *folder) askOfForerunners(u *upload, file *revival.File) (q *revival.Question) {
+// pickUncompared finds the other documents that have lost a file under some keys.
+func (u *upload) pickUncompared(keys []revival.Run, under func(revival.Run) []*forerunner) {
+	for _, key := range keys {
+		for _, d := range under(key) {
+			if d.taken && d.Resource != u.target().Resource {
+				u.uncompared = cmp.Or(u.uncompared, d)
+				u.doubts += binary.BigEndian.Uint64(d.Resource[:])
+			}
+		}
+	}
+}
+
+// askOfForerunners compares a file with each of its forerunners, and asks if there is one that it cannot be compared with.
+func (f *folder) askOfForerunners(u *upload, file *revival.File) *revival.Question {
 	if u.tooMany {
 		return &revival.Question{Reason: revival.TooMany, Resource: u.forerunners[0].Resource}
 	}
-	var changed []*revival.Former
-	name := loosest.fold(path.Base(u.name))
+	dragged := u.original.record != nil && u.original.Sum == u.sum
 	for _, d := range u.forerunners {
-		if d.Resource == u.target().Resource || u.original.record != nil && u.original.Resource == d.Resource && u.original.Sum == u.sum {
-			continue // It is its own, or it was dragged here. More is known of those.
-		} else if q = f.askOfForerunner(u, file, name, d); q != nil {
-			break
-		} else if !u.shape.HasWords() && d.mayBeUndoneBy(file) {
-			changed = append(changed, d.Former)
+		if dragged && u.original.Resource == d.Resource {
+			continue // More is known of that.
+		} else if q := f.askOfForerunner(u, file, d); q != nil {
+			return q
 		}
 	}
-	if q == nil {
-		q = file.AskByContent(f.ctx, u.shape.Shape, changed)
-	}
-	if q != nil && f.index.hasSum(u.sum) {
+	switch d := u.uncompared; {
+	case d == nil, u.was != nil && u.was.Doubts == u.doubts:
 		return nil
+	case dragged && f.revivalIn(u.original.scope).Equals(file, u.original.Resource, item.ID{}):
+		return nil
+	case d.erased:
+		return &revival.Question{Reason: revival.MayBeErased}
+	default:
+		return &revival.Question{Reason: revival.CannotTell, Resource: d.Resource}
 	}
-	return q
 }
 
-func (d *forerunner) mayBeUndoneBy(file *revival.File) bool {
-	return d.unread == nil && !d.own && !d.IsNow(file)
-}
-
-func (f *folder) askOfForerunner(u *upload, file *revival.File, foldedName string, d *forerunner) *revival.Question {
-	there, now := d.There, d.Now.Version
+func (f *folder) askOfForerunner(u *upload, file *revival.File, d *forerunner) *revival.Question {
+	there, now := d.there, d.now.Version
 	unanswered := func() bool { return slices.ContainsFunc(d.unanswered, u.shape.MayComeFrom) }
 	switch {
 	case d.erased && unanswered() && there.AskErased(f.ctx, file, revival.Edit{Resource: d.Resource, Over: now}) != nil:
 		return &revival.Question{Reason: revival.MayBeErased}
-	case !u.shape.HasWords():
-		if d.mayBeUndoneBy(file) && (isNamedAfter(foldedName, d.stem) || d.WasOnce(file)) {
-			return &revival.Question{Reason: revival.MayBeStale, Resource: d.Resource}
-		}
-		return nil
-	case (d.unread != nil || d.Now.Deleted && !d.own) && unanswered():
+	case (d.unread != nil || d.now.Deleted && !d.own) && unanswered():
 		return there.AskBeside(f.ctx, file, d.Resource)
-	case d.Now.Deleted && len(d.Now.Parents) > 0: // Its last text may come back, and no earlier one.
-		now = d.Now.Parents[0]
+	case d.now.Deleted && len(d.now.Parents) > 0: // Its last text may come back, and no earlier one.
+		now = d.now.Parents[0]
 	}
 	return there.AskIfLike(f.ctx, file, revival.Edit{Resource: d.Resource, Over: now, Cut: now, Saver: f.Holder(d.Scope.Space).Device})
-}
-
-// isNamedAfter reports whether a name is one that "Save as" or "Export" would propose for a file with some stem.
-func isNamedAfter(name, stem string) bool {
-	rest, begins := strings.CutPrefix(name, stem)
-	next, _ := utf8.DecodeRuneInString(rest)
-	return begins && !isWordPart(next)
 }

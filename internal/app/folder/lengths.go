@@ -60,7 +60,9 @@ func (x *index) copyLengths(from *index, scope vault.Scope) {
 	}
 	for _, r := range from.records[outlined] {
 		if kept := x.outlinesOf(r.Resource); len(r.Outlines.All) > 0 {
-			x.put(record{Kind: outlined, Resource: r.Resource, From: scope, Outlines: &outlines{All: slices.Concat(kept.All, r.Outlines.All), At: max(kept.At, r.Outlines.At)}})
+			x.put(record{Kind: outlined, Resource: r.Resource, From: scope, Outlines: &outlines{
+				All: slices.Concat(kept.All, r.Outlines.All), At: max(kept.At, r.Outlines.At), Taken: kept.Taken || r.Outlines.Taken,
+			}})
 		}
 	}
 	for _, r := range from.records[tracked] {
@@ -140,15 +142,19 @@ func (f *folder) isLikeErased(u *upload, asLong []vault.Doc) bool {
 		return (u.was == nil || u.was.Resource == doc.Resource) &&
 			(doc.Scope != f.scope || f.findVersion(doc.Resource, item.ID{}, u.snapshot, maxOldVersions) == item.ID{})
 	})
-	return (like || u.was == nil && f.wasJustErased(u)) && !f.index.hasSum(u.sum)
+	return like || u.was == nil && f.wasJustErased(u)
 }
 
-// hasSum reports whether a synced file has some content.
-func (x *index) hasSum(content sum) bool {
+// syncedAmong returns those of some uploads' contents that a synced file has.
+func (x *index) syncedAmong(batch []*upload) set[sum] {
+	wanted, found := set[sum]{}, set[sum]{}
+	for _, u := range batch {
+		wanted.add(u.sum)
+	}
 	for _, r := range x.records[tracked] {
-		if r.Sum == content {
-			return true
+		if wanted.has(r.Sum) {
+			found.add(r.Sum)
 		}
 	}
-	return false
+	return found
 }

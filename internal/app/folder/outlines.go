@@ -24,6 +24,8 @@ type outlines struct {
 	Allowed  []revival.Run `cbor:"3,keyasint,omitempty"`
 	Answered int64         `cbor:"4,keyasint,omitzero"`
 	Cuts     cuts          `cbor:"5,keyasint"`
+	// Taken is set once something that cannot be compared has gone from it, other than by the user's own change.
+	Taken bool `cbor:"6,keyasint,omitzero"`
 }
 
 func (x *index) outlinesOf(resource item.ResourceID) outlines {
@@ -76,15 +78,39 @@ func (x *index) outlinesOtherThan(resource item.ResourceID) bool {
 	return len(all) > 1 || len(all) == 1 && all[key(resource[:])] == nil
 }
 
-// keepOutline notes a file that is going. One outline too many stands for every file of its kind.
+// keepSorts notes what cannot be compared of a file that is going.
+func (f *folder) keepSorts(resource item.ResourceID, sorts []revival.Sort) {
+	kept := f.index.outlinesOf(resource)
+	was := kept
+	for _, sort := range sorts {
+		if !kept.standFor(sort) {
+			kept.All = append(slices.Clip(kept.All), revival.Outline{Kind: sort})
+		}
+	}
+	if len(sorts) > 0 && !kept.Taken {
+		now, _ := f.vault().Stat(f.scope, resource, item.ID{}) // What cannot be read is not known to be the user's.
+		kept.Taken = !isOwnChange(now, f.device())
+	}
+	if len(kept.All) > len(was.All) || kept.Taken != was.Taken {
+		f.index.put(record{Kind: outlined, Resource: resource, Outlines: &kept})
+	}
+}
+
+// standFor reports whether one of them stands for every file of some sort.
+func (o outlines) standFor(sort revival.Sort) bool {
+	return slices.ContainsFunc(o.All, func(one revival.Outline) bool { return one.Kind == sort && len(one.Runs) == 0 })
+}
+
+// keepOutline notes a file that is going. One outline too many stands for every text.
 func (f *folder) keepOutline(resource item.ResourceID, file revival.Parting) {
+	f.keepSorts(resource, file.Lost)
 	kept, outline := f.index.outlinesOf(resource), file.Outline()
-	known := file.HasWords() && slices.ContainsFunc(kept.All, file.IsCloseTo)
-	if file.Kind == "" || known && len(file.Cut) == 0 {
+	known := slices.ContainsFunc(kept.All, file.IsCloseTo)
+	if !file.HasWords() || known && len(file.Cut) == 0 {
 		return
-	} else if !known && (!file.HasWords() || len(kept.All) >= maxOutlines) {
-		outline, kept.At = revival.Outline{Kind: file.Kind}, time.Now().Unix()
-		known = slices.ContainsFunc(kept.All, func(o revival.Outline) bool { return o.Kind == file.Kind && len(o.Runs) == 0 })
+	} else if !known && len(kept.All) >= maxOutlines {
+		outline, kept.At = revival.Outline{Kind: outline.Kind}, time.Now().Unix()
+		known = kept.standFor(outline.Kind)
 	}
 	if kept.Cuts = kept.Cuts.with(file.Cut, f.revival().Erasures(resource)); !known {
 		kept.All = append(slices.Clip(kept.All), outline)

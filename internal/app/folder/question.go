@@ -51,6 +51,7 @@ func (f *folder) question(batch []*upload) {
 		}
 	}
 	erasedAt, moves := f.erasedByLength(batch), sync.OnceValue(f.findOriginals)
+	synced := sync.OnceValue(func() set[sum] { return f.index.syncedAmong(batch) })
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
 		file := &revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum), Content: func() (data []byte) {
 			if data = u.data; data == nil {
@@ -65,18 +66,20 @@ func (f *folder) question(batch []*upload) {
 			u.asked = f.askOfEdit(u, file, moves)
 		}
 		if u.asked == nil {
-			u.asked = f.askOfOthers(u, file, lately)
+			u.asked = f.askOfOthers(u, file, lately, synced)
 		}
 		if u.asked == nil && u.original.record != nil {
 			u.asked = f.askOfOriginal(u.original, file)
 		}
-		if u.asked == nil && f.isLikeErased(u, erasedAt[u.stamp.Size]) {
+		if u.asked == nil && f.isLikeErased(u, erasedAt[u.stamp.Size]) && !synced().has(u.sum) {
 			if u.asked = (&revival.Question{Reason: revival.MayBeErased}); u.was != nil {
 				u.asked.Resource = u.was.Resource
 			}
 		}
 		if u.asked == nil {
-			u.asked = f.askOfForerunners(u, file)
+			if q := f.askOfForerunners(u, file); q != nil && !synced().has(u.sum) {
+				u.asked = q
+			}
 		}
 		return errors.Join(err, f.ctx.Err())
 	})
@@ -110,7 +113,7 @@ func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom
 
 // askOfOthers compares a file with the other documents that it may have been made from: those of the held files that it is like,
 // and for a new one those that had its name, or whose files any folder has lately replaced or removed.
-func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.ResourceID) *revival.Question {
+func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.ResourceID, synced func() set[sum]) *revival.Question {
 	others := slices.Clone(u.suspects)
 	if u.was == nil {
 		others = slices.Concat(others, lately, slices.DeleteFunc(f.vault().Namesakes(f.scope, u.name), f.deletedHere))
@@ -127,7 +130,7 @@ func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.Resour
 		}
 		done.add(resource)
 		// A file that is in the folder as it is, such as a template, brings nothing back.
-		if q := f.revivalIn(f.scopeOf(resource)).AskBeside(f.ctx, file, resource); q != nil && !f.index.hasSum(u.sum) {
+		if q := f.revivalIn(f.scopeOf(resource)).AskBeside(f.ctx, file, resource); q != nil && !synced().has(u.sum) {
 			return q
 		}
 	}
@@ -208,7 +211,7 @@ func (f *folder) inherit(r, was *record, saved bool) {
 		}
 	case was != nil:
 		if r.Erasures = was.Erasures; r.Sum == was.Sum {
-			r.Saved, r.Given = was.Saved, was.Given
+			r.Saved, r.Given, r.Doubts = was.Saved, was.Given, was.Doubts
 		}
 	case f.index.records[earlier][key(r.Resource[:])] == nil: // This folder has had none of its versions.
 		r.Erasures = f.revival().Erasures(r.Resource)

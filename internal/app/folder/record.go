@@ -61,6 +61,8 @@ type record struct {
 	Arrival *arrival `cbor:"25,keyasint,omitzero"`
 	// Outlines is set in a record of the kind outlined.
 	Outlines *outlines `cbor:"31,keyasint,omitzero"`
+	// Doubts are those of the upload that the user last saved, so they have been answered for.
+	Doubts uint64 `cbor:"32,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

@@ -61,7 +61,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 	each(f.disk, slices.DeleteFunc(slices.Clone(batch), func(j *removal) bool { return j.to != "" }), false, func(j *removal, in dir, base string) error {
 		if info, err := in.stat(base); err == nil {
 			shape, _ := in.shape(base, stampOf(info), false) // A file that cannot be read is not removed either.
-			j.parting.Matcher = shape.Matcher()
+			j.parting = shape.GivingWayTo(revival.Shape{})
 		}
 		return nil
 	})
@@ -112,7 +112,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		case force:
 			f.index.forget(j.was)
 		default:
-			if j.parting.Kind == "" { // It was to be renamed.
+			if !j.parting.HasWords() && j.parting.Lost == nil { // It was to be renamed.
 				f.toOutline = append(f.toOutline, j.was)
 			}
 			f.departRemoved(j.was)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -72,7 +73,7 @@ func TestAnOldTextIsHeldInAnotherFolder(t *testing.T) {
 	bob.save(cut)
 	settle(cut, ann, bob)
 	ann.restart()
-	fresh := files{"fresh.md": withoutName + oneMoreLine, "photograph.png": picture + "a ship"}
+	fresh := files{"fresh.md": withoutName + oneMoreLine, "talk.mp3": "ID3\x00a ship's horn"}
 	other.save(fresh)
 	other.save(files{"mine.md": withName + oneMoreLine, "photo 2.png": picture + "a face, brighter"})
 	other.awaitHolds(holds{"mine.md": client.HoldUndoing, "photo 2.png": client.HoldUndoing})
@@ -209,8 +210,8 @@ func TestAnOldPictureIsHeldUnderAnyName(t *testing.T) {
 	bob.remove("street.png")
 	settle(want, ann, bob)
 	ann.restart()
-	want["ship.png"] = photo(4, 0)
-	ann.save(files{"cover.png": photo(1, 40), "back.png": photo(2, 40), "clip.ogg": voice, "ship.png": want["ship.png"]})
+	want["ship.md"] = "A ship."
+	ann.save(files{"cover.png": photo(1, 40), "back.png": photo(2, 40), "clip.ogg": voice, "ship.md": want["ship.md"]})
 	ann.awaitHolds(holds{"cover.png": client.HoldUndoing, "back.png": client.HoldUndoing, "clip.ogg": client.HoldUndoing})
 	settle(want, bob)
 }
@@ -232,19 +233,84 @@ func TestStaleFilesAreHeldAmongManyNewOnes(t *testing.T) {
 	settle(want, bob)
 }
 
-func TestAPictureIsHeldIfThereAreTooManyToCompareItWith(t *testing.T) {
-	all := files{}
-	for i := range 257 {
-		all[fmt.Sprint("old/", i, ".png")] = photo(byte(i), byte(i>>8))
+func TestWhatCannotBeShownUnrelatedToARemovedFileIsHeld(t *testing.T) {
+	t.Parallel()
+	const heic, row = "\x00\x00\x00\x18ftypheic", "Robin Example paid the harbour master\n"
+	ledger := func(size int) string { return strings.Repeat(row+strings.Repeat(" ", 4096), size/4096) }
+	for name, c := range map[string]struct{ old, edit string }{
+		"a repainted picture":        {photo(1, 0), photo(2, 0)},
+		"a scan":                     {"%PDF-1.4\n\x00a letter", "%PDF-1.4\n\x00a letter, stamped"},
+		"a page of a scan":           {"%PDF-1.4\n\x00a letter", photo(1, 0)},
+		"a recording":                {"RIFF\x00\x00\x00\x00WAVEher voice", "ID3\x00her voice, cut"},
+		"a phone's picture":          {heic + "a face", heic + "a face, tilted"},
+		"a developed raw file":       {"FUJIFILM\x00a face", photo(1, 0)},
+		"a large picture":            {photo(1, 0) + ledger(revival.MaxCompared), photo(1, 40)},
+		"a large text":               {ledger(revival.MaxCompared), "Paid\n" + ledger(revival.MaxCompared)},
+		"a large text, shortened":    {ledger(revival.MaxCompared), ledger(revival.MaxCompared / 2)},
+		"a text that has grown":      {ledger(revival.MaxCompared / 2), ledger(revival.MaxCompared)},
+		"a picture in a Word file":   {photo(1, 0), wordFile(withoutName, photo(1, 40))},
+		"a picture from a Word file": {wordFile(withoutName, photo(1, 0)), photo(1, 40)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, files{"evidence": c.old})
+			bob.remove("evidence")
+			settle(files{}, ann, bob)
+			ann.restart()
+			ann.save(files{"unrelated": c.edit})
+			ann.awaitHolds(holds{"unrelated": client.HoldUndoing})
+		})
 	}
-	_, ann, bob := pair(t, all)
-	for name := range all {
-		must(bob.Remove(t.Context(), testnet.Doc("news:"+name), client.WriteOptions{Wait: client.Local}))
+}
+
+func TestOnlyWhatOthersRemovedOfTheSameSortRaisesAQuestion(t *testing.T) {
+	_, ann, bob := pair(t, files{"talk.mp3": "ID3\x00her voice", "story.docx": wordFile(withName, "a logo"), "mine.png": photo(1, 0), "spare.png": photo(2, 0)})
+	want := files{"story.docx": wordFile(withoutName, "a logo"), "mine.png": photo(3, 0)}
+	bob.remove("talk.mp3")
+	bob.save(files{"story.docx": want["story.docx"]})
+	ann.remove("spare.png")
+	ann.save(files{"mine.png": want["mine.png"]})
+	settle(want, ann, bob)
+	fresh := files{"ship.png": photo(4, 0), "note.md": "Ships wait.", "plan.docx": wordFile("The union meets soon.")}
+	ann.save(fresh)
+	maps.Copy(want, fresh)
+	settle(want, ann, bob)
+}
+
+func TestOneAnswerCoversABatchAndItsLaterSaves(t *testing.T) {
+	want := files{"street.png": photo(101, 0)}
+	_, ann, bob := pair(t, files{"face.png": photo(100, 0), "street.png": want["street.png"]})
+	bob.remove("face.png")
+	settle(want, ann, bob)
+	held := holds{}
+	for i := range byte(5) {
+		name := fmt.Sprint("shoot/", i, ".png")
+		want[name], held[name] = photo(i, 0), client.HoldUndoing
+		ann.save(files{name: want[name]})
 	}
+	ann.awaitHolds(held)
+	must(ann.AllowFile(t.Context(), ann.path("shoot")))
+	settle(want, ann, bob)
+	ann.restart()
+	want["shoot/0.png"], want["copy.png"] = photo(0, 40), want["street.png"]
+	ann.save(files{"shoot/0.png": want["shoot/0.png"], "copy.png": want["copy.png"]})
+	settle(want, ann, bob)
+
+	ann.save(files{"later.png": photo(100, 40)})
+	ann.awaitHolds(holds{"later.png": client.HoldUndoing})
+	ann.remove("later.png")
+	bob.remove("shoot/1.png")
+	delete(want, "shoot/1.png")
+	settle(want, ann, bob)
+	ann.save(files{"shoot/0.png": photo(1, 40)})
+	ann.awaitHolds(holds{"shoot/0.png": client.HoldUndoing})
+}
+
+func TestDeletingABlurredPictureDoesNotClearTheOneBeforeIt(t *testing.T) {
+	_, ann, bob := pair(t, files{"face.png": photo(1, 0)})
+	bob.save(files{"face.png": photo(2, 0)})
+	settle(files{"face.png": photo(2, 0)}, ann, bob)
+	ann.remove("face.png")
 	settle(files{}, ann, bob)
-	ann.save(files{"cover.png": photo(0, 40)})
+	ann.save(files{"cover.png": photo(1, 40)})
 	ann.awaitHolds(holds{"cover.png": client.HoldUndoing})
-	if status := fmt.Sprint(must(ann.Folders(t.Context()))); !strings.Contains(status, revival.TooMany) {
-		t.Error(status)
-	}
 }

@@ -25,6 +25,8 @@ const (
 	bzip2File
 	compoundFile
 	richText
+	stillPicture
+	soundOnly
 	media
 )
 
@@ -40,6 +42,7 @@ func kindOf(file []byte) kind {
 		return len(head) > offset && slices.ContainsFunc(signs, func(sign string) bool { return bytes.HasPrefix(head[offset:], []byte(sign)) })
 	}
 	text := bytes.TrimPrefix(file[:min(len(file), 4*headSize)], []byte("\ufeff"))
+	binary := bytes.IndexByte(head, 0) >= 0
 	switch {
 	case at(0, "PK\x03\x04", "PK\x05\x06"):
 		return zipFile
@@ -57,11 +60,13 @@ func kindOf(file []byte) kind {
 		return compoundFile
 	case at(0, `{\rtf`):
 		return richText
-	case at(0, "\xff\xd8\xff", "\x89PNG", "\x1a\x45\xdf\xa3", "\xff\xfb"):
+	case at(0, "\xff\xd8\xff", "\x89PNG"), binary && (at(0, "GIF8", "II*\x00", "MM\x00*") || at(0, "RIFF") && at(8, "WEBP") || at(4, "ftypheic", "ftypavif")):
+		return stillPicture
+	case at(0, "\xff\xfb"), binary && (at(0, "ID3", "fLaC") || at(0, "RIFF") && at(8, "WAVE") || at(4, "ftypM4A ")):
+		return soundOnly
+	case at(0, "\x1a\x45\xdf\xa3"), binary && (at(0, "RIFF", "OggS") || at(4, "ftyp")):
 		return media
-	case bytes.IndexByte(head, 0) >= 0 && (at(0, "GIF8", "II*\x00", "MM\x00*", "RIFF", "ID3", "OggS", "fLaC") || at(4, "ftyp")):
-		return media
-	case bytes.IndexByte(head, 0) >= 0:
+	case binary:
 		return unknown
 	case mailStart.Match(text):
 		return mailbox
@@ -92,9 +97,35 @@ func readerFor(file []byte) (reader, Gap) {
 		return (*extraction).readCompound, ""
 	case richText:
 		return (*extraction).readRTF, ""
-	case media:
+	case stillPicture, soundOnly, media:
 		return nil, NoText
 	default:
 		return nil, UnknownType
+	}
+}
+
+// Medium is something that a file can carry.
+type Medium string
+
+// The media.
+const (
+	Writing Medium = "writing"
+	Picture Medium = "picture"
+	Sound   Medium = "sound"
+)
+
+// MediaOf returns what a file that starts so may carry. A PDF's pages count as pictures.
+func MediaOf(file []byte) []Medium {
+	switch kindOf(file) {
+	case plainText, wideText, webPage:
+		return []Medium{Writing}
+	case stillPicture, pdfFile:
+		return []Medium{Picture}
+	case soundOnly:
+		return []Medium{Sound}
+	case media, unknown:
+		return []Medium{Picture, Sound}
+	default:
+		return []Medium{Writing, Picture, Sound}
 	}
 }

@@ -172,7 +172,7 @@ func (v *viewing) show(file []byte) error {
 		return err
 	}
 	switch kind, extension := kindOf(file), path.Ext(strings.TrimSuffix(v.name, ".gz")); {
-	case kind == pdfFile, kind == media && slices.Contains([]string{"II", "MM"}, string(file[:2])):
+	case kind == pdfFile, kind == stillPicture && slices.Contains([]string{"II", "MM"}, string(file[:2])):
 		v.Layout, v.Page = AsPages, v.findPage(file)
 		return nil
 	case IsMailbox(bufio.NewReader(bytes.NewReader(file))):

@@ -7,10 +7,4 @@ const (
 	maxTime, maxMemory = 20 * time.Second, 1 << 30
 	// pagesAtOnce is how many of a TIFF file one process draws, and maxDrawn their bytes.
 	pagesAtOnce, maxDrawn = 4, 64 << 20
-	// side is that of a [Thumbnail], in pixels.
-	side = 96
-	// cells is how many a picture is cut into each way, to be compared.
-	cells = 16
-	// minLikeness is the correlation from which two pictures are taken for one. journal/bringing-back.md has the trial.
-	minLikeness = 0.7
 )

@@ -1,3 +1,4 @@
+// Package picture decodes pictures in a [sandbox.Job], to show them.
 package picture
 
 import (

@@ -1,8 +1,10 @@
 package revival
 
 const (
-	// MaxCompared is the size of the largest file whose words are compared. A larger one is known by its bytes alone.
+	// MaxCompared is the size of the largest file whose words are compared.
 	MaxCompared = 8 << 20
+	// longFrom is the size from which a text is more than an excerpt of one that is too large to compare.
+	longFrom = MaxCompared / 8
 	// maxReadBytes is how much of a history one question reads. If that does not settle it, the user is asked.
 	maxReadBytes = 256 << 20
 	// Versions are read up to batchVersions or batchBytes at a time, so that they share a parser.
@@ -13,10 +15,6 @@ const (
 	maxNoted = 512
 	// maxStories is of how many documents it keeps the paths and authors, and minStory how many versions make that worthwhile.
 	maxStories, minStory = 1 << 14, 4
-	// maxLooks is how many versions' looks it keeps, at up to 9 KB each.
-	maxLooks = 1024
-	// maxFormers is how many versions a new picture or PDF is compared with by its content. If there are more, the user is asked.
-	maxFormers = 256
 	// maxStock is the most words in a row that two passages may share by chance.
 	maxStock = 5
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.

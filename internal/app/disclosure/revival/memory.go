@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -19,14 +17,13 @@ type Memory struct {
 	// size is that of all the summaries, and turn counts the calls of Forget.
 	size, turn int
 	stories    map[item.ResourceID]story
-	looks      *lru.Cache[item.ID, look]
 }
 
 // Forget drops all of it, as is due after an erasure.
 func (m *Memory) Forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.docs, m.stories, m.looks, m.size, m.turn = nil, nil, nil, 0, m.turn+1
+	m.docs, m.stories, m.size, m.turn = nil, nil, 0, m.turn+1
 }
 
 func (m *Memory) story(resource item.ResourceID) story {
@@ -46,15 +43,6 @@ func (m *Memory) keepStory(resource item.ResourceID, latest story) {
 		m.stories = map[item.ResourceID]story{}
 	}
 	m.stories[resource] = latest
-}
-
-func (m *Memory) knownLooks() *lru.Cache[item.ID, look] {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.looks == nil {
-		m.looks, _ = lru.New[item.ID, look](maxLooks) // The size is positive.
-	}
-	return m.looks
 }
 
 // borrow takes a document's summary out, until it is given back.

@@ -2,34 +2,31 @@ package revival
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
-
-	"harborline/internal/content/filetext"
 )
 
 // Shape is all that is needed to match a file with an [Outline].
 type Shape struct {
-	// Kind is "words" for whatever has sentences, and otherwise tells pictures and recordings, unknown formats and the rest apart.
-	Kind string
 	// sentences has the number of words and of bytes in each.
 	sentences []uint16
 	words     []string
+	// sorts are those that its sentences do not account for, and pictures are those of an office file.
+	sorts    []Sort
+	pictures []string
 }
 
 // ShapeOf returns that of a file, or with whole unset that of one which starts so. Only text and office files have sentences.
 func ShapeOf(ctx context.Context, content []byte, whole bool) Shape {
-	if whole && (bytes.HasPrefix(content, []byte("PK")) || bytes.IndexByte(content, 0) < 0) {
-		if t := textOf(ctx, content); len(t.sentences) > 0 {
-			return Shape{"words", t.sentences, t.words}
+	zipped := bytes.HasPrefix(content, []byte("PK\x03\x04"))
+	if whole && (zipped || bytes.IndexByte(content, 0) < 0 && !bytes.HasPrefix(content, []byte("%PDF-"))) {
+		if t := textOf(ctx, content); t.known || t.blank {
+			return Shape{t.sentences, t.words, t.sorts(zipped || len(content) >= longFrom), t.pictures}
 		}
 	}
-	_, gap, _ := filetext.Load(bytes.NewReader(content), int64(len(content))) // Memory can always be read.
-	return Shape{Kind: cmp.Or(string(gap), "other")}
+	return Shape{sorts: sortsOf(content)}
 }
 
 // HasAgain reports whether a file has one of some runs, which another lacks.
@@ -43,12 +40,14 @@ type Parting struct {
 	Matcher
 	// Cut are the runs that its successor lacks, if that lacks a word too.
 	Cut []Run
+	// Lost are the sorts of what may have gone with it, and cannot be compared.
+	Lost []Sort
 }
 
 // GivingWayTo returns the parting of a file whose successor, if any, has some shape. A word that is typed to its end is not lost.
 func (s Shape) GivingWayTo(next Shape) Parting {
 	p, old, now := Parting{Matcher: s.Matcher()}, text{words: s.words}, text{words: next.words}
-	if !next.HasWords() {
+	if p.Lost = s.sorts; !next.HasWords() {
 		return p
 	}
 	added := slices.Sorted(maps.Keys(now.surplus(old)))
@@ -59,6 +58,7 @@ func (s Shape) GivingWayTo(next Shape) Parting {
 			break
 		}
 	}
+	p.Lost = s.sortsBeyond(next, len(p.Cut) == 0)
 	return p
 }
 
@@ -84,27 +84,29 @@ func (s Shape) runsOf(length int) (runs []Run) {
 // One without runs stands for every file of its kind.
 type Outline struct {
 	_         struct{} `cbor:",toarray"`
-	Kind      string
+	Kind      Sort
 	Sentences int
 	Runs      []Run
 }
 
 // IsOfWords reports whether it is a text's.
-func (o Outline) IsOfWords() bool { return o.Kind == "words" }
-
-// kindKey is less than any run.
-func kindKey(kind string) Run { return Run(crc32.ChecksumIEEE([]byte(kind))) }
+func (o Outline) IsOfWords() bool { return o.Kind == sentences }
 
 // Keys are what to list it under. Whatever may come from it has one of them, since it cannot have a third of the runs among the others.
 func (o Outline) Keys() []Run {
 	if len(o.Runs) == 0 {
-		return []Run{kindKey(o.Kind)}
+		return []Run{o.Kind.key()}
 	}
 	return o.Runs[:2*len(o.Runs)/3+1]
 }
 
 // Keys are what to look for outlines under.
-func (m Matcher) Keys() []Run { return slices.AppendSeq([]Run{kindKey(m.Kind)}, maps.Keys(m.runs)) }
+func (m Matcher) Keys() []Run {
+	if !m.HasWords() {
+		return nil
+	}
+	return slices.AppendSeq([]Run{sentences.key()}, maps.Keys(m.runs))
+}
 
 // Outline takes runs at even steps.
 func (s Shape) Outline() Outline {
@@ -112,7 +114,7 @@ func (s Shape) Outline() Outline {
 	if len(all) > maxRuns {
 		all = s.runsOf(3)
 	}
-	o, n := Outline{Kind: s.Kind, Sentences: len(s.sentences)}, min(len(all), maxRuns)
+	o, n := Outline{Kind: sentences, Sentences: len(s.sentences)}, min(len(all), maxRuns)
 	for i := range n {
 		if run := all[i*len(all)/n]; !slices.Contains(o.Runs, run) {
 			o.Runs = append(o.Runs, run)
@@ -129,7 +131,7 @@ type Matcher struct {
 
 // Matcher returns one for the file.
 func (s Shape) Matcher() Matcher {
-	m := Matcher{Shape{Kind: s.Kind, sentences: s.sentences}, map[Run]bool{}}
+	m := Matcher{Shape{sentences: s.sentences, sorts: s.sorts, pictures: s.pictures}, map[Run]bool{}}
 	for _, run := range slices.Concat(s.runsOf(2), s.runsOf(3)) {
 		m.runs[run] = true
 	}
@@ -148,10 +150,10 @@ func (m Matcher) Shared(o Outline) (shared []Run) {
 
 // MayComeFrom reports whether the file has a third of an outline. A far longer one would by chance, and does not count.
 func (m Matcher) MayComeFrom(o Outline) bool {
-	return m.Kind == o.Kind && (len(o.Runs) == 0 || len(m.sentences) <= 8*o.Sentences+maxRuns && 3*len(m.Shared(o)) >= len(o.Runs))
+	return m.HasWords() && o.IsOfWords() && (len(o.Runs) == 0 || len(m.sentences) <= 8*o.Sentences+maxRuns && 3*len(m.Shared(o)) >= len(o.Runs))
 }
 
 // IsCloseTo reports whether an outline can stand for the file too.
 func (m Matcher) IsCloseTo(o Outline) bool {
-	return m.Kind == o.Kind && 2*len(m.sentences) <= 3*o.Sentences && 4*len(m.Shared(o)) >= 3*len(o.Runs)
+	return m.HasWords() && o.IsOfWords() && 2*len(m.sentences) <= 3*o.Sentences && 4*len(m.Shared(o)) >= 3*len(o.Runs)
 }

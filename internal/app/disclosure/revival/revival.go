@@ -6,6 +6,7 @@
 //  1. It has words that were taken out of its document.
 //  2. It is like another document, and has words that were taken out of that, or that has been deleted.
 //  3. It adds something, and the past that it would have to be compared with is erased, out of reach or not made of words.
+//  4. It may carry the same medium as a file that has been replaced or deleted, and one of the two cannot be compared.
 package revival
 
 import (
@@ -33,6 +34,7 @@ const (
 	TooLong     = "it may bring back what has been taken out, and its history is too long to compare it with"
 	TooMany     = "it may be made from a file that has been changed or deleted, and there are too many of those to compare it with"
 	MayBeStale  = "it may have been made before someone else's change and undo that, since not all of it can be compared"
+	CannotTell  = "it may be made from a file that has been replaced or deleted, and such files cannot be compared"
 	GoesBack    = "it is an earlier version, and would undo what has been done since"
 	Replaces    = "it is from before someone else's change, and lacks some of the current text"
 )

@@ -28,6 +28,8 @@ type text struct {
 	names map[string]bool
 	// sentences has the length of each sentence or line: its words in six bits, and their bytes in ten.
 	sentences []uint16
+	// pictures are those of its words that stand for one.
+	pictures []string
 }
 
 func textOf(ctx context.Context, content []byte) text { return textsOf(ctx, [][]byte{content})[0] }
@@ -71,7 +73,7 @@ func (t *text) addPictures(file []byte) {
 	for _, member := range archive.File {
 		if folder := path.Base(path.Dir(member.Name)); member.UncompressedSize64 > 0 && (folder == "media" || folder == "Pictures") {
 			name := fmt.Sprintf("(picture %08x)", member.CRC32)
-			t.words, t.names[name] = append(t.words, name), true
+			t.words, t.pictures, t.names[name] = append(t.words, name), append(t.pictures, name), true
 		}
 	}
 }

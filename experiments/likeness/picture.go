@@ -1,5 +1,5 @@
-// Package picture decodes pictures in a [sandbox.Job], to show them and to tell whether one looks made from another.
-package picture
+// Package likeness tells whether one picture looks made from another. It lost to asking: see journal/bringing-back.md.
+package likeness
 
 import (
 	"bytes"

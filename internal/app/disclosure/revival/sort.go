@@ -1,0 +1,72 @@
+package revival
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"harborline/internal/content/filetext"
+)
+
+// Small edits lead from any picture or recording to any other, so no comparison shows that two are unrelated. Only their sorts can.
+
+// Sort is all that rule 4 knows of a file, which may be of several. Folders store these.
+type Sort string
+
+const (
+	picture = Sort(filetext.Picture)
+	sound   = Sort(filetext.Sound)
+	// writing is text that has no outline, for its size or its format.
+	writing = Sort(filetext.Writing)
+	// bulky is an office file or a long text. It has an outline, but one edit can turn it into writing, or back.
+	bulky Sort = "bulky"
+	// sentences is the sort of a text's outline.
+	sentences Sort = "words"
+)
+
+// key is less than any run.
+func (s Sort) key() Run { return Run(crc32.ChecksumIEEE([]byte(s))) }
+
+// sortsOf returns those of a file that is not read.
+func sortsOf(start []byte) (sorts []Sort) {
+	for _, medium := range filetext.MediaOf(start) {
+		sorts = append(sorts, Sort(medium))
+	}
+	return sorts
+}
+
+// sorts returns those of one that is.
+func (t text) sorts(isBulky bool) (sorts []Sort) {
+	if t.partial {
+		sorts = []Sort{picture, sound}
+	} else if len(t.pictures) > 0 {
+		sorts = []Sort{picture}
+	}
+	if isBulky && !t.blank {
+		sorts = append(sorts, bulky)
+	}
+	return sorts
+}
+
+// sortsBeyond leaves out those in which a file has nothing that another lacks.
+func (s Shape) sortsBeyond(other Shape, sameText bool) []Sort {
+	samePictures := len(s.pictures) > 0 && !slices.ContainsFunc(s.pictures, func(p string) bool { return !slices.Contains(other.pictures, p) })
+	return slices.DeleteFunc(slices.Clone(s.sorts), func(sort Sort) bool { return sort == bulky && sameText || sort == picture && samePictures })
+}
+
+// SortKeys are what to look under for the files that this one cannot be shown unrelated to. What it keeps of the file that it replaces does not count.
+func (m Matcher) SortKeys(replaced func() Matcher) (keys []Run) {
+	if len(m.sorts) == 0 {
+		return nil
+	}
+	for _, sort := range m.sortsBeyond(replaced().Shape, replaced().HasWords() && m.MayComeFrom(replaced().Outline())) {
+		switch sort {
+		case writing:
+			keys = append(keys, writing.key(), bulky.key())
+		case bulky:
+			keys = append(keys, writing.key())
+		default:
+			keys = append(keys, sort.key())
+		}
+	}
+	return keys
+}
