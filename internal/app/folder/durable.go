@@ -23,14 +23,10 @@ func (u unsynced) entry(name string) {
 }
 
 // sync makes files and directories durable. Those that have gone need nothing.
+// Each is synced by itself, since a sync of the filesystem would wait for every other program's writes.
 func (d *disk) sync(list unsynced) error {
 	for _, name := range list {
 		if err := d.step(OpSync, name); err != nil {
-			return err
-		}
-	}
-	if len(list) >= bulkFrom {
-		if err := syncFilesystem(d.top.root); !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
 	}

@@ -12,8 +12,7 @@ const (
 	maxBatchBytes = 32 << 20
 	// batchesAhead is how many batches of changes are put in order at a time.
 	batchesAhead = 8
-	// A batch of bulkFrom files or more yields to live edits on the network,
-	// and is made durable by one sync of the filesystem where there is one.
+	// A batch of bulkFrom files or more yields to live edits on the network.
 	bulkFrom = 64
 	// maxBuffered is the largest file that is read once, into memory.
 	maxBuffered = 1 << 20

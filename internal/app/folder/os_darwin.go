@@ -2,7 +2,6 @@ package folder
 
 import (
 	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -19,8 +18,6 @@ func rename(from int, oldBase string, to int, newBase string, mode renameMode) e
 
 // isMountRoot is false, since a mount here is always another drive.
 func isMountRoot(*os.Root) bool { return false }
-
-func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
 
 func lsof(ctx context.Context, args ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, "/usr/sbin/lsof", args...)

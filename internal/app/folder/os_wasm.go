@@ -26,6 +26,5 @@ func isOpen(*os.File) (open, known bool)                            { return fal
 func lsof(ctx context.Context, args ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, "lsof", args...)
 }
-func syncFile(file *os.File) error  { return file.Sync() }
-func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
-func flushDrive(*os.Root) error     { return nil }
+func syncFile(file *os.File) error { return file.Sync() }
+func flushDrive(*os.Root) error    { return nil }

@@ -125,8 +125,6 @@ func renameAt(from *os.Root, oldBase string, to *os.Root, newBase string, mode r
 // isMountRoot is false, since a mount here is always another drive.
 func isMountRoot(*os.Root) bool { return false }
 
-func syncFilesystem(*os.Root) error { return errors.ErrUnsupported }
-
 func isFull(err error) bool {
 	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL)
 }
