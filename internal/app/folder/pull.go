@@ -16,14 +16,18 @@ var (
 	errAwaited  = errors.New("the version that it was made from has not come back to this device yet")
 )
 
-// nextQueued picks the documents for one pass.
+// nextQueued picks the documents for one pass. Those whose files are up to date need no order, and no place in the batch:
+// each upload queues its document more than once, so the queue would grow for as long as files are sent.
 func (f *folder) nextQueued() []item.ResourceID {
 	var b batcher[item.ResourceID]
+	var current []item.ResourceID
 	for resource := range f.queued {
 		doc, r := f.catalog.docs[resource], f.index.byResource[resource]
 		switch {
 		case f.staged != nil && f.staged.doc.resource == resource:
 			b.offer(rank{class: ready}, 0, resource)
+		case r != nil && doc != nil && doc.path == r.Name && doc.version == r.Version && len(current) < batchesAhead*maxBatch:
+			current = append(current, resource)
 		case r != nil && (doc == nil || doc.path != r.Name || doc.version == r.Version):
 			b.offer(rank{edit, r.Name}, 0, resource)
 		case doc == nil:
@@ -39,7 +43,7 @@ func (f *folder) nextQueued() []item.ResourceID {
 	}
 	batch, more := b.take()
 	f.more = f.more || more
-	return batch
+	return append(batch, current...)
 }
 
 // pull brings a batch of files into line with their documents.
@@ -48,7 +52,7 @@ func (f *folder) pull() error {
 	var downloads []*download
 	var large *download
 	batch, before := f.nextQueued(), len(f.queued)
-	defer func() { f.more = f.more || len(batch) == maxBatch && len(f.queued) < before }()
+	defer func() { f.more = f.more || len(batch) >= maxBatch && len(f.queued) < before }()
 	for _, resource := range batch {
 		switch r, d, err := f.plan(resource); {
 		case r != nil:

@@ -282,6 +282,8 @@ func (f *folder) send(u *upload, in dir, base string, bulk bool) (err error) {
 func (f *folder) replacement(u *upload) (now vault.Entry, replaced bool) {
 	if u.needsContent() {
 		return now, false
+	} else if doc, _ := f.node().Latest.Document(f.scope.Space, u.was.Resource); slices.Equal(doc.Heads, []item.ID{u.parent()}) {
+		return now, false // That spares reading it.
 	}
 	now, err := f.vault().Stat(f.scope, u.was.Resource, item.ID{}) // Sending reports a failure.
 	return now, err == nil && !now.Locked && now.Action != document.MovedAway && !slices.Contains(now.Heads, u.parent()) &&
