@@ -23,13 +23,14 @@ const perDirectory, fileSize, batchSize = 30, 11000, 2048
 func main() {
 	files := flag.Int("files", 20000, "files to write")
 	parent := flag.String("dir", "", "a folder on the disk to measure")
+	others := flag.Int("others", 0, "MiB that another program has written, and not synced, before each batch")
 	flag.Parse()
-	if err := run(*parent, *files); err != nil {
+	if err := run(*parent, *files, *others); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(parent string, files int) error {
+func run(parent string, files, others int) error {
 	top, err := os.MkdirTemp(parent, "foldersync")
 	if err != nil {
 		return err
@@ -41,19 +42,29 @@ func run(parent string, files int) error {
 	}{
 		{"one file at a time, 8 in parallel", oneByOne},
 		{"batches, 32 fsyncs in parallel", inBatches(func(names []string) error { return each(32, names, fsync) })},
+		{"batches, written back, then fsyncs", inBatches(func(names []string) error {
+			return errors.Join(each(32, names, startWriteback), each(32, names, fsync))
+		})},
 		{"batches, one syncfs", inBatches(func(names []string) error { return with(names[0], unix.Syncfs) })},
 	} {
 		var names []string
 		for n := range files {
 			names = append(names, filepath.Join(top, fmt.Sprint(i), fmt.Sprint(n/perDirectory), fmt.Sprint(n)))
 		}
-		start := time.Now()
+		var took time.Duration
 		for batch := range slices.Chunk(names, batchSize) {
-			if err := way.place(batch); err != nil {
+			other := filepath.Join(top, "other")
+			if err := os.WriteFile(other, make([]byte, others<<20), 0o600); err != nil {
+				return err
+			}
+			start := time.Now()
+			err := way.place(batch)
+			took += time.Since(start)
+			if err := errors.Join(err, os.Remove(other)); err != nil {
 				return err
 			}
 		}
-		fmt.Printf("%-36s %6.0f files/s\n", way.name, float64(files)/time.Since(start).Seconds())
+		fmt.Printf("%-36s %6.0f files/s\n", way.name, float64(files)/took.Seconds())
 	}
 	return nil
 }
@@ -96,6 +107,10 @@ func write(name string) error {
 }
 
 func fsync(name string) error { return with(name, unix.Fsync) }
+
+func startWriteback(name string) error {
+	return with(name, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+}
 
 func with(name string, call func(fd int) error) error {
 	file, err := os.Open(name)

@@ -9,11 +9,11 @@ import (
 )
 
 func TestAStaleSaveUndoesNoCutFromBeforeAMove(t *testing.T) {
-	const picture = "\x89PNG\r\n\x1a\n\x00"
-	_, ann, bob, second := withSecond(t, files{"story.md": withName, "photo.png": picture + "a face", "ship.png": picture + "a ship"}, false)
+	const picture, sound = "\x89PNG\r\n\x1a\n\x00", "ID3\x00"
+	_, ann, bob, second := withSecond(t, files{"story.md": withName, "photo.png": picture + "a face", "ship.mp3": sound + "a ship"}, false)
 	cut := files{"story.md": withoutName, "photo.png": picture + "a blur"}
 	bob.save(cut)
-	cut["ship.png"] = picture + "a ship"
+	cut["ship.mp3"] = sound + "a ship"
 	settle(cut, ann, bob)
 	for name := range cut {
 		must(ann.Move(t.Context(), testnet.Doc("news:"+name), testnet.Doc("news/second:"+name), client.WriteOptions{Wait: client.Saved}))
@@ -22,9 +22,9 @@ func TestAStaleSaveUndoesNoCutFromBeforeAMove(t *testing.T) {
 	settle(cut, second)
 	second.save(files{"story.md": withName + oneMoreLine, "photo.png": picture + "a face, brighter"})
 	second.awaitHolds(holds{"story.md": client.HoldUndoing, "photo.png": client.HoldUndoing})
-	second.save(files{"story.md": withoutName + oneMoreLine, "ship.png": picture + "a ship, brighter"})
+	second.save(files{"story.md": withoutName + oneMoreLine, "ship.mp3": sound + "a ship, louder"})
 	ann.AwaitText("news/second:story.md", withoutName+oneMoreLine)
-	ann.AwaitText("news/second:ship.png", picture+"a ship, brighter")
+	ann.AwaitText("news/second:ship.mp3", sound+"a ship, louder")
 }
 
 func TestAnUndecidedFileIsHeldInAFolderWithFewerReaders(t *testing.T) {

@@ -120,6 +120,10 @@ func (f *folder) scrub() error {
 	}
 	f.index.dropHashes(func(r *record) []vault.Revision {
 		log, _ := f.vault().Log(f.scope, r.Resource) // what is gone has no lengths
+		if len(log) > 1 {                            // Those releases noted no sorts either.
+			first := f.shapeOf(&record{Resource: r.Resource, Version: log[0].Version})
+			f.keepSorts(r.Resource, first.GivingWayTo(f.shapeOf(f.index.byResource[r.Resource])).Lost)
+		}
 		return log
 	})
 	err := f.flush(nil)

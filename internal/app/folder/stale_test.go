@@ -7,12 +7,14 @@ import (
 	"image/png"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"harborline/client"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/folder"
 	"harborline/internal/content/vault"
 	"harborline/tools/testnet"
 )
@@ -311,6 +313,19 @@ func TestDeletingABlurredPictureDoesNotClearTheOneBeforeIt(t *testing.T) {
 	settle(files{"face.png": photo(2, 0)}, ann, bob)
 	ann.remove("face.png")
 	settle(files{}, ann, bob)
+	ann.save(files{"cover.png": photo(1, 40)})
+	ann.awaitHolds(holds{"cover.png": client.HoldUndoing})
+}
+
+func TestAPictureThatWentBeforeAnUpgradeStillRaisesTheQuestion(t *testing.T) {
+	_, ann, bob := pair(t, files{"face.png": photo(1, 0)})
+	bob.remove("face.png")
+	settle(files{}, ann, bob)
+	ann.Stop()
+	indexes := must(filepath.Glob(filepath.Join(ann.Config.Home, folder.IndexDir, "*")))
+	check(t, folder.DropOutlines(indexes[0]))
+	ann.Start()
+	settle(files{}, ann)
 	ann.save(files{"cover.png": photo(1, 40)})
 	ann.awaitHolds(holds{"cover.png": client.HoldUndoing})
 }

@@ -1,0 +1,22 @@
+package folder
+
+import (
+	"errors"
+
+	"harborline/internal/sync/store"
+)
+
+// DropOutlines leaves of the former files in an index only what releases up to 0.5.0 kept.
+func DropOutlines(dir string) error {
+	x, err := openIndex(store.OS, dir, naming{})
+	if err != nil {
+		return err
+	}
+	for _, r := range x.all(outlined) {
+		x.forget(r)
+	}
+	for _, r := range x.all(earlier) {
+		x.put(record{Kind: earlier, Resource: r.Resource, Hashes: r.Lengths})
+	}
+	return errors.Join(x.commit(), x.log.Close())
+}
