@@ -16,8 +16,8 @@ var (
 	errAwaited  = errors.New("the version that it was made from has not come back to this device yet")
 )
 
-// nextQueued picks the documents for one pass. Those whose files are up to date need no order, and no place in the batch:
-// each upload queues its document more than once, so the queue would grow for as long as files are sent.
+// nextQueued picks the documents for one pass. Those with nothing to fetch or rename need no order, and no place in the batch.
+// Sending many files queues them faster than a batch a pass, and each pass goes through the whole queue.
 func (f *folder) nextQueued() []item.ResourceID {
 	var b batcher[item.ResourceID]
 	var current []item.ResourceID
@@ -26,7 +26,7 @@ func (f *folder) nextQueued() []item.ResourceID {
 		switch {
 		case f.staged != nil && f.staged.doc.resource == resource:
 			b.offer(rank{class: ready}, 0, resource)
-		case r != nil && doc != nil && doc.path == r.Name && doc.version == r.Version && len(current) < batchesAhead*maxBatch:
+		case r != nil && doc != nil && (doc.path == r.Name || r.Moved) && doc.version == r.Version && len(current) < batchesAhead*maxBatch:
 			current = append(current, resource)
 		case r != nil && (doc == nil || doc.path != r.Name || doc.version == r.Version):
 			b.offer(rank{edit, r.Name}, 0, resource)

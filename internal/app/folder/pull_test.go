@@ -14,7 +14,7 @@ func TestFilesThatAreUpToDateTakeNoPlaceInABatch(t *testing.T) {
 	for i := range sent + arriving {
 		doc := &listed{resource: item.ResourceID{byte(i), byte(i >> 8)}, path: fmt.Sprint(i), version: item.ID{1}}
 		if f.catalog.set(doc.resource, doc, f.queue); i < sent {
-			f.index.byResource[doc.resource] = &record{Name: doc.path, Version: doc.version}
+			f.index.byResource[doc.resource] = &[]record{{Name: doc.path, Version: doc.version}, {Name: "renamed", Moved: true, Version: doc.version}}[i%2]
 		}
 	}
 	if got := len(f.nextQueued()); got != sent+maxBatch || !f.more {
