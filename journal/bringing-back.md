@@ -69,12 +69,30 @@ A new file was held only if its name was like the old one's. After a restart eve
 
 | Option | Why not |
 |---|---|
-| Ask about every new picture after a colleague has changed one | A picture desk would be asked all day |
+| **Ask about every new picture after a colleague has changed one** | A picture desk is asked all day. Rejected at first, and [chosen in the end](#asking-by-sort) |
 | A perceptual hash | It does not survive a crop, which is the commonest edit |
-| **Correlate the steps between 16 by 16 cells, over crops and the eight ways to turn and mirror** | Chosen, and the only one built |
+| Correlate the steps between 16 by 16 cells, over crops and the eight ways to turn and mirror | Built first, and now in `experiments/likeness` |
 
 Fifteen pictures from Go libraries' test data were each turned, brightened, captioned, shrunk and cropped, and saved as JPEG. For fourteen, every edit scored 0.85 or more against its original. The other is of one shade, and scores 0 against anything.
 No edit scored over 0.49 against another picture. The line is drawn at 0.7. Two shots of one scene may well pass it, which costs a question.
+
+## Asking by sort
+
+That comparison took "no match" for "unrelated". It sent tilted and repainted pictures, scans, recordings, HEIC and anything over 8 MiB: all twelve edits of `TestWhatCannotBeShownUnrelatedToARemovedFileIsHeld`. More decoders would only move the line.
+Now the index notes which sorts of content went with a file, and any file that may carry one of them is held. That holds all twelve, and the comparisons of names, bytes, thumbnails and PDFs are gone. The options were weighed by reasoning.
+
+| Option | Why not |
+|---|---|
+| A sort for each format | A raw file becomes a JPEG, and so does a scanned PDF |
+| One sort for all that has no words | A deleted interview would hold every photo |
+| Stop asking after a day, or after one answer | Yesterday's answer says nothing of the file that an editor still has open |
+| Ask only about new names | An export over another picture goes out. It did before |
+| Ask at every save | Two people who each retouch a picture would stop each other all day |
+| **Pictures, sound and unread writing, once for each file and each document that has lost one** | Chosen |
+
+The price is that where a colleague has ever removed a picture or a PDF, every later batch of them needs an answer.
+Two more holes showed on the way. Deleting the blurred picture made the last change the user's own, which cleared the one before it. And a text could cross 8 MiB in either direction, so long texts and office files are a sort too.
+Releases up to 0.5.0 noted no sorts. An upgrade takes them from the first version that is left of each document whose file had changed.
 
 ## Erased files
 
@@ -103,8 +121,7 @@ An outline only picks the documents to compare with, so a chance match asks noth
 The price is that whoever has the disk and the whole text can confirm that it was there. The file's length already made that likely.
 
 At first each save went through all outlines, and a batch of 64 files or more skipped those of documents that were not erased. So a stale file went out if it came in a crowd. Outlines are now listed under their runs, and every batch looks them up.
-Two thirds of an outline's runs are enough for that, since a match needs a third. Where there is too much to compare, the user is asked: past 256 versions of pictures or PDFs, or a text's share of 262,144 comparisons for its batch.
-So once colleagues have deleted or replaced that many pictures, every new one asks.
+Two thirds of an outline's runs are enough for that, since a match needs a third. Where there is too much to compare, the user is asked: past a text's share of 262,144 comparisons for its batch.
 
 A wrong guess: when the user's own save made the cut, the text that was left was to stand for the erased one. In a short text the cut spoils too many runs. Every file that goes is outlined now.
 

@@ -5,7 +5,6 @@
 ## A copy of something erased that has lost its outline
 
 An erased text is sent unasked if it comes back with many of its sentences changed or its lines wrapped anew, or into a live folder of a device whose folders never had it.
-So is an edited erased picture, once the user has allowed another picture a day or more after the erasure.
 
 Take two histories that differ only in the letters of the erased file, or in its pixels. Erasing promises that a device keeps nothing by which a guess at those can be tested, so afterwards the device is the same in both.
 Now one file is put into the folder. In the first history it is made from the erased one, and in the second it is new work. The device must do the same in both.
@@ -27,9 +26,13 @@ She may have reworded the stale sentence, or read the cut one and typed a common
 A word is held if it is back with two of its old neighbours, or is a name or a long number that had gone altogether. What gets through is a word with neither, or one whose phrase the current text has as often elsewhere, which its readers can see already.
 In [the trial](../bringing-back.md#stale-edits-that-were-not-held) that was 3 of 17,808 stale edits. Marks that are no words, such as a table's rule, come back unasked too.
 
-## A picture that no longer looks like the old one
+## A new picture, after another was removed
 
-A new picture is held if it has the bytes of one that a colleague replaced or deleted, is named after it, or looks like it or like a large crop of it. A small crop, a tilted or repainted one, or a collage under an unrelated name is sent.
-No comparison closes that. Edits lead from the old picture to any other by small steps, and the file does not say which steps were taken: a patch of wall from the old photo is also a patch of wall from a new one.
-A finer comparison would move the line, at the price of more questions and time, and so would decoders for HEIC, raw files, sound and video. Those, and files of over 8 MiB, are known by their bytes and names alone, as are scanned PDFs.
-That part is a matter of cost and could be built, so the manual lists it as a leak.
+Once a colleague has replaced or deleted a picture, every new one is held, however innocent. So it is with recordings and other files that cannot be compared.
+Edits lead from the old picture to any other by small steps, and the file does not say which steps were taken: a patch of wall from the old photo is also a patch of wall from a new one.
+The folder must do the same with both, so [it asks](../bringing-back.md#asking-by-sort). Comparing pixels was tried, and sent whatever it did not recognise.
+
+## A removed picture in a file that has been allowed
+
+The user allows a picture, and then pastes the removed one into it, or types out what that showed. Either save is sent.
+The first can have the same bytes as more retouching, and the second as a new note. To hold them the folder would have to hold every save, and would no longer sync.
