@@ -179,6 +179,32 @@ func TestASaveThatWouldUndoACutIsAnsweredUnderReview(t *testing.T) {
 	n.reporter.AwaitText("Courier:tip.md", named+" More.")
 }
 
+func TestSendingSeveralHeldFilesAtOnce(t *testing.T) {
+	t.Parallel()
+	n, dir := newNewsroom(t), t.TempDir()
+	must(n.editor.AddFolder(t.Context(), dir, "Courier"))(t)
+	for _, tape := range []string{"\x00her voice", "\x00an actor's"} {
+		n.editor.Write("Courier:tape", tape, client.Saved)
+		testnet.Eventually(t, "the file", func() error {
+			if got, err := os.ReadFile(filepath.Join(dir, "tape")); string(got) != tape {
+				return fmt.Errorf("it has %q (%w)", got, err)
+			}
+			return nil
+		})
+	}
+	names := []string{"horn", "gulls"}
+	for _, name := range names {
+		must(0, os.WriteFile(filepath.Join(dir, name), []byte("\x00"+name), 0o600))(t)
+	}
+	b := open(t, n.editor)
+	b.click("To review")
+	b.see("2 files may bring back what was removed")
+	b.click("Send them all")
+	for _, name := range names {
+		n.reporter.AwaitText("Courier:"+name, "\x00"+name)
+	}
+}
+
 func TestChoosingBetweenFilesThatCannotMerge(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)

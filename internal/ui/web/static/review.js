@@ -17,6 +17,9 @@ const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write'
 /** Changes that a synced folder holds back until the user decides. */
 const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).filter((p) => p.kind === 'held').map((p) => ({ folder, ...p })));
 
+/** The files of each folder that may bring something back, where there are several. */
+const heldBatches = () => [...Map.groupBy(held().filter((file) => file.hold === 'undoing'), (file) => file.folder.dir).values()].filter((files) => files.length > 1);
+
 const registered = () => reviewKinds.flatMap((kind) => kind.pick());
 
 export const waiting = () => registered().length + held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
@@ -36,7 +39,7 @@ const problems = () => [
 
 export function reviewPage(page, signal) {
   const draw = () => {
-    const cards = [...reviewKinds.flatMap((kind) => kind.pick().map(kind.card)), ...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...held().map(heldCard)];
+    const cards = [...reviewKinds.flatMap((kind) => kind.pick().map(kind.card)), ...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...heldBatches().map(heldBatchCard), ...held().map(heldCard)];
     fill(page, h('header.heading', h('h1', 'To review')),
       cards.length ? cards : empty('Nothing waits for you', 'Invitations from people you do not know, and changes by people who were removed, appear here.'),
       problems().length > 0 && [h('h2.section', 'Good to know'), problems().map((message) => banner('note', explain({ message })))]);
@@ -108,6 +111,15 @@ function heldCard({ folder, path, message, hold }) {
       : ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
     link(scopeHref(folder.scope, 'access'), 'Who would see it', '.button'),
     primary(['Share it with ', named(place(folder.scope))], answer('allow')));
+}
+
+/** @param {{folder: {dir: string}, path: string}[]} files */
+function heldBatchCard(files) {
+  const { dir } = files[0].folder;
+  // Each is named, since an answer for the directory would also cover its other questions.
+  const allow = () => Promise.all(files.map(({ path }) => call('allow', { path: `${dir}/${path}` }))).finally(changed);
+  return card(`${files.length} files may bring back what was removed`,
+    h('p', 'They are in the folder ', named(dir), ', and each is listed below.'), button('Send them all', allow));
 }
 
 function draftCard(draft) {
