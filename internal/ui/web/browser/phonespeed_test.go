@@ -5,6 +5,7 @@ package browser
 import (
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"regexp"
@@ -57,9 +58,13 @@ func TestPhoneSpeed(t *testing.T) {
 	slices.Sort(deliveries)
 	t.Logf("from the page to a laptop: median %v, most %v", deliveries[10], deliveries[20])
 
-	for _, state := range []string{"online", "offline"} {
-		if state == "offline" {
+	for _, state := range []string{"online", "offline", "unanswered"} {
+		switch state {
+		case "offline":
 			c.cutOffPhones()
+		case "unanswered": // as with a weak signal
+			silent := must(net.Listen("tcp", c.bridge.Config.Bridge.Listen))(t)
+			t.Cleanup(func() { silent.Close() })
 		}
 		for range 3 {
 			p.kill()
