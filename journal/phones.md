@@ -43,7 +43,7 @@ A plain worker can open the app's storage and the network. So the jobs are a sec
 
 ## Speed
 
-`go test -tags browser,phone ./internal/ui/web/browser -run TestPhoneSpeed -v -measure`, with headless Chromium, four community peers and a laptop on four server cores. The space has 2,000 documents. These are two runs, each with three starts of each kind.
+`go test -tags browser,phone ./internal/ui/web/browser -run TestPhoneSpeed -v -measure`, with headless Chromium, four community peers and a laptop on four server cores. The space has 2,000 documents. These are the first two runs, each with three starts of each kind.
 
 | | Measured | Aim |
 |---|---|---|
@@ -57,3 +57,21 @@ Only the last aim is met. Two changes have been tried:
 
 - Letting the linker drop the jobs from the peer's module took it from 17.8 MB to 16.4. The parsers' packages are still imported.
 - The guess was that an offline start waits because Chromium delays WebSockets after many failures. Giving a failing bridge one try a second left it at 12 s, so the guess was wrong. The rule stays, since it bounds the failures. A laptop whose dials are refused waits 3 s.
+
+### The wait at an offline start
+
+The page's first question lists the spaces, and that waited for the mailbox. It took 3 s if dials were refused, in case the home peers were starting too, and all of `JoinWait`, 10 s, if they hung. A list of documents also waited for its hosts' first dials.
+
+Now a phone that has reached no home peer answers both from its copy, marked as not current. Laptops still wait, since a script asks only once. Questions of access, and writes to a new path, wait on a phone too.
+
+| A warm start, on three cores of a busy server | Before | After |
+|---|---|---|
+| Online | 3.4 to 4.4 s | 3.8 to 3.9 s |
+| The bridge refuses | 5.4 to 5.9 s | 3.3 to 3.8 s |
+| The bridge does not answer | 12.5 to 12.6 s | 3.8 to 3.9 s |
+
+These are two runs before (one for the last row) and then one after, each with three starts of each kind. They were not alternated. In virtual time the wait goes from 10 s to under 1.
+
+With a bridge that refuses, the 10 s wait did not come back, even at the commit that first showed 12 s. Why it showed then is not known. The guess that the routes stayed hopeful was wrong: a trace had them give up within 0.3 s.
+
+Of what is left, about 1 s is loading the module and 0.5 s is opening the store.

@@ -58,6 +58,10 @@ type Config struct {
 	// Passphrase opens a protected device key.
 	Passphrase home.Passphrase
 
+	// OnDemand is for a peer that starts whenever its user looks at it, as on a phone.
+	// Until it has reached a home peer, it lists spaces and documents from its own copy.
+	OnDemand bool
+
 	// Version is the program's, which a community peer tells the others.
 	Version string
 

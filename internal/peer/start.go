@@ -106,7 +106,7 @@ func (p *Peer) open() error {
 	visit := p.config.visit
 	*p.Self = self.Self{
 		Device: p.device, Home: p.home, Role: p.role, Stored: kept.card,
-		IsAlias: p.cover.everyday != nil, Forgetful: visit.Device != nil, Fleeting: visit.Device != nil && visit.First,
+		IsAlias: p.cover.everyday != nil, Forgetful: visit.Device != nil, Fleeting: visit.Device != nil && visit.First, OnDemand: p.config.OnDemand,
 	}
 	if err := p.openStore(); err != nil {
 		return err

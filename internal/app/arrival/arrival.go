@@ -158,6 +158,6 @@ func (a *Waiter) checkMail(asOf time.Time) mesh.Mail {
 func (a *Waiter) AwaitSpaces() {
 	a.Life.WaitWhile(a.Life.Ctx, func() bool {
 		starting := !a.Self.Registered.Load() && time.Since(a.Life.Started) < JoinWait
-		return starting && a.checkMail(a.Life.Started) == mesh.MailAwaited || a.Node.Opening()
+		return !a.isAlone() && (starting && a.checkMail(a.Life.Started) == mesh.MailAwaited || a.Node.Opening())
 	})
 }

@@ -48,11 +48,21 @@ func (a *Waiter) AwaitReport(in vault.Scope, until time.Time, enough func(freshn
 // Settled reports whether waiting longer would not change a report.
 func Settled(r freshness.Report) bool { return !r.State.InProgress() }
 
+// isAlone reports whether this is a phone that has not reached a home peer. On a weak signal its dials take seconds
+// to fail, at every start and while its user looks on. So it answers as if they had failed, and says that it is not current.
+func (a *Waiter) isAlone() bool { return a.Self.OnDemand && !a.Mesh.Status().Attached }
+
+// orAlone widens what is enough for a peer that [Waiter.isAlone]. It still waits for what it is fetching.
+func (a *Waiter) orAlone(enough func(freshness.Report) bool) func(freshness.Report) bool {
+	alone := a.isAlone()
+	return func(r freshness.Report) bool { return enough(r) || alone && r.State == freshness.Connecting }
+}
+
 // AwaitCatchUp waits, after a start, a sleep or a grant, until a scope has been compared with
 // another peer's copy and its keys have come. With no peer in reach it returns at once.
 func (a *Waiter) AwaitCatchUp(in vault.Scope) {
 	if a.Node.Freshness(in.Space, in.ID).Opening {
-		a.AwaitReport(in, time.Now().Add(JoinWait), func(r freshness.Report) bool { return !r.Opening })
+		a.AwaitReport(in, time.Now().Add(JoinWait), a.orAlone(func(r freshness.Report) bool { return !r.Opening }))
 		a.Life.WaitWhile(a.Life.Ctx, func() bool { return a.Vault.AwaitsKey(in) })
 	}
 }
@@ -60,7 +70,7 @@ func (a *Waiter) AwaitCatchUp(in vault.Scope) {
 // AwaitItems is for a question about a scope's documents. It waits while the scope is being fetched, and
 // refuses if something newer is known to exist and has not come within joinWait of the question.
 func (a *Waiter) AwaitItems(in vault.Scope, asked time.Time) (schema.Freshness, error) {
-	report := a.AwaitReport(in, asked.Add(JoinWait), Settled)
+	report := a.AwaitReport(in, asked.Add(JoinWait), a.orAlone(Settled))
 	if report.State == freshness.Trailing {
 		report = a.AwaitReport(in, time.Now().Add(trailingWait), func(r freshness.Report) bool { return r.State != freshness.Trailing })
 	}

@@ -28,6 +28,8 @@ type Self struct {
 	Forgetful bool
 	// Fleeting says that nobody may ever use this identity again.
 	Fleeting bool
+	// OnDemand says that the peer starts whenever its user looks at it.
+	OnDemand bool
 }
 
 // CheckManagesDevices refuses the peers that have one device for life, and one that is retired.

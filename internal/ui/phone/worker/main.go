@@ -17,7 +17,7 @@ import (
 const firstBudget = 200e6
 
 func main() {
-	config := peer.Config{Home: "/home", Listen: peer.Off, Network: wire.NoSockets{}}
+	config := peer.Config{Home: "/home", Listen: peer.Off, Network: wire.NoSockets{}, OnDemand: true}
 	app := launcher.OpenOnPhone(context.Background(), config, client.Settings{Budget: firstBudget, PhoneApp: js.Global().Get("origin").String()})
 	_ = app.Start(context.Background()) // the first page says why not
 	js.Global().Call("answerWith", js.FuncOf(func(_ js.Value, args []js.Value) any {
