@@ -24,14 +24,18 @@ func (s *space) addRelays(count int, capacity float64) (relays []*peer) {
 	for i := range count {
 		relay := s.w.host(fmt.Sprint("relay", i))
 		relay.restartWith(capacity)
-		_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
-			_, all, err := g.GrantCard(s.owner.device, relay.device.Card(), authority.Terms{Scope: s.root, Level: authority.Hold, Relay: true})
-			return all, err
-		})
-		s.w.must(err)
+		s.grantRelay(relay)
 		relays = append(relays, relay)
 	}
 	return relays
+}
+
+func (s *space) grantRelay(relay *peer) {
+	_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		_, all, err := g.GrantCard(s.owner.device, relay.device.Card(), authority.Terms{Scope: s.root, Level: authority.Hold, Relay: true})
+		return all, err
+	})
+	s.w.must(err)
 }
 
 // playRelayed plays a schedule in which the hosts are so slow that they hand out even a few readers.

@@ -74,21 +74,7 @@ type timedEdit struct {
 
 func newTrial(w *world, sc scenario) *trial {
 	w.noArchives = true
-	tr := &trial{scenario: sc, byPeer: map[*peer]*trialDevice{}, chunks: map[item.ID][]madeChunk{}}
-	w.onReadable = func(p *peer, version item.ID) {
-		if d := tr.byPeer[p]; d != nil {
-			d.readable[version] = cmp.Or(d.readable[version], w.now)
-		}
-	}
-	tr.populate(w)
-	for doc := range trialDocs {
-		w.must(tr.commit(&write{author: tr.owner}, doc, slices.Repeat([]vault.Chunk{{Data: []byte("first")}}, docChunks)))
-	}
-	w.run(5 * time.Second)
-	for _, d := range tr.devices[sc.readers-int(sc.away*float64(sc.readers)) : sc.readers] {
-		d.node.Commit()
-		d.crash()
-	}
+	tr := preloadTrial(w, sc, w.hostsNamed("host", sc.hosts), func(s *space) { s.addRelays(sc.relays, 0) })
 	for i, p := range w.peers {
 		if p.community {
 			p.restartWith(0) // It forgets what it took its uplink to be.
@@ -106,15 +92,41 @@ func newTrial(w *world, sc scenario) *trial {
 	return tr
 }
 
-// populate makes the space, its readers, and a stranger who knows where it is.
-func (tr *trial) populate(w *world) {
-	var hosts []*peer
-	for i := range tr.hosts {
-		hosts = append(hosts, w.host(fmt.Sprint("host", i)))
+func (w *world) hostsNamed(name string, count int) (hosts []*peer) {
+	for i := range count {
+		hosts = append(hosts, w.host(fmt.Sprint(name, i)))
 	}
+	return hosts
+}
+
+// preloadTrial makes a trial's space and its documents, and then stops the devices that begin offline.
+func preloadTrial(w *world, sc scenario, hosts []*peer, addRelays func(*space)) *trial {
+	tr := &trial{scenario: sc, byPeer: map[*peer]*trialDevice{}, chunks: map[item.ID][]madeChunk{}}
+	others := w.onReadable
+	w.onReadable = func(p *peer, version item.ID) {
+		if d := tr.byPeer[p]; d != nil {
+			d.readable[version] = cmp.Or(d.readable[version], w.now)
+		} else if others != nil {
+			others(p, version)
+		}
+	}
+	tr.populate(w, hosts, addRelays)
+	for doc := range trialDocs {
+		w.must(tr.commit(&write{author: tr.owner}, doc, slices.Repeat([]vault.Chunk{{Data: []byte("first")}}, docChunks)))
+	}
+	w.run(5 * time.Second)
+	for _, d := range tr.devices[sc.readers-int(sc.away*float64(sc.readers)) : sc.readers] {
+		d.node.Commit()
+		d.crash()
+	}
+	return tr
+}
+
+// populate makes the space, its readers, and a stranger who knows where it is.
+func (tr *trial) populate(w *world, hosts []*peer, addRelays func(*space)) {
 	tr.space = w.space(w.person("owner"), hosts...)
 	tr.closed = tr.group(tr.owner)
-	tr.addRelays(tr.relays, 0)
+	addRelays(tr.space)
 	for i := range tr.readers {
 		d := tr.addDevice(fmt.Sprint("reader", i))
 		d.member, d.inGroup = true, i%groupEvery == 0
@@ -156,11 +168,14 @@ func (tr *trial) phase(name string, length time.Duration) {
 		if w.run(min(end.Sub(w.now), time.Duration(draw.ExpFloat64()/tr.rate*float64(time.Second)))); !w.now.Before(end) {
 			return
 		}
-		doc := int(docs.Uint64())
-		authors := slices.DeleteFunc(slices.Clone(tr.devices), func(d *trialDevice) bool { return !tr.counts(d, d) || !d.mayRead(tr.isClosed(doc)) })
-		author := authors[int(math.Pow(draw.Float64(), 3)*float64(len(authors)))]
-		ph.edits = append(ph.edits, tr.edit(author, doc, tr.drawChunks(draw)))
+		ph.edits = append(ph.edits, tr.drawEdit(draw, int(docs.Uint64())))
 	}
+}
+
+func (tr *trial) drawEdit(draw *rand.Rand, doc int) *timedEdit {
+	authors := slices.DeleteFunc(slices.Clone(tr.devices), func(d *trialDevice) bool { return !tr.counts(d, d) || !d.mayRead(tr.isClosed(doc)) })
+	author := authors[int(math.Pow(draw.Float64(), 3)*float64(len(authors)))]
+	return tr.edit(author, doc, tr.drawChunks(draw))
 }
 
 func (*trial) isClosed(doc int) bool { return doc%groupEvery == groupEvery-1 }
