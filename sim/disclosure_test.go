@@ -23,7 +23,7 @@ func (w *world) disclosureOf(m protocol.Message) disclosure {
 		return disclosure{content: true, set: &protocol.Set{Scope: scope}}
 	}
 	switch m := m.(type) {
-	case *protocol.Item, *protocol.Piece, *protocol.Blob, *protocol.Same:
+	case *protocol.Item, *protocol.Envelopes, *protocol.Piece, *protocol.Blob, *protocol.Same:
 		return disclosure{content: true}
 	case *protocol.Compare:
 		return disclosure{content: true, set: &m.Set}

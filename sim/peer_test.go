@@ -404,6 +404,11 @@ func (p *peer) sent(to *peer, frame []byte) {
 		if m.Flags&(protocol.Bare|protocol.Ahead) == 0 {
 			to.received[m.Item.ID]++
 		}
+	case *protocol.Envelopes:
+		for _, it := range m.List {
+			p.checkItem(to, it)
+			to.received[it.ID]++
+		}
 	case *protocol.Blob:
 		p.checkItem(to, m.Item)
 	case *protocol.RawRecords:

@@ -85,6 +85,8 @@ func (ta *tally) noteFrame(from, to *peer, m protocol.Message, size int) {
 	switch m := m.(type) {
 	case *protocol.Item:
 		kind = ta.noteItem(from, to, m.Item, m.Flags, true)
+	case *protocol.Envelopes:
+		kind = "keys"
 	case *protocol.Piece:
 		kind = ta.noteItem(from, to, ta.world.items[m.ID], m.Flags, !m.More)
 	case *protocol.Blob:

@@ -120,6 +120,10 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 			_, fingerprint := fingerprintItem(frame)
 			r.journal.log.MarkSeen(fingerprint)
 		}
+	case *protocol.Envelopes:
+		for _, it := range m.List {
+			r.tapItem(keyOf(to), it, it.Raw, it.CheckPayload(nil) == nil)
+		}
 	case *protocol.Piece:
 		r.tapPiece(keyOf(to), m, whole)
 	case *protocol.Blob:

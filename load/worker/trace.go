@@ -52,6 +52,8 @@ func (t *traffic) cargoOf(frame [][]byte) Cargo {
 	if !known {
 		_, m, _ := protocol.Decode(slices.Concat(frame...)) // The checker reports a frame that cannot be read.
 		switch m.(type) {
+		case *protocol.Envelopes:
+			cargo = Keys
 		case *protocol.Item:
 			cargo = LiveItems
 		case *protocol.Piece:

@@ -147,6 +147,12 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 
 	case *protocol.Item:
 		return v.item(to, m.Item, m.Flags&protocol.Live != 0)
+	case *protocol.Envelopes:
+		verdict := allow(len(m.List) > 0)
+		for one := range protocol.Each(m) {
+			verdict = min(verdict, Decide(to, v, one))
+		}
+		return verdict
 	case *protocol.Piece:
 		return v.item(to, m.Item, true)
 	case *protocol.Blob:

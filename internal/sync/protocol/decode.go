@@ -70,6 +70,8 @@ func (d *decoder) message(t tag) Message {
 		return d.records()
 	case tagItem:
 		return &Item{Flags: ItemFlags(d.Uint8()), Item: d.item(), Payload: d.Rest()}
+	case tagEnvelopes:
+		return d.envelopes()
 	case tagPiece:
 		return d.piece()
 	case tagCompare:

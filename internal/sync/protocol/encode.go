@@ -63,6 +63,7 @@ const (
 	tagLineage
 	tagElection
 	tagWelcome
+	tagEnvelopes
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -11,6 +11,9 @@ const (
 	// maxUnpacked bounds what packed ones take once unpacked, in bytes. Fewer than minPacked are not worth packing.
 	maxUnpacked = 128 << 10
 	minPacked   = 16
+	// So many envelopes go in one frame, each of up to maxPackedEnvelope bytes.
+	minEnvelopes, maxEnvelopes = 8, 96
+	maxPackedEnvelope          = 1 << 10
 	// MaxVotes bounds the votes in one message, and the marks.
 	MaxVotes = 256
 	// MaxUnheard bounds the devices that a Checked names.

@@ -16,7 +16,7 @@ import (
 // Two thirds of a record are IDs. Most are the same as its neighbours', which DEFLATE finds. One is usually the
 // ID of the record before it, which is left out, since the receiver can work it out. See journal/records-once.md.
 
-var errPacking = errors.New("badly packed records")
+var errPacking = errors.New("badly packed")
 
 func (m *Records) encode(b []byte) ([]byte, [][]byte) {
 	raw, size := RawRecords{List: make([][]byte, len(m.List))}, 0
@@ -35,18 +35,32 @@ func (m *Records) encode(b []byte) ([]byte, [][]byte) {
 			raw.List[i+1] = slices.Concat(whole[:at], whole[at+len(id):])
 		}
 	}
-	packed := bytes.NewBuffer(flat.AppendBool(b, true))
-	_ = flate.StatelessDeflate(packed, append(raw.appendTo(make([]byte, 0, size)), gaps...), true, nil) // Only its writer can fail.
-	return packed.Bytes(), nil
+	return appendPacked(flat.AppendBool(b, true), append(appendList(make([]byte, 0, size), raw.List), gaps...)), nil
+}
+
+func appendPacked(b, plain []byte) []byte {
+	packed := bytes.NewBuffer(b)
+	_ = flate.StatelessDeflate(packed, plain, true, nil) // Only its writer can fail.
+	return packed.Bytes()
+}
+
+// unpack returns a decoder of what was packed.
+func unpack(packed []byte) decoder {
+	unread := bytes.NewReader(packed)
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(unread), maxUnpacked+1))
+	if err != nil || len(plain) > maxUnpacked || unread.Len() > 0 {
+		return decoder{err: errPacking}
+	}
+	return decoder{Reader: flat.NewReader(plain)}
 }
 
 func (m *RawRecords) encode(b []byte) ([]byte, [][]byte) {
-	return m.appendTo(flat.AppendBool(b, false)), nil
+	return appendList(flat.AppendBool(b, false), m.List), nil
 }
 
-func (m *RawRecords) appendTo(b []byte) []byte {
-	b = binary.BigEndian.AppendUint16(b, uint16(len(m.List)))
-	for _, raw := range m.List {
+func appendList(b []byte, list [][]byte) []byte {
+	b = binary.BigEndian.AppendUint16(b, uint16(len(list)))
+	for _, raw := range list {
 		b = flat.AppendBytes(b, raw)
 	}
 	return b
@@ -71,12 +85,7 @@ func (d *decoder) plainRecords() *RawRecords {
 }
 
 func unpackRecords(packed []byte) (*RawRecords, error) {
-	unread := bytes.NewReader(packed)
-	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(unread), maxUnpacked+1))
-	if err != nil || len(plain) > maxUnpacked || unread.Len() > 0 {
-		return nil, errPacking
-	}
-	d := decoder{Reader: flat.NewReader(plain)}
+	d := unpack(packed)
 	m := d.plainRecords()
 	for i := 1; i < len(m.List) && d.err == nil; i++ {
 		if at, rest := int(d.Uint16()), m.List[i]; at > 0 {

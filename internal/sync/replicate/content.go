@@ -325,7 +325,7 @@ func (wr *writer) takeTurn(w *write) turnResult {
 		c.markReady() // What follows the last of them is urgent.
 		c.records.sendFrame()
 	}
-	for _, o := range items {
+	for _, o := range c.queue.offerEnvelopes(w, was.lane, items) {
 		if o.message == nil || c.queue.lacksFirstPiece(o) || !c.queue.offerItem(w, was.lane, most) {
 			break
 		}
@@ -387,6 +387,28 @@ func loadsFor(items []*outgoing) (loads []load) {
 	return loads
 }
 
+// offerEnvelopes offers in packed runs the envelopes with which a turn's items begin, and returns the other items.
+func (q *sendQueue) offerEnvelopes(w *write, lane laneID, items []*outgoing) []*outgoing {
+	c := q.channel
+	for len(items) > 1 && items[0].ofKeys() && c.link.writer.offsetOf(lane, items[0]) == 0 {
+		run := protocol.Gather(func(yield func(protocol.Message) bool) {
+			for _, o := range items {
+				if !yield(o.message) {
+					return
+				}
+			}
+		})
+		if run == nil || c.put(run) != gate.Send {
+			break
+		}
+		for range run.List {
+			q.sent(w, lane)
+		}
+		items = items[len(run.List):]
+	}
+	return items
+}
+
 // offerItem offers the next part of the item at the head of a lane, and reports whether that finished it.
 func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 	c := q.channel
@@ -395,8 +417,7 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 	if verdict != gate.Send {
 		return false
 	}
-	// A Ping behind the last part shows whether a request for the item has crossed it.
-	w.mark = w.mark || o.awaitsReceipt() && o.wholeSize() >= markedWriteBytes || next == 0 && !o.unfinished() && lane != liveLane && (len(q.lanes[lane]) == 1 || !o.small())
+	w.mark = w.mark || o.awaitsReceipt() && o.wholeSize() >= markedWriteBytes
 	if next > 0 {
 		l.writer.unfinished[slot] = unfinished{c, o, next}
 		return false
@@ -404,6 +425,16 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 	if l.writer.unfinished[slot].item == o {
 		l.writer.unfinished[slot] = unfinished{}
 	}
+	q.sent(w, lane)
+	return true
+}
+
+// sent follows the writing of the last of the item at the head of a lane.
+func (q *sendQueue) sent(w *write, lane laneID) {
+	c := q.channel
+	l, o := c.link, q.lanes[lane][0]
+	// A Ping behind it shows whether a request for the item has crossed it.
+	w.mark = w.mark || !o.unfinished() && lane != liveLane && (len(q.lanes[lane]) == 1 || !o.small())
 	if it := o.item(); it != nil && !o.unfinished() {
 		if l.n.stats.ItemsSent++; !o.withoutBlobs() {
 			l.n.stats.BlobsSent += uint64(len(it.Blobs))
@@ -421,7 +452,6 @@ func (q *sendQueue) offerItem(w *write, lane laneID, most int) bool {
 	c.pushBack.noteRelease(o)
 	q.notePiece(o)
 	q.pop(lane)
-	return true
 }
 
 // carries reports whether a live write is on its way to the other end, or only waits for its turn.

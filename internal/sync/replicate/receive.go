@@ -26,8 +26,12 @@ func (l *Link) Receive(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = l.receive(number, m)
-	return err
+	for m := range protocol.Each(m) {
+		if _, err := l.receive(number, m); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // receive also returns the time that a message took, but for the last wait for the lock, which is others' doing.

@@ -130,31 +130,46 @@ func (l *Link) readAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		it, isItem := m.(*protocol.Item)
-		_, isEnd := m.(*protocol.Compared)
-		_, isPreview := m.(*protocol.Preview)
-		var history *item.Item // taken now, since the pipeline changes the message
-		if isItem && it.Flags&protocol.Repair != 0 {
-			history = it.Item
-		}
-		var spent time.Duration
-		if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
-			bulk.add(arrived{number, m, len(frame)})
-		} else if spent, err = l.receive(number, m); err != nil {
-			return err
-		}
-		if history != nil {
-			l.n.archiver.await(ctx, history)
-		}
-		if _, isPiece := m.(*protocol.Piece); isItem || isPiece {
-			// A full disk refuses items by itself, so only the wait matters here.
-			if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
-				return ctx.Err()
+		for one := range protocol.Each(m) {
+			bytes := len(frame)
+			if it, isItem := one.(*protocol.Item); isItem {
+				bytes = sizeOf(it)
 			}
-		} else if spent > 100*time.Microsecond {
-			if err := effort.WaitN(ctx, int(min(spent, time.Second).Microseconds())); err != nil {
+			if err := l.read(ctx, &bulk, effort, arrived{number, one, bytes}); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// read deals with one message, and waits until the link may bring the next.
+func (l *Link) read(ctx context.Context, bulk *pipeline, effort *rate.Limiter, a arrived) (err error) {
+	number, m := a.number, a.message
+	it, isItem := m.(*protocol.Item)
+	_, isEnd := m.(*protocol.Compared)
+	_, isPreview := m.(*protocol.Preview)
+	var history *item.Item // taken now, since the pipeline changes the message
+	if isItem && it.Flags&protocol.Repair != 0 {
+		history = it.Item
+	}
+	var spent time.Duration
+	if isEnd || isPreview || (isItem && it.Flags&protocol.Bulk != 0) {
+		bulk.add(a)
+	} else if spent, err = l.receive(number, m); err != nil {
+		return err
+	}
+	if history != nil {
+		l.n.archiver.await(ctx, history)
+	}
+	if _, isPiece := m.(*protocol.Piece); isItem || isPiece {
+		// A full disk refuses items by itself, so only the wait matters here.
+		if l.n.Throttle(ctx) != nil && ctx.Err() != nil {
+			return ctx.Err()
+		}
+	} else if spent > 100*time.Microsecond {
+		if err := effort.WaitN(ctx, int(min(spent, time.Second).Microseconds())); err != nil {
+			return err
+		}
+	}
+	return nil
 }
