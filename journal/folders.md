@@ -32,9 +32,33 @@ Removals are the exception, since an absence has no content. Their records are m
 | Batches of 2,048, with 32 fsyncs at once | 5,095; 10,731 |
 | Batches of 2,048, with one `syncfs` | 11,248; 16,670 |
 
-The first cannot meet the target. The product uses the third for 64 entries or more on ext4, XFS, Btrfs and F2FS, and the second
-otherwise. `syncfs` also waits for other programs' writes, so a single save never uses it. One cold sync of six ran at 1,580
-files/s where the others passed 5,200, as the machine's load doubled. Whether that was `syncfs` or the processors was not established.
+The first cannot meet the target. The third was used for 64 entries or more, but `syncfs` waits for other programs' writes too, and folders stalled for 30 s on a busy disk.
+So the product now always uses the second. With `-files 4096`, one run each on a busy machine, in files/s:
+
+| | `-others 0` | `-others 600` (MiB unsynced) |
+|---|---|---|
+| 32 fsyncs at once | 3,174 | 7,735 |
+| The same, after starting each file's writeback | 3,467 | 6,823 |
+| One `syncfs` | 3,081 | 1,092 |
+
+It has a price: on one core, the first sync of 30,000 files took 23.1, 22.6 and 22.0 s, against 19.9, 17.9 and 17.1 before.
+
+## Renaming a large directory
+
+Renaming 150,000 files on one core took over 110 s on a busy machine. The comparisons with former files were suspected, wrongly: they are not in the profile, and db50698 took over 110 s too.
+At 60,000 files the time went to writing versions (22%, a third of it signing), the archive (16%), the collector's own workers (13%), the index's log (7%) and picking from the queue (5%).
+The last grew with the square of the number of files. A first guess, that uploads refill the queue, left it at 9% of 104 s for 150,000 files: the rename itself queues them all.
+With those taken off at once too, and one read less for each file, one run took 83 s. The machine's load varied, so that is no measure of the gain, and the changes were not timed apart.
+
+With 30,000 files, side by side on a core each, the gain is within the noise:
+
+| | Seconds | Of the peer's CPU |
+|---|---|---|
+| db50698 | 17.8, 17.0, 12.5 | 13.0, 13.1, 10.9 |
+| Before | 20.5, 19.4, 19.9 | 14.0, 13.6, 13.9 |
+| After | 19.5, 19.3, 16.7 | 13.5, 13.2, 11.7 |
+
+Signing alone would take a fourteenth of the time. Not tried: larger batches for the archive, and keeping the store's files open between reads.
 
 ## One conflict copy
 
