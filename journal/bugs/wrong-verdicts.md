@@ -61,6 +61,15 @@ Of 880 writes in 160 schedules that it required to count, it now lets 7 be dispu
 
 A clock that drifts away and back between two comparisons leaves no trace in them.
 
+## A saver that is replaced before it is heard
+
+`episode_check.py` with seed 7105 leaves a write disputed that was saved 2 s before its author's removal. I took it for the drift above, and was wrong: 2,000 simulated runs of that shape disputed nothing, with either allowance.
+On real processes it showed in two runs of two. Logging each hearing showed a date that was 2 s before every vote, by every clock. But the author and the saving host were cut off together for 14 s,
+and the other hosts had replaced that host meanwhile, since the driver shortens the day that they usually wait.
+
+Nobody else had the write, so its only evidence was signed by a host that had lost its seat. Take a second history, in which the author edits after her removal and the dismissed host signs a receipt with the earlier date.
+Every remaining peer gets the same bytes at the same moments. To count the first is to count the second, and then whoever holds a dismissed host could undo any removal. So a person chooses, and nothing is lost.
+
 ## What was not built
 
 - **Dispute all that is not proven late.** A write that nobody saved has no date to prove anything by, so every offline edit of a removed person would lock a document, those in old stores too.
