@@ -12,6 +12,8 @@ type NetworkPeer struct {
 	Device  string           `json:"device"`
 	Address string           `json:"address"`
 	State   NetworkPeerState `json:"state"`
+	// Provider is the one that its operator has named, or else its address's network. It is empty if neither is known.
+	Provider string `json:"provider,omitempty"`
 	// Against counts the members that have signed for expelling it.
 	Against int `json:"against,omitempty"`
 	// Health is what the peer says of itself, if it was asked and answered.

@@ -152,6 +152,8 @@ type Policy struct {
 	Restricted bool `json:"restricted"`
 	// Draining turns away new spaces, and asks the other hosts of each to replace this one.
 	Draining bool `json:"draining,omitempty"`
+	// Provider names whom the machine is rented from, so that no space depends on one. The default is its address's network.
+	Provider string `json:"provider,omitempty"`
 	// HostFor and Refuse list people. They are returned as person IDs.
 	HostFor []string `json:"host_for"`
 	// Refuse turns away new spaces that have one of these owners.

@@ -22,8 +22,9 @@ type community struct {
 	waits   repair.Waits
 	keepers map[*peer]*repair.Keeper
 	// lostAt says since when one peer has not reached another.
-	lostAt  map[[2]*peer]time.Time
-	leaving map[*peer]bool
+	lostAt    map[[2]*peer]time.Time
+	leaving   map[*peer]bool
+	providers map[*peer]mesh.Provider
 }
 
 var testWaits = repair.Waits{Usual: 20 * time.Minute, Urgent: time.Minute}
@@ -43,7 +44,7 @@ func (s *space) grantPolicy(want int, waits repair.Waits, replaceable ...*peer) 
 		return []*authority.Record{r}, err
 	})
 	s.w.must(err)
-	c := &community{s, waits, map[*peer]*repair.Keeper{}, map[[2]*peer]time.Time{}, map[*peer]bool{}}
+	c := &community{s, waits, map[*peer]*repair.Keeper{}, map[[2]*peer]time.Time{}, map[*peer]bool{}, map[*peer]mesh.Provider{}}
 	c.look()
 	return c
 }
@@ -83,7 +84,7 @@ func (d directory) Directory() (entries []mesh.Entry) {
 		if !p.community {
 			continue
 		}
-		e, pair := mesh.Entry{Key: p.id, Down: !d.reaches(p)}, [2]*peer{d.of, p}
+		e, pair := mesh.Entry{Key: p.id, Down: !d.reaches(p), Provider: d.providers[p]}, [2]*peer{d.of, p}
 		if p.node == nil { // Gossip tells everyone the same.
 			pair[0] = nil
 		} else {

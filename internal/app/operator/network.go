@@ -31,7 +31,7 @@ func (n *Network) Describe() schema.Network {
 		} else if e.Down {
 			state = schema.PeerDown
 		}
-		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Against: e.Against})
+		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Provider: string(e.Provider), Against: e.Against})
 	}
 	for _, peer := range n.Mesh.Awaited() {
 		out.Peers = append(out.Peers, schema.NetworkPeer{Device: peer.Key.String(), Address: peer.Address, State: schema.PeerAdmitted})

@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
@@ -47,7 +48,11 @@ func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (sche
 		return schema.Settings{}, err
 	}
 	policy := &settings.Policy
-	if policy.Quota < 0 || policy.SpaceQuota < 0 {
+	provider, err := mesh.ParseProvider(policy.Provider)
+	if err != nil {
+		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "%v", err).WithHint("spell it as the other operators do in `harborline network list`")
+	}
+	if policy.Provider = string(provider); policy.Quota < 0 || policy.SpaceQuota < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a quota cannot be negative").WithHint("use 0 for no quota")
 	}
 	if settings.Budget < 0 {

@@ -19,6 +19,7 @@ func Admits(policy schema.Policy, owners []identity.PersonID) bool {
 // HostingOffer is what the directory says of this community peer.
 func HostingOffer(policy schema.Policy, stored int64) mesh.Policy {
 	offer := mesh.Policy{Hosting: mesh.HostAnyone, Room: -1}
+	offer.Provider, _ = mesh.ParseProvider(policy.Provider) // One that was edited into the file may be no name, and others would refuse the listing.
 	switch {
 	case policy.Draining, policy.Restricted && len(policy.HostFor) == 0:
 		offer.Hosting = mesh.HostNobody

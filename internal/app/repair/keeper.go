@@ -99,7 +99,7 @@ func (k *Keeper) Look(ctx context.Context) {
 		}
 		k.spaces[c.Space] = m
 		if ctx.Err() == nil {
-			(&look{k, c, m, k.Now(), directory, nil}).act(ctx)
+			(&look{k, c, m, k.Now(), directory, nil, Space{}}).act(ctx)
 		}
 	}
 }
@@ -113,12 +113,14 @@ type look struct {
 	directory []mesh.Entry
 	// ranked are the peers that the space would choose today, best first.
 	ranked []mesh.Entry
+	space  Space
 }
 
 func (l *look) act(ctx context.Context) {
 	m := l.memory
 	l.ranked = Ranking(l.directory, l.council.Space, l.council.Owners, l.council.Policy)
-	space := l.describe()
+	l.space = l.describe()
+	space := l.space
 	steps := space.Steps(l.Waits)
 	learning := slices.ContainsFunc(space.Hosts, func(h Host) bool { return h.Learner })
 	if learning {
@@ -181,13 +183,13 @@ func (l *look) describe() Space {
 			downFor = append(downFor, e.DownFor)
 		}
 	}
-	space, conditions, misplaced := Space{Want: c.Policy.Hosts}, map[identity.DeviceID]condition{}, false
+	space, conditions := Space{Want: c.Policy.Hosts}, map[identity.DeviceID]condition{}
 	for _, seat := range c.Seats {
 		h := Host{ID: seat.Device, Learner: seat.Learner, Named: !seat.Replaceable, Condition: conditionOf(seat), Rank: Unranked}
 		seen := m.conditions[h.ID]
 		h.For = seen.note(h.Condition, l.now)
 		if e, listed := find(l.directory, h.ID); listed {
-			h.Leaving, h.Expelled = e.Hosting == mesh.HostNobody, e.Expelled
+			h.Leaving, h.Expelled, h.Provider = e.Hosting == mesh.HostNobody, e.Expelled, e.Provider
 			if e.Down && h.Condition == Silent { // This host may have been watching for less long.
 				if h.For = max(h.For, e.DownFor); WentDownWithMany(e.DownFor, downFor, len(l.directory), l.Waits) {
 					seen.withManyUntil = l.now.Add(l.Waits.Urgent)
@@ -199,10 +201,10 @@ func (l *look) describe() Space {
 		}
 		h.WithMany, conditions[h.ID] = l.now.Before(seen.withManyUntil), seen
 		h.Misplaced = h.Rank >= mesh.OwnerPool && len(c.Policy.Among) == 0
-		misplaced = misplaced || h.Misplaced && !h.Named
 		space.Hosts = append(space.Hosts, h)
 	}
 	m.conditions = conditions
+	misplaced := space.misplaced() || space.crowded() && len(c.Policy.Among) == 0
 	share := float64(binary.BigEndian.Uint16(c.Space[:])) / (1 << 16)
 	if m.misplaced.note(misplaced, l.now) >= time.Duration(float64(l.Waits.Urgent)*(1+share*(balanceSpread-1))) && misplaced {
 		uplink := l.Node.Uplink()
@@ -254,6 +256,7 @@ func (l *look) candidates(ctx context.Context, action Action, n int) []identity.
 		failed := failures[e.Key]
 		return slices.Contains(unwelcome, e.Key) || action == Rebalance && failed > 0 || since < l.Waits.afterFailures(failed-eagerTries)
 	})
+	ranked = l.space.Prefer(ranked, action)
 	slices.SortStableFunc(ranked, func(a, b mesh.Entry) int { return failures[a.Key] - failures[b.Key] })
 	return l.Network.Willing(ctx, ranked, l.council.Owners, n)
 }

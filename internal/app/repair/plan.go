@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 )
 
 // Waits are how long a host may be unfit before it is replaced.
@@ -56,6 +57,7 @@ type Host struct {
 	Rank int
 	// Misplaced is set if others rank so much better that one of them should take its place.
 	Misplaced bool
+	Provider  mesh.Provider
 }
 
 // Space is what a host knows about one space.
@@ -63,7 +65,7 @@ type Space struct {
 	// Want is how many hosts the policy asks for, besides the named ones.
 	Want  int
 	Hosts []Host
-	// MayBalance is set if this is a good time to replace a host that is only misplaced.
+	// MayBalance is set if this is a good time to replace a host that is only misplaced, or one too many of its provider.
 	MayBalance bool
 }
 
@@ -74,7 +76,7 @@ type Action uint8
 const (
 	// Recruit makes the best-ranked willing peer a learner.
 	Recruit Action = iota + 1
-	// Rebalance does the same, if that peer ranks well enough to replace a misplaced host.
+	// Rebalance does the same, if that peer ranks well enough to replace a misplaced host, or one too many of a provider.
 	Rebalance
 	// Promote makes a learner a host.
 	Promote
@@ -108,7 +110,7 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 		patient := h.Condition == Silent && !underWay && (!brittle || h.WithMany)
 		return h.Leaving || h.Expelled || h.Condition >= Full && h.For >= waits.Urgent && (!patient || h.For >= waits.Usual)
 	}
-	slices.SortFunc(chosen, worstFirst)
+	slices.SortFunc(chosen, s.worstFirst)
 	staying := len(chosen) - count(chosen, due)
 
 	for _, h := range chosen {
@@ -121,9 +123,10 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 	if len(chosen) > s.Want && staying == len(chosen) && count(chosen[1:], Host.filled) >= s.Want {
 		steps = append(steps, Step{Dismiss, chosen[0].ID})
 	}
-	misplaced := slices.ContainsFunc(chosen, func(h Host) bool { return h.Misplaced })
+	misplaced, crowded := s.misplaced(), s.crowded()
 	for _, l := range learners {
-		wanted := staying < s.Want || misplaced && len(chosen) == s.Want && l.Rank != Unranked && !l.Misplaced
+		improves := misplaced || crowded && s.room(l.Provider) > 0
+		wanted := staying < s.Want || improves && len(chosen) == s.Want && l.Rank != Unranked && !l.Misplaced
 		switch {
 		case l.Named:
 		case !wanted, l.Leaving, l.Expelled, l.Condition >= Full && l.For >= max(waits.Urgent, leastToAnswer), l.Condition == Filling && l.For >= max(waits.Usual, leastToFill):
@@ -136,18 +139,62 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 	case len(learners) > 0:
 	case staying < s.Want:
 		steps = append(steps, Step{Action: Recruit})
-	case s.MayBalance && misplaced && len(chosen) == s.Want && count(voters, Host.filled) == len(voters):
+	case s.MayBalance && (misplaced || crowded) && len(chosen) == s.Want && count(voters, Host.filled) == len(voters):
 		steps = append(steps, Step{Action: Rebalance})
 	}
 	return steps
 }
 
 func (h Host) answers() bool { return h.Condition != Silent }
+func (h Host) chosen() bool  { return !h.Learner && !h.Named }
 func (h Host) filled() bool  { return h.Condition == Filled }
 
+// room returns how many more hosts a provider may have, if its loss is to leave a majority. Those that are on their way out do not count.
+func (s Space) room(p mesh.Provider) int {
+	seats := s.Want + count(s.Hosts, func(h Host) bool { return h.Named && !h.Learner })
+	return max(1, (seats-1)/2) - count(s.Hosts, func(h Host) bool {
+		return p.Shares(h.Provider) && !h.Learner && (h.Named || !h.Misplaced && !h.Leaving && !h.Expelled && h.Condition < Full)
+	})
+}
+
+// misplaced and crowded report whether the space would be better off without one of the hosts that it may dismiss.
+func (s Space) misplaced() bool {
+	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.chosen() && h.Misplaced })
+}
+
+func (s Space) crowded() bool {
+	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.chosen() && s.surplus(h) })
+}
+
+// surplus reports whether a host is of a provider that has too many.
+func (s Space) surplus(h Host) bool { return h.Rank != Unranked && s.room(h.Provider) < 0 }
+
+// Prefer orders some ranked peers as recruits: those whose providers have room go first.
+// A move that only balances takes no other, unless a host is misplaced and there is no such peer.
+func (s Space) Prefer(ranked []mesh.Entry, action Action) []mesh.Entry {
+	var roomy, rest []mesh.Entry
+	for _, e := range ranked {
+		if s.room(e.Provider) > 0 {
+			roomy = append(roomy, e)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	if action == Rebalance && (len(roomy) > 0 || !s.misplaced()) {
+		return roomy
+	}
+	return append(roomy, rest...)
+}
+
 // worstFirst orders hosts by how readily they are dismissed. An unranked one may be the newsroom's own, and goes last.
-func worstFirst(a, b Host) int {
-	return cmp.Or(cmp.Compare(b.Condition, a.Condition), cmp.Compare(b.Rank, a.Rank), slices.Compare(a.ID[:], b.ID[:]))
+func (s Space) worstFirst(a, b Host) int {
+	unwanted := func(h Host) int {
+		if h.Misplaced || s.surplus(h) {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(b.Condition, a.Condition), unwanted(b)-unwanted(a), cmp.Compare(b.Rank, a.Rank), slices.Compare(a.ID[:], b.ID[:]))
 }
 
 func count(hosts []Host, test func(Host) bool) (n int) {

@@ -55,7 +55,7 @@ func (g *gossiper) advertise() {
 	policy := g.mesh.policy()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.own.Hosting, g.own.Full = policy.Hosting, policy.full()
+	g.own.Hosting, g.own.Full, g.own.Provider = policy.Hosting, policy.full(), policy.Provider
 	if listed := g.mesh.directory.view().find(g.own.Key); listed == nil || listed.Advert != g.own {
 		g.sign(g.own.Serial)
 	}

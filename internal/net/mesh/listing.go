@@ -34,6 +34,8 @@ type Policy struct {
 	Hosting Hosting
 	// Room is how many more bytes it will store. Negative means no limit.
 	Room int64
+	// Provider is empty unless its operator has named one.
+	Provider Provider
 }
 
 func (p Policy) full() bool { return p.Room >= 0 && p.Room < minRoom }
@@ -46,6 +48,8 @@ type Entry struct {
 	Bridge  string
 	Hosting Hosting
 	Full    bool
+	// Provider is the one that its operator has named, or else its address's network.
+	Provider Provider
 	// Down reports that the peer has stopped answering, and DownFor since how long. A community
 	// peer knows within half a minute. A device is told only of a peer that has stayed down for minutes.
 	Down    bool
@@ -57,46 +61,40 @@ type Entry struct {
 
 // advert is what a community peer signs about itself.
 type advert struct {
-	_       struct{} `cbor:",toarray"`
-	Key     identity.DeviceID
-	Serial  uint64 // the higher one wins
-	Boot    uint32 // new at each start, when the peer may have lost its mailboxes
-	Address string
-	Hosting Hosting
-	Full    bool
-	Bridge  string
+	Key      identity.DeviceID
+	Serial   uint64 // the higher one wins
+	Boot     uint32 // new at each start, when the peer may have lost its mailboxes
+	Address  string
+	Hosting  Hosting
+	Full     bool
+	Bridge   string
+	Provider Provider
 }
 
-// An advert is encoded without its Bridge if that is empty, so those that older versions signed and stored stay valid.
-type (
-	longAdvert  advert
-	shortAdvert struct {
-		_       struct{} `cbor:",toarray"`
-		Key     identity.DeviceID
-		Serial  uint64
-		Boot    uint32
-		Address string
-		Hosting Hosting
-		Full    bool
-		Bridge  string `cbor:"-"`
-	}
-)
+// An advert is encoded as an array of its fields. Empty ones at the end are left out, so those that older versions signed and stored stay valid.
+func (a *advert) fields() []any {
+	return []any{&a.Key, &a.Serial, &a.Boot, &a.Address, &a.Hosting, &a.Full, &a.Bridge, &a.Provider}
+}
 
 // MarshalCBOR implements [cbor.Marshaler].
 func (a advert) MarshalCBOR() ([]byte, error) {
-	if a.Bridge == "" {
-		return codec.Marshal(shortAdvert(a)), nil
+	fields := a.fields()
+	if a.Provider == "" {
+		if fields = fields[:len(fields)-1]; a.Bridge == "" {
+			fields = fields[:len(fields)-1]
+		}
 	}
-	return codec.Marshal(longAdvert(a)), nil
+	return codec.Marshal(fields), nil
 }
 
 // UnmarshalCBOR implements [cbor.Unmarshaler]. It may be lax, since [codec.Unmarshal] checks the whole value's encoding.
 func (a *advert) UnmarshalCBOR(raw []byte) error {
-	const arrayOfSix = 0x86
-	if raw[0] == arrayOfSix {
-		return cbor.Unmarshal(raw, (*shortAdvert)(a))
+	var parts []cbor.RawMessage
+	err, fields := cbor.Unmarshal(raw, &parts), a.fields()
+	for i := range min(len(parts), len(fields)) {
+		err = cmp.Or(err, cbor.Unmarshal(parts[i], fields[i]))
 	}
-	return cbor.Unmarshal(raw, (*longAdvert)(a))
+	return err
 }
 
 const advertDomain = "harborline mesh advert"
@@ -131,7 +129,7 @@ func (l *listing) downFor(now time.Time) time.Duration {
 
 func (l *listing) wellFormed() bool {
 	return l.Advert.Hosting <= HostNobody && checkAddress(l.Advert.Address) == nil && (l.down() || !l.Gone) &&
-		(l.Advert.Bridge == "" || checkAddress(l.Advert.Bridge) == nil)
+		(l.Advert.Bridge == "" || checkAddress(l.Advert.Bridge) == nil) && providerName.MatchString(string(l.Advert.Provider))
 }
 
 func (l *listing) signed() bool {

@@ -70,7 +70,8 @@ func (l *listing) summarize(b []byte, d detail) []byte {
 		return append(append(b, l.Signature[:]...), bit(l.down()))
 	}
 	b = append(append(b, l.Advert.Key[:]...), l.Advert.Address...)
-	return append(append(b, 0, byte(l.Advert.Hosting), bit(l.Advert.Full), bit(l.Gone)), l.Advert.Bridge...)
+	b = append(append(b, 0, byte(l.Advert.Hosting), bit(l.Advert.Full), bit(l.Gone)), l.Advert.Bridge...)
+	return append(append(b, 0), l.Advert.Provider...)
 }
 
 // index returns the position of key's listing.

@@ -26,7 +26,7 @@ func (networkListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(network, func() {
 		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
-			return []string{p.Device, p.Address, marks(string(p.State), when(p.Against > 0 && p.State != client.PeerExpelled, "a member has signed to expel it"))}
+			return []string{p.Device, p.Address, marks(string(p.State), when(p.Provider != "", "at "+p.Provider), when(p.Against > 0 && p.State != client.PeerExpelled, "a member has signed to expel it"))}
 		})
 	})
 }

@@ -18,6 +18,7 @@ type settingsCmd struct {
 	FollowStrangers *bool    `negatable:"" help:"Join a space as soon as anyone grants access, without asking."`
 	Budget          *sizeArg `placeholder:"SIZE" help:"The most for this device to store, such as 500MB; past it, it keeps only pinned and recent documents. 0 for as much as fits."`
 	PhoneApp        *string  `placeholder:"URL" help:"Where your cooperative serves the phone app, so that invitations can open it; or \"\"."`
+	Provider        *string  `placeholder:"NAME" help:"On a community peer: whom its machine is rented from, so that no space depends on one provider; or \"\" for its address's network."`
 	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
 	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Turn away new spaces of these owners; or \"nobody\". Repeatable."`
 	Quota           *sizeArg `placeholder:"SIZE" help:"The most to store in all, such as 200GB; 0 for no cap."`
@@ -60,6 +61,7 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
 			{"budget", cmp.Or(when(settings.Budget > 0, size(settings.Budget)), "none")},
 			{"phone-app", cmp.Or(settings.PhoneApp, "none")},
+			{"provider", cmp.Or(policy.Provider, "not named")},
 			{"host-for", hostFor},
 			{"refuse", cmp.Or(strings.Join(policy.Refuse, " "), "nobody")},
 			{"quota", cmp.Or(when(policy.Quota > 0, size(policy.Quota)), "none")},
@@ -75,6 +77,9 @@ func (s settingsCmd) apply(to *client.Settings) (changed bool) {
 	}
 	if s.PhoneApp != nil {
 		to.PhoneApp, changed = *s.PhoneApp, true
+	}
+	if s.Provider != nil {
+		to.Policy.Provider, changed = *s.Provider, true
 	}
 	if s.FollowStrangers != nil {
 		to.FollowStrangers, changed = *s.FollowStrangers, true

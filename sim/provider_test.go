@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/net/mesh"
+)
+
+// rent gives each of an office's community peers, in their order, the provider that one letter names.
+func (d office) rent(letters string) {
+	for i, p := range d.peers {
+		d.providers[p] = mesh.Provider(letters[i : i+1])
+	}
+}
+
+func (d office) dependsOnOneProvider() bool {
+	var providers []mesh.Provider
+	for _, p := range d.hosts() {
+		providers = append(providers, d.providers[p])
+	}
+	return slices.ContainsFunc(providers, func(p mesh.Provider) bool { return p.Pauses(providers) })
+}
+
+func TestASpaceOnOneProviderSpreadsAndThenOutlivesIt(t *testing.T) {
+	for hosts, providers := range map[int]string{3: "aabbccaa", 5: "aaaaabbcca"} {
+		w, d := newOffice(t, len(providers), hosts, hosts)
+		d.rent(providers)
+		records := d.records()
+		if w.run(testWaits.Urgent); d.records() != records {
+			t.Error("the space moved at once")
+		}
+		d.whileDelivering(20*time.Minute, "no provider has most hosts", func() bool { return len(d.hosts()) == hosts && !d.dependsOnOneProvider() })
+		w.run(time.Minute)
+		records = d.records()
+		if w.run(testWaits.Usual); d.records() != records {
+			t.Error("the space went on moving")
+		}
+		for _, p := range d.peers {
+			if d.providers[p] == "a" {
+				p.crash()
+			}
+		}
+		end := w.now.Add(2 * time.Minute)
+		d.whileDelivering(3*time.Minute, "the outage ends", func() bool { return w.now.After(end) })
+	}
+}
+
+func TestASpaceStaysWhereTheNetworkAllowsNoBetter(t *testing.T) {
+	for _, providers := range []string{"aaaaaa", "aabbab"} {
+		w, d := newOffice(t, len(providers), 3, 3)
+		d.rent(providers)
+		records := d.records()
+		if w.run(testWaits.Usual); d.records() != records {
+			t.Errorf("it moved among %s", providers)
+		}
+	}
+}
