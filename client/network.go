@@ -14,6 +14,8 @@ type (
 	NetworkPeer = schema.NetworkPeer
 	// ExpelRequest names a member to put out of the network.
 	ExpelRequest = schema.ExpelRequest
+	// Provider says what the loss of one provider would do.
+	Provider = schema.Provider
 	// PeerHealth is how a community peer stands.
 	PeerHealth = schema.PeerHealth
 	// NetworkPeerState says whether a community peer answers.

@@ -5,6 +5,18 @@ type Network struct {
 	// MembersOnly is set on a community peer that takes in only those that a member has admitted.
 	MembersOnly bool          `json:"members_only"`
 	Peers       []NetworkPeer `json:"peers"`
+	// Providers comes with the peers' health. The one whose loss would pause most spaces is first.
+	Providers []Provider `json:"providers,omitempty"`
+}
+
+// Provider says what the loss of all one provider's community peers would do. It counts only spaces with a host that has answered.
+type Provider struct {
+	Name  string `json:"name"`
+	Peers int    `json:"peers"`
+	// Spaces have a host there. WouldPause are those of them that would lose their majority, and WouldLoseAll those that have no other.
+	Spaces       int `json:"spaces"`
+	WouldPause   int `json:"would_pause"`
+	WouldLoseAll int `json:"would_lose_all"`
 }
 
 // NetworkPeer is one community peer.

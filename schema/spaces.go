@@ -108,6 +108,9 @@ type Host struct {
 	// Joining is set from when it is added, and Leaving from when it is removed, until most of the hosts have signed that.
 	Joining bool `json:"joining,omitempty"`
 	Leaving bool `json:"leaving,omitempty"`
+	// Provider is empty if it is not known. Crowded is set if it has several of the hosts, and its loss would pause the space.
+	Provider string `json:"provider,omitempty"`
+	Crowded  bool   `json:"crowded,omitempty"`
 	// LastSync is when this peer and the host last agreed about the space.
 	LastSync time.Time `json:"last_sync,omitzero"`
 }

@@ -123,9 +123,16 @@ func (s *Service) List(space string) ([]schema.Host, error) {
 
 // describeHosts lists a space's hosts, and those that are to be.
 func (s *Service) describeHosts(space authority.SpaceID) ([]schema.Host, error) {
-	return s.describe(space, func(g *authority.Graph) []identity.DeviceID {
-		return codec.SortIDs(slices.Concat(g.Hosts(), g.Appointed()))
+	var devices []identity.DeviceID
+	hosts, err := s.describe(space, func(g *authority.Graph) []identity.DeviceID {
+		devices = codec.SortIDs(slices.Concat(g.Hosts(), g.Appointed()))
+		return devices
 	})
+	providers := s.Mesh.ProvidersOf(devices)
+	for i, p := range providers {
+		hosts[i].Provider, hosts[i].Crowded = string(p), p.Count(providers) > 1 && p.Pauses(providers)
+	}
+	return hosts, err
 }
 
 func (s *Service) describe(space authority.SpaceID, which func(*authority.Graph) []identity.DeviceID) ([]schema.Host, error) {

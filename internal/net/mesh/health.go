@@ -8,7 +8,7 @@ import (
 )
 
 // maxHealth bounds a peer's report on its health, in bytes.
-const maxHealth = 4 << 10
+const maxHealth = 64 << 10
 
 // AskHealth returns what each community peer that is up reports about itself: see [Config.Health].
 func (m *Mesh) AskHealth(ctx context.Context) (map[identity.DeviceID][]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 )
@@ -43,6 +44,20 @@ func (n *Node) Copies() (all Copies) {
 		count(&all.Full, s.room.short())
 	}
 	return all
+}
+
+// LedRosters returns the hosts of each space in which this node is the first of those in reach.
+func (n *Node) LedRosters() (rosters [][]identity.DeviceID) {
+	n.lock()
+	defer n.unlock()
+	for _, s := range n.order {
+		if s.host && !slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool {
+			return codec.CompareIDs(id, n.self) < 0 && s.standingOf(id)&^protocol.Declined != 0
+		}) {
+			rosters = append(rosters, slices.Clone(s.graph.Hosts()))
+		}
+	}
+	return rosters
 }
 
 // lostAHost reports whether a dismissal has left fewer hosts than the policy asks for. A small network may never have had so many.

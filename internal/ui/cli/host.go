@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"harborline/client"
 )
@@ -115,9 +116,17 @@ func (a hostAbandonCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	})
 }
 
+// warnOfProvider says so if a space's hosts can be lost together.
+func warnOfProvider(e *env, hosts []client.Host) {
+	if i := slices.IndexFunc(hosts, func(h client.Host) bool { return h.Crowded }); i >= 0 {
+		e.note("Half or more of the hosts are at one provider, %s, so the space pauses if that fails. `harborline network list` shows peers at others.", hosts[i].Provider)
+	}
+}
+
 func listHosts(e *env, hosts []client.Host) error {
+	warnOfProvider(e, hosts)
 	return list(e, hosts, "The space has no hosts: it lives on its members' devices.", func(h client.Host) []string {
-		return []string{h.Device, h.Address, marks(when(h.Joining, "not yet a host"), when(h.Leaving, "removal pending"), when(h.Connected, "connected"),
+		return []string{h.Device, h.Address, marks(when(h.Provider != "", "at "+h.Provider), when(h.Joining, "not yet a host"), when(h.Leaving, "removal pending"), when(h.Connected, "connected"),
 			when(!h.LastSync.IsZero(), "in sync "+ago(h.LastSync)))}
 	})
 }

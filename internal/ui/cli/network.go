@@ -53,6 +53,11 @@ func (networkHealthCmd) Run(ctx context.Context, e *env, c *client.Client) error
 			return []string{short(p.Device), p.Address, h.Version, load, cmp.Or(trouble, "well")}
 		})
 		e.say("Well: %d of %s.", well, count(len(network.Peers), "community peer"))
+		e.say("If a provider were lost:")
+		table(e, network.Providers, "No provider is known. Each operator names theirs with `harborline settings --provider NAME`.", func(p client.Provider) []string {
+			return []string{p.Name, count(p.Peers, "peer"), count(p.Spaces, "space") + " would lose a copy",
+				fmt.Sprint(p.WouldPause, " would pause"), fmt.Sprint(p.WouldLoseAll, " would lose every host")}
+		})
 	})
 }
 

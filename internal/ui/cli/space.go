@@ -49,6 +49,9 @@ func (s spaceCreateCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if len(space.Hosts) == 0 && !s.NoHosts {
 		e.note("No host was found, so a write is saved only once another member is online. `harborline status` shows what this peer knows of the network.")
 	}
+	if placed, err := c.Hosts(ctx, space.Space); err == nil { // The space has been made whatever this says.
+		warnOfProvider(e, placed)
+	}
 	return e.result(space, func() { e.say("Created the space %s (%s).", space.Name, short(space.Space)) })
 }
 

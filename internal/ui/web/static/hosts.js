@@ -8,7 +8,7 @@ import { button, checkbox, field, pasteBox, select } from './ui.js';
 import { count } from './words.js';
 
 /**
- * @typedef {{device: string, address?: string, connected: boolean, joining?: boolean, leaving?: boolean}} Host
+ * @typedef {{device: string, address?: string, connected: boolean, joining?: boolean, leaving?: boolean, provider?: string, crowded?: boolean}} Host
  * @typedef {{hosts: Host[], lease: {seconds: number}, abandon_cost: string}} Hosting
  */
 
@@ -39,14 +39,16 @@ export function hostsView(el, signal, space, isOwner) {
   /** @param {Hosting} hosting */
   function draw(hosting) {
     const { hosts } = hosting;
+    const crowded = hosts.find((host) => host.crowded);
     const row = (/** @type {Host} */ host) => h('li.row', h('span.what', h('strong', nameOf(host)), h('small', `Key ${host.device.slice(0, 12)}`),
-      host.joining && h('small', 'Not yet a host'), host.leaving && h('small', 'Removal pending')),
+      host.provider && h('small', `At ${host.provider}`), host.joining && h('small', 'Not yet a host'), host.leaving && h('small', 'Removal pending')),
       h('span.end', isOwner() && button('Remove', () => removeHost(space, host, hosts.length === 1), { 'aria-label': `Remove the host ${nameOf(host)}` })));
     fill(el,
       h('.toolbar',
         h('', h('h2', 'Hosts'), hosts.length > 0 && h('p.muted', `${count(hosts.length, 'host keeps', 'hosts keep')} an encrypted copy, and cannot read the documents, their titles or your names.`)),
         isOwner() && button('Add a host', () => addHost(space), { drawing: 'plus' })),
       hosts.length > 0 && h('ul.rows.hosts', hosts.map(row)),
+      crowded && banner('warn', `Half or more of the hosts are at one provider, ${crowded.provider}. If that fails, changes stop reaching your colleagues.`),
       leaseLine(hosting),
       isOwner() && h('.actions',
         button('Choose hosts for me', () => call('host/auto', { scope: space }).then(changed)),
@@ -56,7 +58,7 @@ export function hostsView(el, signal, space, isOwner) {
   const load = async () => {
     /** @type {Hosting} */
     const hosting = await call('hosting', { scope: space });
-    return { ...hosting, hosts: hosting.hosts.map(({ device, address }) => ({ device, address })), owner: isOwner() };
+    return { ...hosting, hosts: hosting.hosts.map(({ device, address, joining, leaving, provider, crowded }) => ({ device, address, joining, leaving, provider, crowded })), owner: isOwner() };
   };
   return live({ signal, when: aboutAccess, gap: 300, load, draw, failed: () => fill(el) });
 }
