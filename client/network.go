@@ -16,6 +16,8 @@ type (
 	ExpelRequest = schema.ExpelRequest
 	// Provider says what the loss of one provider would do.
 	Provider = schema.Provider
+	// WriteOffRequest names a provider that is gone for good.
+	WriteOffRequest = schema.WriteOffRequest
 	// PeerHealth is how a community peer stands.
 	PeerHealth = schema.PeerHealth
 	// NetworkPeerState says whether a community peer answers.
@@ -28,10 +30,11 @@ type (
 
 // The states of a community peer.
 const (
-	PeerUp       = schema.PeerUp
-	PeerDown     = schema.PeerDown
-	PeerExpelled = schema.PeerExpelled
-	PeerAdmitted = schema.PeerAdmitted
+	PeerUp         = schema.PeerUp
+	PeerDown       = schema.PeerDown
+	PeerExpelled   = schema.PeerExpelled
+	PeerWrittenOff = schema.PeerWrittenOff
+	PeerAdmitted   = schema.PeerAdmitted
 )
 
 // Network lists the community peers that this peer knows of.
@@ -52,6 +55,11 @@ func (c *Client) AdmitPeer(ctx context.Context, card string) (NetworkPeer, error
 // ExpelPeer signs for putting a member out of the network. That takes two members' operators.
 func (c *Client) ExpelPeer(ctx context.Context, peer string) (NetworkPeer, error) {
 	return post[NetworkPeer](ctx, c, "/v1/network/expel", ExpelRequest{Peer: peer})
+}
+
+// WriteOff signs that those of a provider's peers which are down are gone for good, and returns them. That takes two members' operators.
+func (c *Client) WriteOff(ctx context.Context, provider string) ([]NetworkPeer, error) {
+	return post[[]NetworkPeer](ctx, c, "/v1/network/write-off", WriteOffRequest{Provider: provider})
 }
 
 // SetNetworkPolicy chooses whether this community peer takes in only those that a member has admitted.

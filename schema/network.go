@@ -28,6 +28,8 @@ type NetworkPeer struct {
 	Provider string `json:"provider,omitempty"`
 	// Against counts the members that have signed for expelling it.
 	Against int `json:"against,omitempty"`
+	// GivenUpBy counts those that have signed that it is gone for good, with its provider.
+	GivenUpBy int `json:"given_up_by,omitempty"`
 	// Health is what the peer says of itself, if it was asked and answered.
 	Health *PeerHealth `json:"health,omitempty"`
 }
@@ -64,6 +66,8 @@ const (
 	PeerDown NetworkPeerState = "down"
 	// PeerExpelled has been put out of the network, for good.
 	PeerExpelled NetworkPeerState = "expelled"
+	// PeerWrittenOff is down, and its spaces do not wait for it.
+	PeerWrittenOff NetworkPeerState = "written off"
 	// PeerAdmitted was admitted here, and has not been heard from yet.
 	PeerAdmitted NetworkPeerState = "admitted"
 )
@@ -77,6 +81,11 @@ type AdmitRequest struct {
 type NetworkPolicy struct {
 	// Open takes in any community peer, with no admission.
 	Open bool `json:"open"`
+}
+
+// WriteOffRequest names a provider that is gone for good.
+type WriteOffRequest struct {
+	Provider string `json:"provider"`
 }
 
 // ExpelRequest names a member to put out of the network.

@@ -26,12 +26,15 @@ func (n *Network) Describe() schema.Network {
 	out := schema.Network{MembersOnly: n.Settings.Get().MembersOnly, Peers: []schema.NetworkPeer{}}
 	for _, e := range n.Mesh.Directory() {
 		state := schema.PeerUp
-		if e.Expelled {
+		switch {
+		case e.Expelled:
 			state = schema.PeerExpelled
-		} else if e.Down {
+		case e.WrittenOff:
+			state = schema.PeerWrittenOff
+		case e.Down:
 			state = schema.PeerDown
 		}
-		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Provider: string(e.Provider), Against: e.Against})
+		out.Peers = append(out.Peers, schema.NetworkPeer{Device: e.Key.String(), Address: e.Address, State: state, Provider: string(e.Provider), Against: e.Against, GivenUpBy: e.GivenUpBy})
 	}
 	for _, peer := range n.Mesh.Awaited() {
 		out.Peers = append(out.Peers, schema.NetworkPeer{Device: peer.Key.String(), Address: peer.Address, State: schema.PeerAdmitted})
@@ -89,12 +92,34 @@ func (n *Network) Expel(_ context.Context, req schema.ExpelRequest) (schema.Netw
 			WithHint("give its ID from `harborline network list`")
 	}
 	key, _ := identity.ParseDeviceID(found[0].Device) // Describe wrote it
-	if err := n.Mesh.Expel(key); errors.Is(err, mesh.ErrCannotExpel) {
+	if err := n.Mesh.Expel(key); errors.Is(err, mesh.ErrNotSigned) {
 		return schema.NetworkPeer{}, schema.Errorf(schema.CodeInvalid, "%v", err)
 	} else if err != nil {
 		return schema.NetworkPeer{}, err
 	}
 	return append(find(), found...)[0], nil
+}
+
+// WriteOff signs that those of a provider's peers which are down are gone for good, and returns them.
+func (n *Network) WriteOff(_ context.Context, req schema.WriteOffRequest) ([]schema.NetworkPeer, error) {
+	if err := n.needCommunity(); err != nil {
+		return nil, err
+	}
+	provider, err := mesh.ParseProvider(req.Provider)
+	if err != nil {
+		return nil, schema.Errorf(schema.CodeInvalid, "%v", err)
+	}
+	if err := n.Mesh.WriteOff(provider); errors.Is(err, mesh.ErrNotSigned) {
+		return nil, schema.Errorf(schema.CodeInvalid, "%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	peers := slices.DeleteFunc(n.Describe().Peers, func(p schema.NetworkPeer) bool { return p.Provider != string(provider) || p.GivenUpBy == 0 })
+	if len(peers) == 0 {
+		return nil, schema.Errorf(schema.CodeNotFound, "no community peer at the provider %q is down", provider).
+			WithHint("`harborline network list` shows each peer's provider, and after about a minute whether it is down")
+	}
+	return peers, nil
 }
 
 // SetPolicy chooses whether this peer takes in only community peers that a member has admitted.

@@ -39,6 +39,7 @@ type Keeper struct {
 
 // memory is what a keeper has seen of one space.
 type memory struct {
+	space      Space
 	conditions map[identity.DeviceID]condition
 	misplaced  lasting[bool]
 	// next is the first step that was due at the last look, which is zero if none was.
@@ -92,16 +93,33 @@ func (k *Keeper) Look(ctx context.Context) {
 	if all {
 		k.reviewed, k.spaces = now, make(map[authority.SpaceID]*memory, len(councils))
 	}
-	for _, c := range councils {
+	looks := make([]*look, len(councils))
+	for i, c := range councils {
 		m := known[c.Space]
 		if m == nil {
 			m = &memory{busy: known != nil} // It has just become a host, and the next step may be its to propose.
 		}
 		k.spaces[c.Space] = m
-		if ctx.Err() == nil {
-			(&look{k, c, m, k.Now(), directory, nil, Space{}}).act(ctx)
+		looks[i] = &look{Keeper: k, council: c, memory: m, now: now, directory: directory, ranked: Ranking(directory, c.Space, c.Owners, c.Policy)}
+		m.space = looks[i].describe()
+	}
+	slices.SortStableFunc(looks, func(a, b *look) int { return a.memory.space.copies() - b.memory.space.copies() })
+	for _, l := range looks {
+		if l.now = k.Now(); ctx.Err() == nil {
+			l.act(ctx)
 		}
 	}
+}
+
+// filling returns the copies of each space that is getting another. One that takes long no longer holds the rest up.
+func (k *Keeper) filling(now time.Time) (copies []int) {
+	for _, m := range k.spaces {
+		asking := m.next.value.Action == Recruit && !m.idle && now.Before(m.proposeAt)
+		if asking || slices.ContainsFunc(m.space.Hosts, func(h Host) bool { return h.Learner && h.Condition == Filling && h.For < k.Waits.Urgent }) {
+			copies = append(copies, m.space.copies())
+		}
+	}
+	return copies
 }
 
 // look is one look at one space.
@@ -113,14 +131,11 @@ type look struct {
 	directory []mesh.Entry
 	// ranked are the peers that the space would choose today, best first.
 	ranked []mesh.Entry
-	space  Space
 }
 
 func (l *look) act(ctx context.Context) {
 	m := l.memory
-	l.ranked = Ranking(l.directory, l.council.Space, l.council.Owners, l.council.Policy)
-	l.space = l.describe()
-	space := l.space
+	space := m.space
 	steps := space.Steps(l.Waits)
 	learning := slices.ContainsFunc(space.Hosts, func(h Host) bool { return h.Learner })
 	if learning {
@@ -140,7 +155,9 @@ func (l *look) act(ctx context.Context) {
 	// The hosts take turns, so that one proposes and a silent one holds nothing up for long.
 	waited, turn := m.next.note(steps[0], l.now), turnOf(l.Device.ID(), space.Hosts)
 	if waited >= time.Duration(turn)*l.Every && (waited == 0 || !l.now.Before(m.proposeAt)) {
-		if m.proposeAt, m.idle = l.now.Add(l.Every/proposalsPerReview), !l.propose(ctx, steps[0]); m.idle {
+		if steps[0].Action == Recruit && space.yields(l.filling(l.now)) {
+			m.proposeAt = l.now
+		} else if m.proposeAt, m.idle = l.now.Add(l.Every/proposalsPerReview), !l.propose(ctx, steps[0]); m.idle {
 			m.proposeAt = l.now.Add(l.Every)
 		}
 	}
@@ -191,6 +208,7 @@ func (l *look) describe() Space {
 		if e, listed := find(l.directory, h.ID); listed {
 			h.Leaving, h.Expelled, h.Provider = e.Hosting == mesh.HostNobody, e.Expelled, e.Provider
 			if e.Down && h.Condition == Silent { // This host may have been watching for less long.
+				h.WrittenOff = e.WrittenOff
 				if h.For = max(h.For, e.DownFor); WentDownWithMany(e.DownFor, downFor, len(l.directory), l.Waits) {
 					seen.withManyUntil = l.now.Add(l.Waits.Urgent)
 				}
@@ -256,7 +274,7 @@ func (l *look) candidates(ctx context.Context, action Action, n int) []identity.
 		failed := failures[e.Key]
 		return slices.Contains(unwelcome, e.Key) || action == Rebalance && failed > 0 || since < l.Waits.afterFailures(failed-eagerTries)
 	})
-	ranked = l.space.Prefer(ranked, action)
+	ranked = l.memory.space.Prefer(ranked, action)
 	slices.SortStableFunc(ranked, func(a, b mesh.Entry) int { return failures[a.Key] - failures[b.Key] })
 	return l.Network.Willing(ctx, ranked, l.council.Owners, n)
 }

@@ -23,6 +23,8 @@ const (
 	eagerFailures = 3
 	// eagerTries is how often one peer may fail as a learner before each further try waits.
 	eagerTries = 2
+	// maxFilling is how many of one host's spaces are copied at a time after a write-off.
+	maxFilling = 8
 	// looksPerReview is how much more often a space is looked at while a step is due.
 	looksPerReview = 60
 	// proposalsPerReview is how often a step is proposed again.

@@ -53,6 +53,8 @@ type Host struct {
 	WithMany bool
 	// Leaving is set if its operator wants it emptied, and Expelled if the network has put it out.
 	Leaving, Expelled bool
+	// WrittenOff is set if it is silent, and two operators have signed that it is gone for good.
+	WrittenOff bool
 	// Rank is its place among the peers that the space would choose today, from 0.
 	Rank int
 	// Misplaced is set if others rank so much better that one of them should take its place.
@@ -108,7 +110,7 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 	brittle := 2*(count(voters, Host.answers)-1) <= len(voters)
 	due := func(h Host) bool {
 		patient := h.Condition == Silent && !underWay && (!brittle || h.WithMany)
-		return h.Leaving || h.Expelled || h.Condition >= Full && h.For >= waits.Urgent && (!patient || h.For >= waits.Usual)
+		return h.Leaving || h.Expelled || h.WrittenOff || h.Condition >= Full && h.For >= waits.Urgent && (!patient || h.For >= waits.Usual)
 	}
 	slices.SortFunc(chosen, s.worstFirst)
 	staying := len(chosen) - count(chosen, due)
@@ -129,7 +131,7 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 		wanted := staying < s.Want || improves && len(chosen) == s.Want && l.Rank != Unranked && !l.Misplaced
 		switch {
 		case l.Named:
-		case !wanted, l.Leaving, l.Expelled, l.Condition >= Full && l.For >= max(waits.Urgent, leastToAnswer), l.Condition == Filling && l.For >= max(waits.Usual, leastToFill):
+		case !wanted, l.Leaving, l.Expelled, l.WrittenOff, l.Condition >= Full && l.For >= max(waits.Urgent, leastToAnswer), l.Condition == Filling && l.For >= max(waits.Usual, leastToFill):
 			steps = append(steps, Step{Dismiss, l.ID})
 		case l.filled():
 			steps = append(steps, Step{Promote, l.ID})
@@ -148,6 +150,18 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 func (h Host) answers() bool { return h.Condition != Silent }
 func (h Host) chosen() bool  { return !h.Learner && !h.Named }
 func (h Host) filled() bool  { return h.Condition == Filled }
+
+// copies counts the hosts that answer, and have room.
+func (s Space) copies() int {
+	return count(s.Hosts, func(h Host) bool { return !h.Learner && h.Condition < Full })
+}
+
+// yields reports whether a space should recruit nobody yet, since too many are being filled that need it as much.
+// It takes their copies. Only a write-off makes many spaces due at once.
+func (s Space) yields(filling []int) bool {
+	return slices.ContainsFunc(s.Hosts, func(h Host) bool { return h.WrittenOff }) &&
+		count(filling, func(copies int) bool { return copies <= s.copies() }) >= maxFilling
+}
 
 // room returns how many more hosts a provider may have, if its loss is to leave a majority. Those that are on their way out do not count.
 func (s Space) room(p mesh.Provider) int {
@@ -197,9 +211,9 @@ func (s Space) worstFirst(a, b Host) int {
 	return cmp.Or(cmp.Compare(b.Condition, a.Condition), unwanted(b)-unwanted(a), cmp.Compare(b.Rank, a.Rank), slices.Compare(a.ID[:], b.ID[:]))
 }
 
-func count(hosts []Host, test func(Host) bool) (n int) {
-	for _, h := range hosts {
-		if test(h) {
+func count[T any](list []T, test func(T) bool) (n int) {
+	for _, x := range list {
+		if test(x) {
 			n++
 		}
 	}

@@ -27,8 +27,8 @@ const (
 
 // Errors that callers tell apart.
 var (
-	ErrExpelled    = errors.New("that peer has been expelled, and can come back only with a new identity")
-	ErrCannotExpel = errors.New("nothing was signed")
+	ErrExpelled  = errors.New("that peer has been expelled, and can come back only with a new identity")
+	ErrNotSigned = errors.New("nothing was signed")
 )
 
 // expulsion is one member's signature against another.
@@ -48,7 +48,7 @@ type expulsions struct {
 
 func (m *Mesh) expulsionsFile() string { return m.config.RosterFile + ".expelled" }
 
-func countIn(list []expulsion, matches func(expulsion) bool) (n int) {
+func countIn[T any](list []T, matches func(T) bool) (n int) {
 	for _, x := range list {
 		if matches(x) {
 			n++
@@ -145,23 +145,31 @@ type expelQuery struct {
 	List []expulsion
 }
 
+// maySign reports why this peer's signature would not count.
+func (m *Mesh) maySign() error {
+	switch {
+	case m.expulsions == nil || !m.membersOnly():
+		return fmt.Errorf("%w: that takes a network for members, so run `harborline network close` on every community peer", ErrNotSigned)
+	case m.expulsions.expelled(m.config.Device.ID()):
+		return fmt.Errorf("%w: this peer has been expelled", ErrNotSigned)
+	}
+	return nil
+}
+
 // Expel signs for putting a member out of the network.
 func (m *Mesh) Expel(key identity.DeviceID) error {
 	self := m.config.Device.ID()
-	switch {
-	case m.expulsions == nil || !m.membersOnly():
-		return fmt.Errorf("%w: only a network for members can expel, so run `harborline network close` on every community peer", ErrCannotExpel)
-	case key == self:
-		return fmt.Errorf("%w: that is this peer, which can leave with `harborline drain`", ErrCannotExpel)
-	case m.expulsions.expelled(self):
-		return fmt.Errorf("%w: this peer has been expelled", ErrCannotExpel)
+	if err := m.maySign(); err != nil {
+		return err
+	} else if key == self {
+		return fmt.Errorf("%w: that is this peer, which can leave with `harborline drain`", ErrNotSigned)
 	}
 	own := expulsion{By: self, Of: key, Signature: m.config.Device.Sign(expelDomain, key[:])}
 	if err := m.expulsions.take([]expulsion{own}); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(m.expulsions.all(), func(x expulsion) bool { return x.By == self && x.Of == key }) {
-		return fmt.Errorf("%w: a peer signs at most %d expulsions, and keeps %d", ErrCannotExpel, expulsionsEach, maxExpulsions)
+		return fmt.Errorf("%w: a peer signs at most %d expulsions, and keeps %d", ErrNotSigned, expulsionsEach, maxExpulsions)
 	}
 	return nil
 }

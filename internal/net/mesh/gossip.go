@@ -218,6 +218,11 @@ func (g *gossiper) exchange(ctx context.Context, peer Seed) error {
 	return err
 }
 
+func (g *gossiper) compareSignatures(ctx context.Context, call caller, r *reply) {
+	g.mesh.expulsions.compare(ctx, call, r.Expulsions)
+	g.mesh.writeOffs.compare(ctx, call, r.WriteOffs)
+}
+
 func (g *gossiper) compare(ctx context.Context, peer Seed) error {
 	call, directory := g.mesh.pool.to(peer), g.mesh.directory
 	if g.heat.Load() <= 0 {
@@ -225,7 +230,7 @@ func (g *gossiper) compare(ctx context.Context, peer Seed) error {
 		if err != nil {
 			return err
 		}
-		if g.mesh.expulsions.compare(ctx, call, r.Expulsions); r.Digest == directory.view().digests[complete] {
+		if g.compareSignatures(ctx, call, r); r.Digest == directory.view().digests[complete] {
 			g.mesh.roster.turnedAway.Store(false)
 			return nil
 		}
@@ -234,7 +239,7 @@ func (g *gossiper) compare(ctx context.Context, peer Seed) error {
 	if err != nil {
 		return err
 	}
-	if g.mesh.expulsions.compare(ctx, call, r.Expulsions); r.Buckets == 0 {
+	if g.compareSignatures(ctx, call, r); r.Buckets == 0 {
 		g.mesh.roster.turnedAway.Store(false)
 		return nil
 	}

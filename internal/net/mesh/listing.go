@@ -57,6 +57,9 @@ type Entry struct {
 	// Against counts the members that have signed for expelling it, and Expelled is set once they are enough. Only a community peer knows.
 	Against  int
 	Expelled bool
+	// GivenUpBy counts the members that have signed that it is gone for good, and WrittenOff is set once they are enough.
+	GivenUpBy  int
+	WrittenOff bool
 }
 
 // advert is what a community peer signs about itself.

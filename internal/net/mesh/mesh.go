@@ -154,6 +154,7 @@ type Mesh struct {
 	roster     *roster
 	vouchers   *vouchers
 	expulsions *expulsions
+	writeOffs  *writeOffs
 	guests     *guests
 	gossiper   *gossiper
 	callbacks  *callbacks
@@ -217,6 +218,7 @@ func (m *Mesh) openCommunity() (err error) {
 	m.seeds.added = await.NewBell()
 	m.roster, m.vouchers, m.guests = openRoster(m), openVouchers(m), openGuests(m)
 	m.expulsions = &expulsions{mesh: m, list: readCache[[]expulsion](m, m.expulsionsFile())}
+	m.writeOffs = &writeOffs{mesh: m, list: readCache[[]writeOff](m, m.writeOffsFile())}
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {
 		return err

@@ -40,6 +40,8 @@ type request struct {
 	CallBack string `cbor:"19,keyasint,omitempty"`
 	// Expel passes expulsions on. The reply has the peer's.
 	Expel *expelQuery `cbor:"12,keyasint,omitempty"`
+	// WriteOff does the same for write-offs.
+	WriteOff *writeOffQuery `cbor:"23,keyasint,omitempty"`
 	// Spaces has inquiries, each of which asks for the fingerprint of one space. Public asks for those of the public documents whose IDs start so.
 	Spaces [][]byte `cbor:"15,keyasint,omitempty"`
 	Public *[2]byte `cbor:"14,keyasint,omitempty"`
@@ -83,6 +85,9 @@ type reply struct {
 	// Expulsions is the digest of those that the peer knows of, in a reply to gossip. Expelled lists them.
 	Expulsions digest      `cbor:"9,keyasint,omitempty"`
 	Expelled   []expulsion `cbor:"10,keyasint,omitempty"`
+	// WriteOffs and WrittenOff are the same for write-offs.
+	WriteOffs  digest     `cbor:"16,keyasint,omitempty"`
+	WrittenOff []writeOff `cbor:"17,keyasint,omitempty"`
 
 	Fingerprints [][16]byte `cbor:"11,keyasint,omitempty"`
 	Voucher      *voucher   `cbor:"12,keyasint,omitempty"`

@@ -19,7 +19,7 @@ var ErrNoAddress = errors.New("no address is known for that peer")
 // Directory returns the known community peers, in order of key.
 func (m *Mesh) Directory() []Entry {
 	now, listings := time.Now(), m.directory.view().listings
-	entries, signed := make([]Entry, len(listings)), m.expulsions.all()
+	entries, signed, givenUp := make([]Entry, len(listings)), m.expulsions.all(), m.writeOffs.signers()
 	for i := range listings {
 		l := &listings[i]
 		entries[i] = Entry{
@@ -27,6 +27,10 @@ func (m *Mesh) Directory() []Entry {
 			Provider: l.provider(), Down: l.down(), DownFor: l.downFor(now), Against: against(signed, l.key()),
 		}
 		entries[i].Expelled = entries[i].Against >= ExpelQuorum
+		if l.down() {
+			by := len(givenUp[l.mark()])
+			entries[i].GivenUpBy, entries[i].WrittenOff = by, by >= ExpelQuorum
+		}
 	}
 	return entries
 }

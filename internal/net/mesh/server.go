@@ -78,11 +78,11 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 	v := m.directory.view()
 	switch {
 	case q.Ping != nil && *q.Ping <= complete:
-		return &reply{Digest: v.digests[*q.Ping], Expulsions: m.expulsions.digestFor(*q.Ping)}, nil
+		return &reply{Digest: v.digests[*q.Ping], Expulsions: m.expulsions.digestFor(*q.Ping), WriteOffs: m.writeOffs.digestFor(*q.Ping)}, nil
 	case q.Compare != nil && q.Compare.Detail <= complete:
 		differing := v.differences(&q.Compare.Buckets, q.Compare.Detail)
 		return &reply{Digest: v.digests[q.Compare.Detail], Buckets: differing, Listings: flipAges(v.filter(differing.covers)),
-			Expulsions: m.expulsions.digestFor(q.Compare.Detail)}, nil
+			Expulsions: m.expulsions.digestFor(q.Compare.Detail), WriteOffs: m.writeOffs.digestFor(q.Compare.Detail)}, nil
 	case len(q.Tell) > 0 && !m.roster.believes(asker) && !m.roster.recall(asker, q.Voucher):
 		m.guests.add(q.Tell)
 		return &reply{Refusal: errPolicy}, nil
@@ -96,6 +96,9 @@ func (m *Mesh) respond(asker identity.DeviceID, q *request) (*reply, error) {
 	case q.Expel != nil:
 		err := m.expulsions.take(q.Expel.List)
 		return &reply{Expelled: m.expulsions.all()}, err
+	case q.WriteOff != nil:
+		err := m.writeOffs.take(q.WriteOff.List)
+		return &reply{WrittenOff: m.writeOffs.all()}, err
 	case q.Health:
 		return m.tellHealth(asker), nil
 	case len(q.Spaces) > 0 && len(q.Spaces) <= maxInquiries && m.config.AnswerInquiries != nil:

@@ -56,6 +56,10 @@ func operatorRoutes() []route {
 			func(p *peer.Peer, ctx context.Context, req client.ExpelRequest) (client.NetworkPeer, error) {
 				return p.Network.Expel(ctx, req)
 			}),
+		post("/v1/network/write-off", "Sign that a provider is gone for good",
+			func(p *peer.Peer, ctx context.Context, req client.WriteOffRequest) ([]client.NetworkPeer, error) {
+				return p.Network.WriteOff(ctx, req)
+			}),
 		post("/v1/network/policy", "Choose whether community peers need admitting",
 			func(p *peer.Peer, ctx context.Context, req client.NetworkPolicy) (client.Network, error) {
 				return p.Network.SetPolicy(ctx, req)

@@ -4,17 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"harborline/client"
 )
 
 type networkCmd struct {
-	List   networkListCmd   `cmd:"" help:"List the community peers that this peer knows of."`
-	Health networkHealthCmd `cmd:"" help:"On a community peer: show every community peer's version, load and troubles."`
-	Admit  networkAdmitCmd  `cmd:"" help:"On a community peer: admit another community peer to the network."`
-	Expel  networkExpelCmd  `cmd:"" help:"On a community peer: sign for putting a member out of the network. It takes two."`
-	Close  networkCloseCmd  `cmd:"" help:"On a community peer: take in only those that a member has admitted."`
-	Open   networkOpenCmd   `cmd:"" help:"On a community peer: take in any community peer, which opens the whole network."`
+	List     networkListCmd     `cmd:"" help:"List the community peers that this peer knows of."`
+	Health   networkHealthCmd   `cmd:"" help:"On a community peer: show every community peer's version, load and troubles."`
+	Admit    networkAdmitCmd    `cmd:"" help:"On a community peer: admit another community peer to the network."`
+	Expel    networkExpelCmd    `cmd:"" help:"On a community peer: sign for putting a member out of the network. It takes two."`
+	WriteOff networkWriteOffCmd `cmd:"" help:"On a community peer: sign that a provider is gone for good, so that its spaces get new hosts now. It takes two."`
+	Close    networkCloseCmd    `cmd:"" help:"On a community peer: take in only those that a member has admitted."`
+	Open     networkOpenCmd     `cmd:"" help:"On a community peer: take in any community peer, which opens the whole network."`
 }
 
 type networkListCmd struct{}
@@ -26,7 +28,8 @@ func (networkListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return e.result(network, func() {
 		table(e, network.Peers, "No community peer is known.", func(p client.NetworkPeer) []string {
-			return []string{p.Device, p.Address, marks(string(p.State), when(p.Provider != "", "at "+p.Provider), when(p.Against > 0 && p.State != client.PeerExpelled, "a member has signed to expel it"))}
+			return []string{p.Device, p.Address, marks(string(p.State), when(p.Provider != "", "at "+p.Provider), when(p.Against > 0 && p.State != client.PeerExpelled, "a member has signed to expel it"),
+				when(p.GivenUpBy > 0 && p.State == client.PeerDown, "a member has signed to write it off"))}
 		})
 	})
 }
@@ -108,6 +111,32 @@ func (x networkExpelCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return e.result(peer, func() {
 			if peer.State == client.PeerExpelled {
 				e.say("The peer at %s is expelled. Its spaces move to other hosts, unless their owners named it.", peer.Address)
+			}
+		})
+	})
+}
+
+type networkWriteOffCmd struct {
+	Provider string `arg:"" help:"Its name, from \"network list\"."`
+	Yes      bool   `short:"y" help:"Do not ask."`
+}
+
+func (w networkWriteOffCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	if !w.Yes {
+		if err := e.confirm(ctx, "Every space with a host there will be copied to another peer. Is the provider gone for good?"); err != nil {
+			return err
+		}
+	}
+	peers, err := c.WriteOff(ctx, w.Provider)
+	waiting := slices.ContainsFunc(peers, func(p client.NetworkPeer) bool { return p.State == client.PeerDown })
+	if waiting {
+		err = client.Errorf(client.CodeTimeout, "signed, but not all of its peers are written off yet").
+			WithHint("a second member's operator must run `harborline network write-off %s`", peers[0].Provider)
+	}
+	return changed(err, func() error {
+		return e.result(peers, func() {
+			if !waiting {
+				e.say("Wrote off %s. Their spaces move to other hosts, unless their owners named them.", count(len(peers), "community peer"))
 			}
 		})
 	})
