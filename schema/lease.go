@@ -21,6 +21,13 @@ type LeaseRequest struct {
 const AbandonCost = "A revocation that only those hosts had is forgotten. " +
 	"If they are in fact running where you cannot reach them, they can go on serving the people whom you remove from now on."
 
+// ReplaceHostsRequest gives up all of a space's hosts that do not answer, and has new ones picked. Its fields are as in [AbandonRequest].
+type ReplaceHostsRequest struct {
+	Space      string `json:"space"`
+	AcceptCost bool   `json:"accept_cost"`
+	Recovery   string `json:"recovery,omitempty"`
+}
+
 // AbandonRequest gives up hosts that are gone for good, when too few are left to confirm their removal.
 type AbandonRequest struct {
 	Space string `json:"space"`

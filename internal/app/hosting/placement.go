@@ -142,6 +142,11 @@ func (s *Service) tend(ctx context.Context, status replicate.SpaceStatus, known 
 	})
 }
 
+// triedIn returns the peers that are not picked for a space, since it has or has had them.
+func triedIn(g *authority.Graph) []identity.DeviceID {
+	return slices.Concat(g.Hosts(), g.Appointed(), g.FormerHosts(), g.FormerRelays())
+}
+
 // place adds the hosts that a space lacks, and lets the hosts replace those and the chosen ones.
 func (s *Service) place(ctx context.Context, space authority.SpaceID, known dismissals, chosen []identity.DeviceID) error {
 	var (
@@ -149,7 +154,7 @@ func (s *Service) place(ctx context.Context, space authority.SpaceID, known dism
 		hosts, tried []identity.DeviceID
 	)
 	if err := s.Node.Graph(space, func(g *authority.Graph) {
-		owners, hosts, tried = g.Owners(), g.Appointed(), slices.Concat(g.Hosts(), g.Appointed(), g.FormerHosts(), g.FormerRelays())
+		owners, hosts, tried = g.Owners(), g.Appointed(), triedIn(g)
 	}); err != nil {
 		return err
 	}

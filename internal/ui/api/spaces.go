@@ -48,6 +48,9 @@ func spaceRoutes() []route {
 		change("/v1/hosts/auto", "Have the owners' devices choose the hosts again", func(p *peer.Peer, ctx context.Context, req client.ScopeRequest) ([]client.Host, error) {
 			return p.Hosting.Auto(ctx, req)
 		}),
+		change("/v1/hosts/replace", "Give up the hosts that do not answer, and pick new ones", func(p *peer.Peer, ctx context.Context, req client.ReplaceHostsRequest) ([]client.Host, error) {
+			return p.Hosting.Replace(ctx, req)
+		}),
 		change("/v1/hosts/abandon", "Give up hosts that are gone for good", func(p *peer.Peer, ctx context.Context, req client.AbandonRequest) ([]client.Host, error) {
 			return p.Hosting.Abandon(ctx, req)
 		}),

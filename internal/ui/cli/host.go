@@ -14,6 +14,7 @@ type hostCmd struct {
 	Remove  hostRemoveCmd  `cmd:"" help:"Dismiss a host or a relay. For owners."`
 	Auto    hostAutoCmd    `cmd:"" help:"Have the hosts chosen automatically again, and replace each other. For owners."`
 	Abandon hostAbandonCmd `cmd:"" help:"Give up hosts that are gone for good, when too few are left to confirm it. For owners."`
+	Replace hostReplaceCmd `cmd:"" help:"Give a space new hosts, when half or more of its own are gone for good. For owners."`
 	Release hostReleaseCmd `cmd:"" help:"End the wait of a host that has restarted, or whose other hosts are gone for good."`
 }
 
@@ -87,10 +88,26 @@ func (a hostAutoCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 type hostAbandonCmd struct {
-	Space        string   `arg:"" complete:"scope"`
-	Hosts        []string `arg:"" optional:"" help:"Their cards, or their IDs from \"host list\". None, if you have removed them already."`
-	RecoveryFile string   `placeholder:"FILE" help:"Your recovery file, which a stolen device would lack. With -, type the secret."`
-	Yes          bool     `short:"y" help:"Do not ask."`
+	Space string   `arg:"" complete:"scope"`
+	Hosts []string `arg:"" optional:"" help:"Their cards, or their IDs from \"host list\". None, if you have removed them already."`
+	givingUpFlags
+}
+
+type givingUpFlags struct {
+	RecoveryFile string `placeholder:"FILE" help:"Your recovery file, which a stolen device would lack. With -, type the secret."`
+	Yes          bool   `short:"y" help:"Do not ask."`
+}
+
+// agree returns the recovery secret, once the user has accepted what giving up hosts costs.
+func (f givingUpFlags) agree(ctx context.Context, e *env) (string, error) {
+	recovery, err := e.recoveryText(ctx, f.RecoveryFile)
+	if err != nil {
+		return "", err
+	}
+	if e.note("%s", client.AbandonCost); !f.Yes {
+		err = e.confirm(ctx, "Are they gone for good?")
+	}
+	return recovery, err
 }
 
 func (hostAbandonCmd) Help() string { return client.AbandonCost }
@@ -100,18 +117,37 @@ func (a hostAbandonCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
-	recovery, err := e.recoveryText(ctx, a.RecoveryFile)
+	recovery, err := a.agree(ctx, e)
 	if err != nil {
 		return err
-	}
-	if e.note("%s", client.AbandonCost); !a.Yes {
-		if err := e.confirm(ctx, "Are they gone for good?"); err != nil {
-			return err
-		}
 	}
 	hosts, err := c.AbandonHosts(ctx, client.AbandonRequest{Space: a.Space, Hosts: gone, AcceptCost: true, Recovery: recovery})
 	return changed(err, func() error {
 		e.note("No host takes their place until you run `harborline host auto` or `harborline host add`.")
+		return listHosts(e, hosts)
+	})
+}
+
+type hostReplaceCmd struct {
+	Space string `arg:"" complete:"scope"`
+	givingUpFlags
+}
+
+func (hostReplaceCmd) Help() string {
+	return "Every host that does not answer is given up. " + client.AbandonCost
+}
+
+func (r hostReplaceCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	e.note("This gives up every host that does not answer.")
+	recovery, err := r.agree(ctx, e)
+	if err != nil {
+		return err
+	}
+	hosts, err := during(e, "Finding hosts", func() ([]client.Host, error) {
+		return c.ReplaceHosts(ctx, client.ReplaceHostsRequest{Space: r.Space, AcceptCost: true, Recovery: recovery})
+	})
+	return changed(err, func() error {
+		e.note("The members' devices now fill the new hosts. Keep this one on until `harborline status` says that the space is in sync.")
 		return listHosts(e, hosts)
 	})
 }

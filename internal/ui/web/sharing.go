@@ -70,6 +70,7 @@ func sharingOperations(c *client.Client) Operations {
 		"late/review":    call(c.ReviewLateCut),
 		"lease":          call(c.SetLease),
 		"host/remove":    call(c.RemoveHostWith),
+		"host/replace":   call(c.ReplaceHosts),
 		"host/abandon":   call(c.AbandonHosts),
 		"host/add": call(func(ctx context.Context, r client.HostRequest) ([]client.Host, error) {
 			return c.AddHost(ctx, r.Space, r.Host)

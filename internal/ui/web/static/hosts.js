@@ -53,6 +53,7 @@ export function hostsView(el, signal, space, isOwner) {
       isOwner() && h('.actions',
         button('Choose hosts for me', () => call('host/auto', { scope: space }).then(changed)),
         hosts.length > 0 && button('Change the time limit', () => changeLease(space, hosting.lease.seconds)),
+        hosts.length > 0 && button('Replace lost hosts', () => replaceHosts(space, hosting)),
         button('Hosts are gone for good', () => abandonHosts(space, hosting))));
   }
   const load = async () => {
@@ -105,6 +106,27 @@ function changeLease(space, now) {
   });
 }
 
+/** @param {string} cost */
+const givingUp = (cost) => [
+  banner('warn', cost),
+  field('Your recovery secret', pasteBox('recovery'), 'It is asked for so that a stolen device cannot do this, and is not kept.'),
+];
+
+/**
+ * @param {string} space
+ * @param {Hosting} hosting
+ */
+const replaceHosts = (space, { abandon_cost }) => changeDialog({
+  title: 'Replace the hosts that do not answer',
+  action: 'Replace them',
+  danger: true,
+  body: [
+    h('p', 'Do this only if half or more of the hosts will never come back. New ones are picked, and the members’ devices fill them.'),
+    givingUp(abandon_cost),
+  ],
+  submit: ({ recovery }) => call('host/replace', { space, recovery, accept_cost: true }),
+});
+
 /**
  * @param {string} space
  * @param {Hosting} hosting
@@ -116,8 +138,7 @@ const abandonHosts = (space, { hosts, abandon_cost }) => changeDialog({
   body: [
     h('p', 'Do this only if half or more of the hosts will never come back, so that their removal cannot be confirmed.'),
     hosts.map((host) => checkbox(nameOf(host), { name: host.device })),
-    banner('warn', abandon_cost),
-    field('Your recovery secret', pasteBox('recovery'), 'It is asked for so that a stolen device cannot do this, and is not kept.'),
+    givingUp(abandon_cost),
   ],
   submit: ({ recovery, ...gone }) => call('host/abandon', { space, hosts: Object.keys(gone), recovery, accept_cost: true }),
 });
