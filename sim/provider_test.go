@@ -57,3 +57,15 @@ func TestASpaceStaysWhereTheNetworkAllowsNoBetter(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsThatAreWrittenOffAreReplacedAtOnceAndElsewhere(t *testing.T) {
+	w, d := newOffice(t, 9, 5, 5)
+	d.rent("aabbcdbce")
+	d.peers[0].crash()
+	d.peers[1].crash()
+	d.writtenOff = "a"
+	d.whileDelivering(testWaits.Urgent-10*time.Second, "both are replaced", func() bool { return d.replaced(d.peers[0], 5)() && d.replaced(d.peers[1], 5)() })
+	if w.run(5 * time.Second); d.dependsOnOneProvider() || slices.ContainsFunc(d.hosts(), func(p *peer) bool { return !d.holdsAll(p) }) {
+		t.Errorf("the hosts are %v", d.hosts())
+	}
+}

@@ -22,9 +22,11 @@ type community struct {
 	waits   repair.Waits
 	keepers map[*peer]*repair.Keeper
 	// lostAt says since when one peer has not reached another.
-	lostAt    map[[2]*peer]time.Time
-	leaving   map[*peer]bool
-	providers map[*peer]mesh.Provider
+	lostAt  map[[2]*peer]time.Time
+	leaving map[*peer]bool
+	// writtenOff is a provider that two operators have signed for.
+	writtenOff mesh.Provider
+	providers  map[*peer]mesh.Provider
 }
 
 var testWaits = repair.Waits{Usual: 20 * time.Minute, Urgent: time.Minute}
@@ -44,7 +46,7 @@ func (s *space) grantPolicy(want int, waits repair.Waits, replaceable ...*peer) 
 		return []*authority.Record{r}, err
 	})
 	s.w.must(err)
-	c := &community{s, waits, map[*peer]*repair.Keeper{}, map[[2]*peer]time.Time{}, map[*peer]bool{}, map[*peer]mesh.Provider{}}
+	c := &community{s, waits, map[*peer]*repair.Keeper{}, map[[2]*peer]time.Time{}, map[*peer]bool{}, "", map[*peer]mesh.Provider{}}
 	c.look()
 	return c
 }
@@ -98,7 +100,7 @@ func (d directory) Directory() (entries []mesh.Entry) {
 		default:
 			e.DownFor = d.w.now.Sub(d.lostAt[pair])
 		}
-		if d.leaving[p] {
+		if e.WrittenOff = e.Down && d.writtenOff.Shares(e.Provider); d.leaving[p] {
 			e.Hosting = mesh.HostNobody
 		}
 		entries = append(entries, e)

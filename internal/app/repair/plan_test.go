@@ -66,3 +66,15 @@ func TestBalancingWaitsForAGoodTimeAndForEveryHost(t *testing.T) {
 		t.Error("a space with a host down moves")
 	}
 }
+
+func TestAfterAWriteOffTheFewestCopiesGoFirst(t *testing.T) {
+	gone := Host{Condition: Silent, WithMany: true, WrittenOff: true}
+	three, four := Space{Want: 5, Hosts: []Host{gone, gone, {}, {}, {}}}, Space{Want: 5, Hosts: []Host{gone, {}, {}, {}, {}}}
+	if steps := four.Steps(DefaultWaits); !slices.Equal(steps, []Step{{Action: Recruit}}) {
+		t.Errorf("it waits: %v", steps)
+	}
+	threes, fours := slices.Repeat([]int{3}, maxFilling), slices.Repeat([]int{4}, maxFilling)
+	if !four.yields(threes) || !three.yields(threes) || three.yields(fours) || four.yields(threes[1:]) {
+		t.Error("the wrong space gives way")
+	}
+}

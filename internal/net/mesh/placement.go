@@ -38,7 +38,7 @@ func HostCount(peers int) int {
 //
 // The ranking follows the owner and not the space, because the people of one newsroom share many
 // spaces and should share few connections. Only the order of the owner's first few hosts depends on
-// salt, which spreads one owner's spaces among them. Those few, and the first three of them, are [spread] over providers.
+// salt, which spreads one owner's spaces among them. Those few, and the first three of them, are [Spread] over providers.
 func RankHosts(entries []Entry, owner identity.PersonID, salt [32]byte) []Entry {
 	byOwner, bySpace := subjectOf("harborline hosts", owner), subjectOf("harborline space", salt)
 	offering := func(h Hosting) []Entry {
@@ -48,9 +48,9 @@ func RankHosts(entries []Entry, owner identity.PersonID, salt [32]byte) []Entry 
 	}
 	open := offering(HostAnyone)
 	pool, providerOf := open[:min(len(open), OwnerPool)], func(e Entry) Provider { return e.Provider }
-	spread(open, providerOf)
+	Spread(open, providerOf)
 	slices.SortFunc(pool, func(a, b Entry) int { return bySpace.compare(a.Key, b.Key) })
-	spread(pool, providerOf)
+	Spread(pool, providerOf)
 	return append(open, offering(HostListed)...)
 }
 

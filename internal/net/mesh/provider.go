@@ -16,9 +16,9 @@ type Provider string
 // A peer whose operator names no provider has that of the addresses which share so many bits with its own.
 const providerBits4, providerBits6 = 16, 32
 
-// spreadWindow is how many of the best-ranked peers are reordered by provider. Nobody checks a
+// SpreadWindow is how many of the best-ranked peers are reordered by provider. Nobody checks a
 // provider's name, so it must not lift a peer whose key ranks nowhere near.
-const spreadWindow = 3 * OwnerPool
+const SpreadWindow = 3 * OwnerPool
 
 var providerName = regexp.MustCompile(`^([a-z0-9][a-z0-9.:/-]{0,39})?$`)
 
@@ -77,10 +77,10 @@ func (m *Mesh) ProvidersOf(keys []identity.DeviceID) []Provider {
 	return providers
 }
 
-// spread reorders the head of a ranking, so that a provider has at most one of the first three places, two of the
+// Spread reorders the head of a ranking, so that a provider has at most one of the first three places, two of the
 // first six, and so on. Where no peer fits a place, it goes to the provider that has the fewest so far.
-func spread[T any](ranked []T, providerOf func(T) Provider) {
-	ranked = ranked[:min(len(ranked), spreadWindow)]
+func Spread[T any](ranked []T, providerOf func(T) Provider) {
+	ranked = ranked[:min(len(ranked), SpreadWindow)]
 	providers := make([]Provider, len(ranked))
 	for i, peer := range ranked {
 		providers[i] = providerOf(peer)

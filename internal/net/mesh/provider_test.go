@@ -55,7 +55,7 @@ func TestAProvidersNameLiftsNoPeerThatRanksNowhereNear(t *testing.T) {
 	for range 300 {
 		owner := randomKey(r)
 		byKey, byName := slices.IndexFunc(RankHosts(plain, owner, owner), isIt), slices.IndexFunc(RankHosts(named, owner, owner), isIt)
-		if (byName < OwnerPool) != (byKey < spreadWindow) {
+		if (byName < OwnerPool) != (byKey < SpreadWindow) {
 			t.Fatalf("its key ranks %d, and with the name it ranks %d", byKey, byName)
 		}
 	}

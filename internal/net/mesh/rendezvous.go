@@ -33,7 +33,7 @@ const (
 	homeWindow = 12
 )
 
-// rank returns the first n peers for a person's mail, [spread] over providers. Those that are leaving come after the rest, and those that are gone last.
+// rank returns the first n peers for a person's mail, [Spread] over providers. Those that are leaving come after the rest, and those that are gone last.
 func (v *view) rank(person identity.PersonID, n int) []*listing {
 	s := subjectOf("harborline home", person)
 	weight := func(l *listing) uint64 {
@@ -46,23 +46,23 @@ func (v *view) rank(person identity.PersonID, n int) []*listing {
 			return score | 1<<63
 		}
 	}
-	best := make([]*listing, 0, spreadWindow+1)
+	best := make([]*listing, 0, SpreadWindow+1)
 	for i := range v.listings {
 		l := &v.listings[i]
 		at, w := len(best), weight(l)
 		for at > 0 && w > weight(best[at-1]) {
 			at--
 		}
-		if at < spreadWindow {
+		if at < SpreadWindow {
 			best = slices.Insert(best, at, l)
-			best = best[:min(len(best), spreadWindow)]
+			best = best[:min(len(best), SpreadWindow)]
 		}
 	}
 	staying := best
 	if i := slices.IndexFunc(best, func(l *listing) bool { return l.Gone || l.leaving() }); i >= 0 {
 		staying = best[:i]
 	}
-	spread(staying, (*listing).provider)
+	Spread(staying, (*listing).provider)
 	return best[:min(len(best), n)]
 }
 
