@@ -110,7 +110,7 @@ func (m *machine) acquaintances() map[identity.DeviceID]plan.PeerID {
 				devices = append(devices, p.People[p.Grants[grant].Person].Devices...)
 			}
 		}
-		if slices.ContainsFunc(devices, local) || m.hasHost() && (m.Workload.Spares() > 0 || // A repair can bring any space here.
+		if slices.ContainsFunc(devices, local) || m.hasHost() && (m.Workload.Repairs() || // A repair can bring any space here.
 			slices.ContainsFunc(slices.Concat(p.Hosts(plan.SpaceID(id)), p.Relays(plan.SpaceID(id))), local)) {
 			add(devices...)
 		}

@@ -149,6 +149,7 @@ func (m *machine) supervise(ctx context.Context, resumed *state) error {
 	}
 	group.Go(func() error { return m.followPartitions(during) })
 	group.Go(func() error { return m.followSpares(during) })
+	group.Go(func() error { return m.followWriteOffs(during) })
 	for _, p := range m.packs {
 		group.Go(func() error { return m.followFaults(during, p) })
 	}

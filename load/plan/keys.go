@@ -92,7 +92,7 @@ func (p *Plan) Relays(id SpaceID) []PeerID {
 func (p *Plan) entries() []mesh.Entry {
 	entries := make([]mesh.Entry, p.Workload.CommunityPeers-p.Workload.Spares())
 	for i := range entries {
-		entries[i].Key = p.Device(PeerID(i)).ID()
+		entries[i] = mesh.Entry{Key: p.Device(PeerID(i)).ID(), Provider: mesh.Provider(p.Workload.ProviderOf(i))}
 	}
 	return entries
 }

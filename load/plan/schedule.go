@@ -119,7 +119,7 @@ func (s *scheduler) addEvents() {
 			s.addLoad(s.random("burst", i), rate*(e.Factor-1), s.spanOf(e), SpaceID(e.SpaceRank-1))
 		case workload.Reconnect:
 			s.at(at, func() { s.wave(e.Fraction, Span{at, at + time.Second}) })
-		case workload.Kill, workload.Pause, workload.Wipe, workload.Destroy, workload.Drain:
+		case workload.Kill, workload.Pause, workload.Wipe, workload.Destroy, workload.Drain, workload.Outage:
 			s.at(at-changeLead, func() { s.fault(s.random("victims", i), e, space) })
 		}
 	}
@@ -256,18 +256,26 @@ func (s *scheduler) addCut(c Cascade) {
 // fault picks victims: first among the peers of a space, then anywhere. It
 // leaves out those that another fault holds or that an event needs.
 func (s *scheduler) fault(r *rand.Rand, e workload.Event, space SpaceID) {
-	f := Fault{Kind: e.Kind, Role: e.Role, Span: s.spanOf(e)}
+	f := Fault{Kind: e.Fault(), Role: e.Role, Span: s.spanOf(e)}
 	recovery := restartTime
 	if e.Kind == workload.Wipe {
 		f.To, recovery = f.From, s.Settled(f.From)-f.From
 	}
 	var first, rest []PeerID
-	if e.Role == workload.Community {
+	switch {
+	case e.Kind == workload.Outage:
+		for id := range s.Workload.CommunityPeers - s.Workload.Spares() {
+			if s.Workload.ProviderOf(id) == workload.ProviderName(e.Provider) {
+				first = append(first, PeerID(id))
+			}
+		}
+		f.Role, e.Count = workload.Community, len(first)
+	case e.Role == workload.Community:
 		first = s.Hosts(space)
 		for id := range s.Workload.CommunityPeers - s.Workload.Spares() {
 			rest = append(rest, PeerID(id))
 		}
-	} else {
+	default:
 		first = slices.DeleteFunc(s.Readers(s.Spaces[space].Root, f.From), func(id PeerID) bool { return !s.state[id].online })
 		rest = slices.Clone(s.online.list)
 	}

@@ -92,6 +92,10 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 			}
 		case e.Kind == workload.Drain:
 			add(name, steady, at, length)
+		case e.Kind == workload.Outage:
+			if add("provider lost", hostLost, at, failover); length > failover {
+				add("provider down", busy, at+failover, length-failover)
+			}
 		case e.Role == workload.Community:
 			add(name+" host", hostLost, at, failover)
 		case e.Role == workload.Device:

@@ -271,7 +271,7 @@ func (w *worker) report(ctx context.Context, out io.Writer) error {
 		if s.Ready && s.Unloaded > 0 {
 			s.Waiting = w.waiting()
 		}
-		if s.Ready && w.Workload.Spares() > 0 {
+		if s.Ready && w.Workload.Repairs() {
 			s.Short, s.Paused = w.hostTroubles()
 		}
 		s.Bytes = w.traffic.totals()

@@ -24,6 +24,9 @@ func (w Workload) Validate() error {
 	within(p, "community_peers", w.CommunityPeers, 1, maxPeers)
 	within(p, "replace_after_s", w.ReplaceAfter, 0, maxSeconds)
 	within(p, "the count of all destroy and drain events (each takes a spare community peer)", w.Spares(), 0, w.CommunityPeers/2)
+	for i, share := range w.Providers {
+		within(p, fmt.Sprintf("providers[%d]", i), share, 0.001, maxPeers)
+	}
 	within(p, "people", w.People, 1, maxPeers)
 	within(p, "devices (each person has one)", w.Devices, max(w.People, 1), maxPeers)
 	within(p, "spaces", w.Spaces, 1, maxSpaces)
@@ -119,15 +122,20 @@ func (w Workload) validateEvent(p *problems, prefix string, e Event) {
 			p.addf("%srole is %q; it must be %q", prefix, e.Role, Community)
 		}
 		within(p, prefix+"count", e.Count, 1, w.CommunityPeers)
+	case Outage:
+		within(p, prefix+"provider (its place in providers)", e.Provider, 1, len(w.Providers))
 	default:
-		p.addf("%skind is %q; it must be burst, import, reconnect, cascade, partition, kill, pause, wipe, destroy or drain", prefix, e.Kind)
+		p.addf("%skind is %q; it must be burst, import, reconnect, cascade, partition, kill, pause, wipe, destroy, drain or outage", prefix, e.Kind)
 	}
 	within(p, prefix+"space_rank", e.SpaceRank, leastRank, w.Spaces)
 	switch e.Kind {
-	case Burst, Partition, Pause, Destroy, Drain:
+	case Burst, Partition, Pause, Destroy, Drain, Outage:
 		within(p, prefix+"for_s", e.For, 0.001, maxSeconds)
 	default:
 		within(p, prefix+"for_s", e.For, 0, maxSeconds)
+	}
+	if e.ForGood && e.Kind != Outage {
+		p.addf("%sfor_good is only for an outage", prefix)
 	}
 	if e.Kind == Partition && w.partitionsAt(e.At) > MaxPartitions {
 		p.addf("%sat_s: more than %d partitions overlap", prefix, MaxPartitions)

@@ -26,6 +26,7 @@ type Workload struct {
 	Seed           int64     `json:"seed"`
 	Duration       Seconds   `json:"duration_s"`
 	CommunityPeers int       `json:"community_peers"`
+	Providers      []float64 `json:"providers,omitempty"`
 	Devices        int       `json:"devices"`
 	People         int       `json:"people"`
 	Spaces         int       `json:"spaces"`
@@ -152,6 +153,7 @@ const (
 	Wipe      Kind = "wipe"
 	Destroy   Kind = "destroy"
 	Drain     Kind = "drain"
+	Outage    Kind = "outage"
 )
 
 // IsFinal reports whether an event of this kind takes a community peer away for good.
@@ -192,6 +194,8 @@ type Event struct {
 	MaxDepth  int     `json:"max_depth,omitempty"`
 	Role      Role    `json:"role,omitempty"`
 	Count     int     `json:"count,omitempty"`
+	Provider  int     `json:"provider,omitempty"`
+	ForGood   bool    `json:"for_good,omitempty"`
 }
 
 // Load reads and validates a workload file.

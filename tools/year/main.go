@@ -17,6 +17,9 @@ func main() {
 	urgent := flag.Duration("urgent", repair.DefaultWaits.Urgent, "the urgent wait")
 	outage := flag.Duration("outage", 2*time.Hour, "the mean length of an outage")
 	years := flag.Int("years", 10, "how many years to play, each with another seed")
+	providerDown := flag.Duration("provider-down", 0, "how long a provider with 40% of the peers is down, from the middle of the year; 5000h is for good")
+	writeOff := flag.Duration("write-off", 0, "how soon operators then write it off; 0 is never")
+	blind := flag.Bool("blind", false, "place spaces without regard to providers")
 	flag.Parse()
 
 	fmt.Println("| Hosts | Waits | Years with a space stuck | Stuck | Lost | Paused a year, mean | Worst | Recruits a year | Peers that saw it | GB a year to each peer |")
@@ -28,6 +31,9 @@ func main() {
 		}
 		s := cooperative
 		s.hosts, s.waits, s.outage = *hosts, repair.Waits{Usual: wait, Urgent: min(*urgent, wait)}, *outage
+		if *providerDown > 0 {
+			s.providers, s.blind, s.providerDown, s.writeOffAfter = unevenProviders, *blind, *providerDown, *writeOff
+		}
 		var sum outcome
 		badYears := 0
 		for seed := range uint64(*years) {

@@ -32,10 +32,18 @@ type scenario struct {
 	length                time.Duration
 	// blackout, if set, is how long a third of the peers are down together, from the start.
 	blackout time.Duration
+	// providers are the shares of the peers that each has. Placement knows them unless it is blind.
+	providers []float64
+	blind     bool
+	// providerDown, if set, is how long the first provider is down, from halfway. writeOffAfter, if set, is when operators give it up.
+	providerDown, writeOffAfter time.Duration
 }
 
 var cooperative = scenario{peers: 350, spaces: 9000, owners: 3000, hosts: 5, waits: repair.DefaultWaits,
 	downShare: 0.03, leaveShare: 0.03, outage: 2 * time.Hour, meanBytes: 2e12 / 9000, length: 12 * month}
+
+// unevenProviders leaves a tenth of the peers on their own.
+var unevenProviders = []float64{0.4, 0.25, 0.15, 0.1}
 
 // outcome sums up a run. Times are in hours.
 type outcome struct {
@@ -47,10 +55,13 @@ type outcome struct {
 }
 
 type peer struct {
-	key        uint64
-	down, left bool
-	since      time.Duration
-	spaces     []*space
+	key      uint64
+	provider mesh.Provider
+	// exposed is set if it is at the first provider, and dark while that is down.
+	exposed, dark          bool
+	down, left, writtenOff bool
+	since                  time.Duration
+	spaces                 []*space
 	// withManyUntil is until when it counts as having gone down with many.
 	withManyUntil time.Duration
 }
@@ -119,6 +130,9 @@ func play(s scenario, seed uint64) outcome {
 		n.setDown(p, true)
 		n.after(s.blackout, func() { n.setDown(p, false) })
 	}
+	if s.providerDown > 0 {
+		n.after(s.length/2, n.loseProvider)
+	}
 	for len(n.queue) > 0 && n.queue[0].at < s.length {
 		e := heap.Pop(&n.queue).(event)
 		n.now = e.at
@@ -151,16 +165,21 @@ func isDown(p *peer) bool { return p.down }
 
 func (n *network) join() {
 	p := &peer{key: n.rand.Uint64()}
+	n.rent(p)
 	n.members = append(n.members, p)
 	if n.downShare > 0 {
 		n.planOutage(p)
 	}
 	if stays := n.rand.ExpFloat64() * float64(month) / n.leaveShare; stays < float64(n.length) {
-		n.after(time.Duration(stays), func() {
-			n.setDown(p, true)
-			p.left, n.members = true, slices.DeleteFunc(n.members, func(o *peer) bool { return o == p })
-			n.join()
-		})
+		n.after(time.Duration(stays), func() { n.leave(p) })
+	}
+}
+
+func (n *network) leave(p *peer) {
+	if !p.left {
+		n.setDown(p, true)
+		p.left, n.members = true, slices.DeleteFunc(n.members, func(o *peer) bool { return o == p })
+		n.join()
 	}
 }
 
@@ -176,7 +195,7 @@ func (n *network) planOutage(p *peer) {
 }
 
 func (n *network) setDown(p *peer, down bool) {
-	if p.left || p.down == down {
+	if p.left || p.down == down || p.dark && !down {
 		return
 	}
 	n.noteCrowds()
@@ -228,14 +247,17 @@ func (n *network) ranking(sp *space) (best []*peer) {
 	by := func(subject uint64) func(a, b *peer) int {
 		return func(a, b *peer) int { return cmp.Compare(mix(a.key, subject), mix(b.key, subject)) }
 	}
-	const most = 2 * mesh.OwnerPool
+	const most = mesh.SpreadWindow
 	for _, p := range n.members {
 		if !p.down && (len(best) < most || mix(p.key, sp.owner) < mix(best[most-1].key, sp.owner)) {
 			at, _ := slices.BinarySearchFunc(best, p, by(sp.owner))
 			best = slices.Insert(best, at, p)[:min(len(best)+1, most)]
 		}
 	}
+	providerOf := func(p *peer) mesh.Provider { return p.provider }
+	mesh.Spread(best, providerOf)
 	slices.SortFunc(best[:mesh.OwnerPool], by(sp.salt))
+	mesh.Spread(best[:mesh.OwnerPool], providerOf)
 	return best
 }
 
@@ -266,7 +288,7 @@ func (n *network) describe(sp *space) repair.Space {
 		if p == nil {
 			continue
 		}
-		h := repair.Host{Learner: p == sp.learner, For: n.now - p.since}
+		h := repair.Host{Learner: p == sp.learner, For: n.now - p.since, Provider: p.provider, WrittenOff: p.writtenOff}
 		binary.BigEndian.PutUint64(h.ID[:], p.key)
 		if p.down {
 			h.Condition, h.WithMany = repair.Silent, n.now < p.withManyUntil
@@ -292,7 +314,7 @@ func (n *network) take(sp *space, step repair.Step) {
 		}
 		gone.spaces = slices.DeleteFunc(gone.spaces, func(o *space) bool { return o == sp })
 	default:
-		p := slices.DeleteFunc(n.ranking(sp), func(p *peer) bool { return slices.Contains(sp.hosts, p) })[0]
+		p := n.recruit(sp)
 		takes := time.Duration(sp.bytes / fillRate * float64(time.Second))
 		sp.learner, sp.recruited, sp.filled, sp.saw[p], p.spaces = p, n.now, n.now+takes, true, append(p.spaces, sp)
 		n.recruits, n.copied = n.recruits+1, n.copied+sp.bytes

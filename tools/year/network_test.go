@@ -26,3 +26,16 @@ func TestAThirdOfThePeersDownForAnHourStartsNoReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLossOfAProviderStopsSpacesOnlyIfPlacementIsBlind(t *testing.T) {
+	s := cooperative
+	s.spaces, s.downShare, s.leaveShare, s.length = 1000, 0, 0, month
+	s.providers, s.providerDown, s.writeOffAfter = unevenProviders, month, time.Hour
+	if o := play(s, 1); o.stuck+o.lost > 0 || o.paused > 0 || o.recruits < s.spaces {
+		t.Errorf("%+v", o)
+	}
+	s.blind = true
+	if o := play(s, 1); o.stuck < s.spaces/5 || o.lost == 0 {
+		t.Errorf("blind: %+v", o)
+	}
+}
