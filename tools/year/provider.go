@@ -50,5 +50,5 @@ func (n *network) recruit(sp *space) *peer {
 	for i, p := range ranked {
 		entries[i].Key[0], entries[i].Provider = byte(i), p.provider
 	}
-	return ranked[n.describe(sp).Prefer(entries, repair.Recruit)[0].Key[0]]
+	return ranked[n.describe(sp).Prefer(entries, repair.Recruit, n.waits)[0].Key[0]]
 }

@@ -274,7 +274,7 @@ func (l *look) candidates(ctx context.Context, action Action, n int) []identity.
 		failed := failures[e.Key]
 		return slices.Contains(unwelcome, e.Key) || action == Rebalance && failed > 0 || since < l.Waits.afterFailures(failed-eagerTries)
 	})
-	ranked = l.memory.space.Prefer(ranked, action)
+	ranked = l.memory.space.Prefer(ranked, action, l.Waits)
 	slices.SortStableFunc(ranked, func(a, b mesh.Entry) int { return failures[a.Key] - failures[b.Key] })
 	return l.Network.Willing(ctx, ranked, l.council.Owners, n)
 }

@@ -60,6 +60,9 @@ type Host struct {
 	// Misplaced is set if others rank so much better that one of them should take its place.
 	Misplaced bool
 	Provider  mesh.Provider
+
+	// due is set by judged, if it is to be replaced.
+	due bool
 }
 
 // Space is what a host knows about one space.
@@ -94,6 +97,7 @@ type Step struct {
 
 // Steps returns the steps that a host agrees to, the most pressing first.
 func (s Space) Steps(waits Waits) (steps []Step) {
+	s = s.judged(waits)
 	var voters, chosen, learners []Host
 	for _, h := range s.Hosts {
 		switch {
@@ -105,13 +109,7 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 			voters, chosen = append(voters, h), append(chosen, h)
 		}
 	}
-	// Once a replacement is under way, its cost is paid, so there is nothing to gain by waiting.
-	underWay := len(learners) > 0 || len(chosen) > s.Want
-	brittle := 2*(count(voters, Host.answers)-1) <= len(voters)
-	due := func(h Host) bool {
-		patient := h.Condition == Silent && !underWay && (!brittle || h.WithMany)
-		return h.Leaving || h.Expelled || h.WrittenOff || h.Condition >= Full && h.For >= waits.Urgent && (!patient || h.For >= waits.Usual)
-	}
+	due := func(h Host) bool { return h.due }
 	slices.SortFunc(chosen, s.worstFirst)
 	staying := len(chosen) - count(chosen, due)
 
@@ -147,6 +145,20 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 	return steps
 }
 
+// judged returns the space with the hosts marked that are due.
+func (s Space) judged(waits Waits) Space {
+	voters := slices.DeleteFunc(slices.Clone(s.Hosts), func(h Host) bool { return h.Learner })
+	// Once a replacement is under way, its cost is paid, so there is nothing to gain by waiting.
+	underWay := len(voters) < len(s.Hosts) || count(voters, Host.chosen) > s.Want
+	brittle := 2*(count(voters, Host.answers)-1) <= len(voters)
+	s.Hosts = slices.Clone(s.Hosts)
+	for i, h := range s.Hosts {
+		patient := h.Condition == Silent && !underWay && (!brittle || h.WithMany)
+		s.Hosts[i].due = h.Leaving || h.Expelled || h.WrittenOff || h.Condition >= Full && h.For >= waits.Urgent && (!patient || h.For >= waits.Usual)
+	}
+	return s
+}
+
 func (h Host) answers() bool { return h.Condition != Silent }
 func (h Host) chosen() bool  { return !h.Learner && !h.Named }
 func (h Host) filled() bool  { return h.Condition == Filled }
@@ -167,7 +179,7 @@ func (s Space) yields(filling []int) bool {
 func (s Space) room(p mesh.Provider) int {
 	seats := s.Want + count(s.Hosts, func(h Host) bool { return h.Named && !h.Learner })
 	return max(1, (seats-1)/2) - count(s.Hosts, func(h Host) bool {
-		return p.Shares(h.Provider) && !h.Learner && (h.Named || !h.Misplaced && !h.Leaving && !h.Expelled && h.Condition < Full)
+		return p.Shares(h.Provider) && !h.Learner && (h.Named || !h.Misplaced && !h.due)
 	})
 }
 
@@ -185,7 +197,8 @@ func (s Space) surplus(h Host) bool { return h.Rank != Unranked && s.room(h.Prov
 
 // Prefer orders some ranked peers as recruits: those whose providers have room go first.
 // A move that only balances takes no other, unless a host is misplaced and there is no such peer.
-func (s Space) Prefer(ranked []mesh.Entry, action Action) []mesh.Entry {
+func (s Space) Prefer(ranked []mesh.Entry, action Action, waits Waits) []mesh.Entry {
+	s = s.judged(waits)
 	var roomy, rest []mesh.Entry
 	for _, e := range ranked {
 		if s.room(e.Provider) > 0 {
