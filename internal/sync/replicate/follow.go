@@ -127,7 +127,7 @@ func (fl *follower) marked() bool {
 
 // extend owes the other end the feed's latest entry.
 func (fl *follower) extend() {
-	if c := fl.channel; c.link.liveness.delayed && c.feed.takesFeed() { // It is out of reach, and has turned to another source.
+	if c := fl.channel; c.link.liveness.outOfReach() && c.feed.takesFeed() { // It has turned to another source.
 		c.queue.dropPushes()
 		return
 	}

@@ -46,6 +46,9 @@ func (lv *liveness) longSilent() bool {
 	return lv.silent() && lv.link.n.now.Sub(lv.heardAt) > pingAfter+maxPingWait+tickEvery
 }
 
+// outOfReach tells a peer that is cut off from one that is only far behind in its reading, and sends beats meanwhile.
+func (lv *liveness) outOfReach() bool { return lv.delayed && lv.longSilent() }
+
 func (lv *liveness) observeRoundTrip(d time.Duration) {
 	if lv.leastTrip == 0 {
 		lv.roundTrip, lv.leastTrip = d, d
@@ -204,6 +207,9 @@ func (lv *liveness) inspect() {
 		}
 	}
 	silence := n.now.Sub(lv.heardAt)
+	if l.dialed && lv.delayed && silence == 0 && len(l.control) == 0 {
+		l.send(&protocol.Beat{})
+	}
 	unanswered := time.Duration(0)
 	if !lv.pongBy.IsZero() {
 		unanswered = n.now.Sub(lv.pingedAt)
