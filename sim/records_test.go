@@ -98,17 +98,43 @@ func TestACutBehindALongRunArrivesThoughAHostFreezes(t *testing.T) {
 func TestALiveWritePassesARunOfGrants(t *testing.T) {
 	w, n := newNewsroom(t, 3)
 	w.run(15 * time.Second)
-	n.ada.downlink.rate, n.ben.downlink.rate = mbit(0.5), mbit(0.8)
-	grants := n.giveGrants(3000, n.hosts...)
+	n.ada.downlink.rate, n.ben.downlink.rate = mbit(2), mbit(2.5)
+	grants := n.giveGrants(7000, n.hosts...)
 	w.run(500 * time.Millisecond)
 	w.within(time.Second, "it is saved and delivered", n.write(n.ada, n.root, "story").savedAndReaches(n.ben))
 	if allHave(grants, n.ada)() || allHave(grants, n.ben)() {
 		t.Fatal("the run was over too soon to show anything")
 	}
-	// This one cites all the grants, and may reach the others before those.
-	late := n.write(n.cam, n.root, "sequel")
+	w.within(time.Second, "one whose author has all the grants is too", n.write(n.cam, n.root, "sequel").savedAndReaches(n.ada, n.ben))
+	if !allHave(grants, n.cam)() || allHave(grants, n.ada)() {
+		t.Fatal("its author had no more of the run than its readers")
+	}
+	// An author whose right came with the run has to cite it. Her write may still arrive first.
+	w.must(n.grant(n.owner, n.cam, n.root, authority.Admin))
+	w.run(200 * time.Millisecond)
+	late := n.write(n.cam, n.root, "third")
+	if it := w.items[late.entry.Version]; !n.cam.graphs[n.id].Covers(it.Heads, grants[len(grants)-1].ID()) {
+		t.Error("it does not cite the grant that made her an admin")
+	}
 	w.within(10*time.Second, "the run ends", allHave(grants, n.ada))
-	w.within(100*time.Millisecond, "the write that cites it is delivered", late.savedAndReaches(n.ada, n.ben))
+	w.within(200*time.Millisecond, "the write that cites it is delivered", late.savedAndReaches(n.ada, n.ben))
+}
+
+func TestAnEditThatWasStampedBeforeACutDoesNotComeToCiteIt(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	stamp, err := n.ada.node.Stamp(n.id, n.root, authority.Write)
+	w.must(err)
+	w.must(n.remove(n.owner, n.cam, n.root))
+	g := n.owner.graphs[n.id]
+	cut := g.At(g.Len() - 1).ID()
+	w.run(time.Second)
+	w.within(time.Second, "a run follows the cut", allHave(n.giveGrants(100, n.hosts...), n.ada, n.owner))
+	if g.Covers(n.ada.node.HeadsForEdit(stamp), cut) {
+		t.Error("an edit under the old key would seem to have seen the cut")
+	}
+	if it := w.items[n.write(n.ada, n.root, "story").entry.Version]; !g.Covers(it.Heads, cut) {
+		t.Error("a new edit does not cite the cut")
+	}
 }
 
 func TestNoWritePassesARunThatHasACutInIt(t *testing.T) {

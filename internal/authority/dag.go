@@ -286,6 +286,11 @@ func (d *dag) Covers(heads []RecordID, id RecordID) bool {
 	return past.has(at)
 }
 
+// CoversAll is Covers for each of some IDs.
+func (d *dag) CoversAll(heads, ids []RecordID) bool {
+	return !slices.ContainsFunc(ids, func(id RecordID) bool { return !d.Covers(heads, id) })
+}
+
 // Missing returns, in ascending order, the positions of the records that a peer
 // holding known and its past lacks. IDs that are not held count for nothing.
 func (d *dag) Missing(known []RecordID) []int {

@@ -7,14 +7,23 @@ func (r *Record) OnlyAdmits() bool {
 
 // Prefix is the first records of a graph, in the order of their addition.
 type Prefix struct {
-	Len   int
+	Len int
+	// Heads is nil if they are many. Listing a flood of them for each new record would take their square.
 	Heads []RecordID
+}
+
+// SoFar returns the prefix that is the whole graph now.
+func (g *Graph) SoFar() Prefix {
+	if g.headCount > maxRecentHeads {
+		return Prefix{Len: g.Len()}
+	}
+	return Prefix{g.Len(), g.Heads()}
 }
 
 // BeforeGrants returns the shortest prefix after which every record [Record.OnlyAdmits]. Whoever holds it lacks no cut.
 func (g *Graph) BeforeGrants() Prefix {
-	if g.beforeGrants.Heads == nil {
-		return Prefix{g.Len(), g.Heads()}
+	if g.beforeGrants.Len == 0 {
+		return g.SoFar()
 	}
 	return g.beforeGrants
 }

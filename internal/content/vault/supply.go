@@ -127,8 +127,7 @@ func (s *scope) admitted(records []*authority.Record) {
 
 // knew reports whether a record was made with all that an epoch cites.
 func knew(g *authority.Graph, r *authority.Record, t *tip) bool {
-	past := r.Past()
-	return !slices.ContainsFunc(t.heads, func(head authority.RecordID) bool { return !g.Covers(past, head) })
+	return g.CoversAll(r.Past(), t.heads)
 }
 
 // ownTips are those that this device made. No device sees what another has sealed, so if each

@@ -374,7 +374,11 @@ func (e *edit) publish(kind item.Kind, batch document.Batch, seal func(*item.Bod
 	}
 	return e.s.publish(kind, batch.Payload, e.bulk, func(body *item.Body) error {
 		body.Nonce, body.Needs, body.Blobs = e.nonce, e.needs, batch.Blobs
-		return seal(body)
+		err := seal(body)
+		if err == nil && !e.s.public && !e.meta.Deleted { // Who may have a public version, or a deleted one, depends on the grants that it cites.
+			body.Heads = e.s.v.node.HeadsForEdit(body.Stamp)
+		}
+		return err
 	})
 }
 

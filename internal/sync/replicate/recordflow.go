@@ -64,7 +64,7 @@ func (f *recordFlow) onlyGrantsDiffer() bool {
 		return false
 	}
 	ours := s.graph.BeforeGrants()
-	return f.firstUnsent() >= ours.Len || !slices.ContainsFunc(ours.Heads, func(head authority.RecordID) bool { return !s.graph.Covers(f.known, head) })
+	return f.firstUnsent() >= ours.Len || ours.Heads != nil && s.graph.CoversAll(f.known, ours.Heads)
 }
 
 // yieldsTo reports whether an item that the gate would let out goes ahead of the records that are owed.
@@ -190,7 +190,7 @@ func (f *recordFlow) sendHeads() {
 		g := c.space.graph
 		if m.Heads = f.removal; c.membership == authority.Member {
 			m.Heads, f.announced = g.Heads(), g.Len()
-			if before := g.BeforeGrants(); g.Len()-before.Len > recordsPerFrame && len(before.Heads) <= item.MaxHeads {
+			if before := g.BeforeGrants(); g.Len()-before.Len > recordsPerFrame {
 				m.BeforeGrants = before.Heads
 			}
 		}

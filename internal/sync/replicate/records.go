@@ -230,6 +230,10 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	s.arrivals.applying++
 	defer func() { s.arrivals.applying-- }()
 	tracked, hosts := len(s.pending.list), s.hostsIf(true)
+	var was authority.Prefix
+	if s.graph != nil {
+		was = s.graph.SoFar()
+	}
 	added, err := s.extend(records, from, func(r *authority.Record) tracking {
 		if r.IsCut() && !implied[r.ID()] && (from == nil || r.Signer() == n.self) { // Its own can come back, if it left before it was on the disk.
 			return trackAlways
@@ -242,6 +246,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	if len(added) == 0 {
 		return err
 	}
+	s.freshRun.note(s, was)
 	for _, p := range s.pending.list[tracked:] {
 		p.trusted = from == nil || !s.witnessed && !s.pending.knewHosts && s.graph.Record(p.id).Kind() != authority.KindRoster
 	}

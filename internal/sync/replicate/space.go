@@ -65,6 +65,7 @@ type space struct {
 	expiries    expiries
 	recordTurn  recordTurn
 	secondHand  secondHand
+	freshRun    freshRun
 	overtakers  overtakers
 
 	// Whom it talks to.

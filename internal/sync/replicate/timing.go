@@ -113,6 +113,9 @@ const (
 	maxRetry   = 8 * time.Second
 	// parkFor is how long an item waits for one that it needs.
 	parkFor = 10 * time.Second
+	// Grants that come less than runPause apart are one run. A long one is taken to reach everyone within runSpreadsWithin of its end.
+	runPause         = time.Second
+	runSpreadsWithin = 30 * time.Second
 	// keyPatience is how long an envelope may trail its epoch.
 	keyPatience = 100 * time.Millisecond
 	// verdictWithin is how long a peer that showed a version waits for the hosts to rule on it.
