@@ -34,3 +34,28 @@ func TestADeviceThatIsRefusedBacksOffAndStillReturnsAtOnce(t *testing.T) {
 		w.within(back.within, "the owner is connected to the hosts that are back", func() bool { return len(s.owner.ends) == back.hosts })
 	}
 }
+
+func TestAHostThatReachesOneFellowAgainWaitsForNoOldDialOfAnother(t *testing.T) {
+	for apart := 20 * time.Second; apart < 26*time.Second; apart += time.Second {
+		w, n := newNewsroom(t, 3)
+		lone := n.hosts[0]
+		reaches := func(hosts int) func() bool {
+			return func() bool {
+				met := map[*peer]bool{}
+				for _, e := range lone.ends {
+					if !e.closed && e.other.owner.community {
+						met[e.other.owner] = true
+					}
+				}
+				return len(met) >= hosts
+			}
+		}
+		w.net.split(lone)
+		if w.run(apart); reaches(1)() {
+			t.Fatal("a connection has outlasted the partition, so the test shows nothing")
+		}
+		w.net.heal()
+		w.within(10*time.Second, "it reaches one", reaches(1))
+		w.within(500*time.Millisecond, "it reaches the other", reaches(2))
+	}
+}

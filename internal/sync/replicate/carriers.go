@@ -146,6 +146,8 @@ func (st *steering) describe(k *carrier) bool {
 	case c != nil && c.theirs&protocol.Declined != 0:
 		st.shun(k.id, shunDeclined)
 		return false
+	case k.Host && c != nil && !slices.Contains(st.carrying, k.id) && (!c.inSync() || c.backlog.owes() || st.space.feed.repairing()):
+		return false // The two feeds differ until the hosts are in step.
 	case c != nil && c.feed.taken.answered: // A stall may be only a lost packet, and the host covers for it meanwhile.
 		k.Stage, k.Load, k.Hop = tree.Ready, loadOf(c.feed.taken.load), c.link.liveness.distance()/2
 		return c.canCarry() || c.link.liveness.stalled && within(coverFor, c.link.liveness.wellSince)

@@ -134,6 +134,9 @@ func (c *channel) attach(s *space) {
 	if !c.opener && (c.host || !s.host) {
 		s.reroute()
 	}
+	if !c.opener && c.host {
+		s.n.dialer.calledBy(c.link.peer)
+	}
 }
 
 // close ends a channel that this node opened.

@@ -2,9 +2,11 @@ package replicate
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 )
 
@@ -28,6 +30,8 @@ type dialer struct {
 type remote struct {
 	link    *Link
 	dialing bool
+	// overtaken counts the attempts under way that a later one has replaced.
+	overtaken int
 	// failures counts the attempts since a connection last lasted.
 	failures int
 	// at is when the last attempt began or failed.
@@ -36,8 +40,8 @@ type remote struct {
 	spread float64
 	// probeAt is its place among those retries, or zero.
 	probeAt time.Time
-	// unreached is set if the last attempt made no connection.
-	unreached bool
+	// unreached is set if the last attempt made no connection, and timedOut if it was long in failing.
+	unreached, timedOut bool
 	// waiting are the spaces to tell when the attempt ends.
 	waiting []*space
 }
@@ -68,9 +72,15 @@ func (dl *dialer) retryAt(r *remote, ceiling time.Duration) time.Time {
 }
 
 // retryAll follows the return of a peer that was long out of reach. What cut it off may have cut off the others.
+// An attempt that began before then may hang for seconds more, so it is not waited for.
 func (dl *dialer) retryAll() {
-	for _, r := range dl.remotes {
-		if !r.probeAt.IsZero() {
+	for _, peer := range slices.SortedFunc(maps.Keys(dl.remotes), codec.CompareIDs) {
+		r := dl.remotes[peer]
+		if r.dialing && r.unreached && r.overtaken == 0 && dl.node.now.Sub(r.at) >= grace+dl.node.slack() && len(r.waiting) > 0 {
+			r.overtaken++
+			dl.dial(r, Dial{r.waiting[0].id, peer})
+		}
+		if !r.probeAt.IsZero() || r.longUnreached() {
 			r.probeAt, r.spread = r.at, 0
 			for _, s := range r.waiting {
 				s.reroute()
@@ -101,9 +111,23 @@ func (n *Node) DialFailed(peer identity.DeviceID) {
 	n.lock()
 	defer n.unlock()
 	r := n.dialer.remote(peer)
-	r.unreached = true
+	if r.overtaken > 0 {
+		r.overtaken--
+		return
+	}
+	r.unreached, r.timedOut = true, n.now.Sub(r.at) >= hostBackoff
 	n.dialer.failed(r)
 }
+
+// calledBy follows a connection that a host has made to this node.
+func (dl *dialer) calledBy(peer identity.DeviceID) {
+	if r := dl.remotes[peer]; r != nil && r.longUnreached() {
+		r.unreached = false
+		dl.retryAll()
+	}
+}
+
+func (r *remote) longUnreached() bool { return r.unreached && (!r.probeAt.IsZero() || r.timedOut) }
 
 func (dl *dialer) failed(r *remote) {
 	r.failures, r.probeAt = r.failures+1, time.Time{}
@@ -113,7 +137,12 @@ func (dl *dialer) failed(r *remote) {
 
 func (dl *dialer) connected(l *Link) {
 	r := dl.remote(l.peer)
-	returned := r.unreached && !r.probeAt.IsZero()
+	if r.link != nil && r.overtaken > 0 {
+		r.overtaken--
+		l.detach()
+		return
+	}
+	returned := r.longUnreached()
 	r.unreached, r.probeAt = false, time.Time{}
 	if dl.settle(r, l); returned {
 		dl.retryAll()

@@ -113,16 +113,29 @@ type follower struct {
 	cursor  shared.Cursor
 	// pieces counts the blobs that have been queued of each version that is under way.
 	pieces map[*stream]int
+	// uncarried is the serial of the last entry that came while it had no carrier.
+	uncarried uint64
 	// skipped are versions that it has had another way since it fell behind.
 	skipped map[item.ID]bool
 	// markAt is when to send the next mark, or zero.
 	markAt time.Time
 }
 
-// marked reports whether the other end is a reader that gets its versions from a carrier.
-func (fl *follower) marked() bool {
+// carried reports whether the other end is a reader that gets its versions from a carrier.
+func (fl *follower) carried() bool {
 	fd := &fl.channel.feed
 	return fd.isReader() && fd.feeding.using != nobody
+}
+
+// marked reports whether the next entry is only to be named. A carrier starts with what is new,
+// so a reader that has just got one is still sent the older entries, unless they are late.
+func (fl *follower) marked() bool {
+	if !fl.carried() {
+		return false
+	}
+	s := fl.channel.space
+	f, owed := s.feed.Peek(fl.cursor)
+	return !owed || f.serial > fl.uncarried || s.n.now.Sub(f.queuedAt) >= followerLate
 }
 
 // extend owes the other end the feed's latest entry.
@@ -134,17 +147,23 @@ func (fl *follower) extend() {
 	if fl.recover(); fl.cursor.Idle() {
 		fl.skipped = nil
 	}
+	if !fl.carried() {
+		fl.uncarried = fl.channel.link.n.queuedItems
+	}
 	fl.channel.space.feed.Extend(&fl.cursor)
 	fl.wake()
 }
 
 // wake follows a new entry, or a change of the reader's carrier.
 func (fl *follower) wake() {
-	switch c := fl.channel; {
-	case fl.cursor.Idle():
-	case !fl.marked():
+	c := fl.channel
+	if fl.cursor.Idle() {
+		return
+	}
+	if !fl.marked() {
 		c.wake()
-	case fl.markAt.IsZero():
+	}
+	if fl.markAt.IsZero() && fl.carried() {
 		fl.markAt = c.space.wakeIn(markEvery)
 	}
 }
@@ -192,7 +211,7 @@ func (fl *follower) coming() iter.Seq[*fed] {
 	}
 	return func(yield func(*fed) bool) {
 		for f := range fl.channel.space.feed.Owed(fl.cursor) {
-			if !f.unfinished() && fl.concerns(f) && !yield(f) {
+			if f.serial > fl.uncarried && fl.carried() || !f.unfinished() && fl.concerns(f) && !yield(f) {
 				return
 			}
 		}
@@ -233,7 +252,7 @@ func (fl *follower) refill() {
 	asked := q.head(storedLane) != nil // Small messages do not wait for the feed.
 	for bytes := 0; bytes < uplink.SmallWrite; c.space.feed.Pass(&fl.cursor) {
 		f := fl.next()
-		if f == nil || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
+		if f == nil || fl.marked() || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
 			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || asked || c.backlog.owes()) {
 			return
 		}

@@ -72,6 +72,9 @@ func (t *Table[P]) Need(now time.Time, id item.ID, from P, until time.Time) {
 	if h.needed = true; until.After(h.until) {
 		h.until = until
 	}
+	if !h.hinted.IsZero() { // A later one has passed it, so its own parents are lost too.
+		t.Overtake(from, h.hinted.Add(1))
+	}
 	if h.asked.IsZero() {
 		t.askBy(now)
 	}
