@@ -208,15 +208,27 @@ func (ps *pendingRecords) voters() freshness.Voters { return ps.votersOn(nil) }
 // votersOn returns those among which a record needs one. They are the hosts as they were
 // before it, since whoever has a later change of hosts has the record too.
 func (ps *pendingRecords) votersOn(subject *pending) freshness.Voters {
+	return ps.votersGiven(ps.changes(), subject)
+}
+
+// changes returns the pending changes of hosts. They are few, though there may be thousands of cuts.
+func (ps *pendingRecords) changes() (list []*pending) {
+	for _, p := range ps.list {
+		if !p.change.IsZero() {
+			list = append(list, p)
+		}
+	}
+	return list
+}
+
+func (ps *pendingRecords) votersGiven(changes []*pending, subject *pending) freshness.Voters {
 	s := ps.space
 	hosts := s.graph.Hosts()
 	var unconfirmed []freshness.Change
-	for _, p := range slices.Backward(ps.list) {
-		switch {
-		case p.change.IsZero():
-		case subject != nil && s.graph.Covers([]authority.RecordID{p.id}, subject.id):
+	for _, p := range slices.Backward(changes) {
+		if subject != nil && s.graph.Covers([]authority.RecordID{p.id}, subject.id) {
 			hosts = p.change.Undo(hosts)
-		default:
+		} else {
 			unconfirmed = append(unconfirmed, p.change)
 		}
 	}
@@ -269,9 +281,11 @@ func (ps *pendingRecords) recordsDurable() bool {
 // countVotes confirms the records that enough hosts have, earliest first.
 func (ps *pendingRecords) countVotes() {
 	ps.takeRosters()
+	changes := ps.changes()
 	for i := 0; i < len(ps.list); i++ {
-		if p := ps.list[i]; ps.hasVotes(p) && !ps.heldUp(p) && !ps.space.late.bars(p.id) {
+		if p := ps.list[i]; ps.hasVotes(p, ps.votersGiven(changes, p)) && !ps.heldUp(p) && !ps.space.late.bars(p.id) {
 			ps.confirm(p)
+			changes = remove(changes, p)
 			i--
 		}
 	}
@@ -289,19 +303,18 @@ func (ps *pendingRecords) takeRosters() {
 			ps.confirmChanges()
 		}
 	}
+	if len(ps.list) == 0 {
+		return
+	}
+	// So is a request for a change that a roster has made. A former host will hear no more
+	// of any other record either, and the hosts that follow it have all that it had.
+	g := s.graph
+	unseated := slices.DeleteFunc(g.Removal(s.n.self), func(id authority.RecordID) bool { return !g.RosterInForce(id) })
 	for _, p := range slices.Clone(ps.list) {
-		if !p.followedByAll() && ps.metByRoster(p.id) && len(ps.voters().Changing) == 0 {
+		if !p.followedByAll() && (g.Covers(unseated, p.id) || g.MetByRoster(p.id)) && len(ps.voters().Changing) == 0 {
 			ps.confirm(p)
 		}
 	}
-}
-
-// metByRoster reports whether a record asked for a change of hosts that a roster has made. A former
-// host will hear no more of any other record either, and the hosts that follow it have all that it had.
-func (ps *pendingRecords) metByRoster(id authority.RecordID) bool {
-	g := ps.space.graph
-	unseated := slices.DeleteFunc(g.Removal(ps.space.n.self), func(id authority.RecordID) bool { return !g.RosterInForce(id) })
-	return g.Covers(unseated, id) || g.MetByRoster(id)
 }
 
 func (ps *pendingRecords) confirmChanges() {
@@ -326,8 +339,8 @@ func (ps *pendingRecords) mayVote() bool {
 	return ps.space.fresh.Witness() && !ps.space.elections.choosing() || ps.voters().Len() == 0
 }
 
-func (ps *pendingRecords) hasVotes(p *pending) bool {
-	voters, kept := ps.votersOn(p), p.keptBy()
+func (ps *pendingRecords) hasVotes(p *pending, voters freshness.Voters) bool {
+	kept := p.keptBy()
 	if voters.Len() == 0 {
 		return !p.change.IsZero() || ps.reachedDevices(p)
 	}
