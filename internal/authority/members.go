@@ -294,6 +294,24 @@ func (g *Graph) Members() []identity.DeviceID {
 	return g.members
 }
 
+// CountMembers returns how many Members there are, or a limit if they are more.
+func (g *Graph) CountMembers(limit int) int { return g.countDevices(limit, (*enrolment).member) }
+
+// CountReaders is the same for a scope's Readers.
+func (g *Graph) CountReaders(on ScopeID, limit int) int { return g.countDevices(limit, g.reads(on)) }
+
+func (g *Graph) countDevices(limit int, wanted func(*enrolment) bool) (count int) {
+	for _, e := range slices.Backward(g.enrolments) { // The latest are the least likely to have left.
+		if count >= limit {
+			break
+		}
+		if chains := e.device().enrolments; wanted(e) && (len(chains) == 1 || chains[slices.IndexFunc(chains, wanted)] == e) {
+			count++
+		}
+	}
+	return count
+}
+
 // deviceIDs never returns nil.
 func deviceIDs(enrolments []*enrolment, wanted func(*enrolment) bool) []identity.DeviceID {
 	ids := []identity.DeviceID{}
@@ -307,7 +325,11 @@ func deviceIDs(enrolments []*enrolment, wanted func(*enrolment) bool) []identity
 
 // Readers returns the members' devices that may read a scope, in order.
 func (g *Graph) Readers(on ScopeID) []identity.Chain {
-	return chainsOf(g.enrolments, func(e *enrolment) bool { return e.member() && g.personLevel(e.person, on, liveOnly) >= Read })
+	return chainsOf(g.enrolments, g.reads(on))
+}
+
+func (g *Graph) reads(on ScopeID) func(*enrolment) bool {
+	return func(e *enrolment) bool { return e.member() && g.personLevel(e.person, on, liveOnly) >= Read }
 }
 
 // Devices returns a person's live devices, in order.

@@ -16,7 +16,7 @@ import (
 // notAsked lists the methods of a Graph that [TestNoAnswerDependsOnOrder] leaves out, and why.
 var notAsked = map[string]string{
 	"they change the graph, or only run a question":    "Add AddVoid Revised Suppose Disregarding On",
-	"they tell of the order of arrival":                "At Position BeforeGrants Missing Past Outcome EndedBy EndsOlder LateSince",
+	"they tell of the order of arrival":                "At Position BeforeGrants MaySilence Missing Past Outcome EndedBy EndsOlder LateSince",
 	"they build records, and have tests of their own":  "Draft Group Grant GrantCard Admit Enrol Merge Revoke Remove Retire Exclude Propose Enact RelayNotices Expire Horizon AgreeToLateCuts Reissue Replace SetLease SetPolicy MoveGrant MoveRevoke KnowsOfHosts Elect FoundRoster RecoverRoster",
 	"they return a record by its ID, whoever holds it": "Record",
 }
@@ -39,7 +39,7 @@ func (h history) arguments(t *rapid.T, g *Graph) map[reflect.Type][]any {
 	for _, name := range h.devices {
 		devices = append(devices, dev(name).ID())
 	}
-	all = append(all, g.Space().Root(), RosterID{}, g.Roster().Follows, maxEndDate, true, false, devices, []*Record(nil))
+	all = append(all, g.Space().Root(), RosterID{}, g.Roster().Follows, maxEndDate, true, false, 3, devices, []*Record(nil))
 	all = append(all, func(RecordID) bool { return false }, func(identity.DeviceID) bool { return true })
 	draft, signer := (&author{t: t, history: h, g: g}).draft()
 	if r, err := draft.Sign(signer); err == nil && h.n.wellFormed(r) {

@@ -51,7 +51,7 @@ func (s *Service) Introduction(scope vault.Scope) (member note.Member) {
 	var readers int
 	var admin bool
 	_ = s.Node.Graph(scope.Space, func(g *authority.Graph) {
-		readers = len(g.Readers(scope.ID))
+		readers = g.CountReaders(scope.ID, math.MaxInt)
 		admin = g.DeviceLevel(s.Device.ID(), scope.ID) == authority.Admin
 	})
 	if admin || readers <= maxNamedDevices {

@@ -231,7 +231,7 @@ func (r *Reporter) lockedDocuments(space authority.SpaceID, state schema.SyncSta
 		if locked == 0 {
 			continue
 		}
-		_ = r.Node.Graph(space, func(g *authority.Graph) { alone = len(g.Readers(id)) == 1 })
+		_ = r.Node.Graph(space, func(g *authority.Graph) { alone = g.CountReaders(id, 2) == 1 })
 		scopes = append(scopes, schema.LockedScope{Scope: id.String(), Documents: locked, Stranded: alone})
 		if alone {
 			problem("%d documents of %s are locked, and nobody who is in it has their key; they open with `harborline recover` if you could read them before, or if someone who could is let in again", locked, r.Catalog.ScopePath(in))

@@ -558,7 +558,9 @@ func (o *order) owesReport() bool {
 }
 
 // reportsErasures reports whether the space is small enough for every device to hold every other's report.
-func (s *space) reportsErasures() bool { return len(s.graph.Members()) <= maxReportingDevices }
+func (s *space) reportsErasures() bool {
+	return s.graph.CountMembers(maxReportingDevices+1) <= maxReportingDevices
+}
 
 // answer signs reports or refusals of some erasures.
 func (sc *scope) answer(kind item.Kind, erasures []item.ID) error {

@@ -18,7 +18,8 @@ func (rt *routes) takesShortcuts() bool {
 // sharesHosts reports whether the space's devices spread over its hosts. Otherwise all prefer the same one, so that a write crosses only that.
 func (rt *routes) sharesHosts() bool {
 	g := rt.space.graph
-	return len(g.Hosts()) > fewHosts || len(g.Hosts()) > 1 && len(g.Members())-len(g.Relays()) > crowdedMembers
+	crowd := len(g.Relays()) + crowdedMembers
+	return len(g.Hosts()) > fewHosts || len(g.Hosts()) > 1 && g.CountMembers(crowd+1) > crowd
 }
 
 // worthCopies reports whether one of this device's items should go to every host.
