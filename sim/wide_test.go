@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
 	"harborline/tools/slow"
 )
 
@@ -53,4 +55,28 @@ func TestDeliveryUnderNewKeys(t *testing.T) {
 	tr.report()
 	t.Logf("%d keys after %d removals", len(tr.owner.node.Reader.Items(tr.id, tr.root, item.Epoch))-1, cuts)
 	tr.check()
+}
+
+func TestAWriterWaitsForAKeyAsLongAsItsEnvelopesMayTake(t *testing.T) {
+	slow.Test(t)
+	w, n := newNewsroom(t, 3)
+	n.addAbsent(1400)
+	w.run(2 * time.Second)
+	w.net.withhold = func(from *end, frame []byte) bool { // Hers is the last of them.
+		_, m, _ := protocol.Decode(frame)
+		it, isItem := m.(*protocol.Item)
+		return isItem && it.Item.Kind == item.Envelope && from.other.owner == n.ada
+	}
+	runs := countSent[*protocol.Envelopes](w)
+	w.must(n.remove(n.owner, n.cam, n.root))
+	scope := vault.Scope{Space: n.id, ID: n.root}
+	if w.run(300 * time.Millisecond); !n.ada.vault.KeyIsComing(scope) {
+		t.Error("she would make a second key while the first is being sent")
+	}
+	if w.run(200 * time.Millisecond); n.ada.vault.KeyIsComing(scope) {
+		t.Error("she is still waiting")
+	}
+	if *runs == 0 {
+		t.Error("no envelopes were packed")
+	}
 }

@@ -31,7 +31,7 @@ const (
 func (s *scope) nameEpochsInUse(latest *tip) error {
 	due, me := false, s.v.me
 	s.withKeys(func(k *keyring) { due = len(k.epochs)%manyEpochs == 0 && latest.maker == me })
-	if !due || !s.isAdmin(me) || len(s.readers()) > maxPromptReaders || s.sentBefore(latest.id, me) {
+	if !due || !s.isAdmin(me) || s.countReaders(maxPromptReaders+1) > maxPromptReaders || s.sentBefore(latest.id, me) {
 		return nil
 	}
 	var named []item.ID

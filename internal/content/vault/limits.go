@@ -19,6 +19,9 @@ const (
 	// nextKeyPatience is how long after a cut a writer waits for its maker's key, looking every nextKeyPoll.
 	nextKeyPatience = 150 * time.Millisecond
 	nextKeyPoll     = 5 * time.Millisecond
+	// Once the epoch is here it waits envelopeTakes for each reader, which allows for an uplink of 7 Mbit/s, unless that is over longestFanOut.
+	envelopeTakes = 250 * time.Microsecond
+	longestFanOut = 500 * time.Millisecond
 	// keyExpectedFor is how long a key that is missing is worth waiting for.
 	keyExpectedFor = 3 * time.Second
 )

@@ -62,6 +62,11 @@ func (s *scope) readers() (devices []identity.DeviceID) {
 	return devices
 }
 
+func (s *scope) countReaders(limit int) (count int) {
+	_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { count = g.CountReaders(s.ID, limit) })
+	return count
+}
+
 // keysOpened passes new keys on to those whom their maker may not have known:
 // the devices that this one admitted, and itself if it used the recovery key.
 func (s *scope) keysOpened(toEveryone bool) {
