@@ -131,6 +131,7 @@ const (
 	None        = schema.None
 	Hold        = schema.Hold
 	Read        = schema.Read
+	Commenter   = schema.Commenter
 	Write       = schema.Write
 	Admin       = schema.Admin
 	ClosedGroup = schema.ClosedGroup

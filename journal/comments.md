@@ -12,11 +12,33 @@ So a comment must be sealed, erasable, and absent from every copy. The options w
 | Versions of the document itself | Erased with it for free | Every comment is a concurrent head, for each merger to step around |
 | A new kind of item | Readers could comment, and it could be erased | A new case in the gate, the index, catch-up, vouching and erasure |
 | A resource for each comment | Each can be erased alone | Finding a document's takes an index, and an erasure misses those still on their way |
-| **One second resource, the margin** | Sealing, receipts, setting aside and erasing apply as they are | Only writers comment. A host sees which document has comments |
+| **One second resource, the margin** | Sealing, receipts, setting aside and erasing apply as they are | A host sees which document has comments |
 
 Each remark is a version with no parents, so there is nothing to merge and thinning finds nothing superseded. The margin's nonce has a fixed mark,
 and the vault refuses to open such a version as a document in one place. A mark inside the manifest would have told hosts no less, since timing
 links the two. It would also have let a writer make an ordinary document vanish from the list of deleted ones.
+
+## Who may comment
+
+A lawyer must be able to query a sentence, and must not be able to change it. Hosts have to enforce that without a key.
+
+| Option | Against |
+|---|---|
+| Let every reader comment | It widens each `read` grant that was ever made, and released rule sets never change |
+| A flag on a `read` grant | Narrowing, grants to groups and heirs all compare levels, and each would need a second form |
+| A group for comments, in which the lawyer writes | A second key, digest and erasure for each scope |
+| **A level between `read` and `write`** | Its number in a record cannot be its rank, since 3 is taken |
+
+The margin's mark, which was counted above as a cost, is what lets a host tell a remark from an edit. The mark alone is not enough: a version
+lends support to its parents, so a commenter could have revived a removed colleague's late remark. A remark therefore stands alone.
+
+Whether an item still counts is worked out once for each author and set of grants. The first idea was to read the level off those grants.
+But then a writer who is lowered to `comment` while offline loses comments that they had the right to make all along.
+So an author's remarks have a signer of their own, which is judged at `comment`. Their vouches and versions are still judged at `write`.
+The first build lost a commenter's remarks at each restart, because the store's index has no nonce. A start now reads each version that could be a remark.
+A flag in the index would save those reads, but a copy from an earlier release would then judge the same remark differently.
+
+A commenter cannot erase. An erasure reaches all of its signer's own versions, so a former writer could change the text with one.
 
 ## The anchor
 

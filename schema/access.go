@@ -7,11 +7,12 @@ type Level string
 
 // The levels, weakest first.
 const (
-	None  Level = "none"
-	Hold  Level = "hold" // store and relay ciphertext, never a key
-	Read  Level = "read"
-	Write Level = "write"
-	Admin Level = "admin"
+	None      Level = "none"
+	Hold      Level = "hold" // store and relay ciphertext, never a key
+	Read      Level = "read"
+	Commenter Level = "comment" // comment and suggest, and change no text
+	Write     Level = "write"
+	Admin     Level = "admin"
 )
 
 // GrantRequest gives a person, or everyone in a scope, access to a scope. Its terms replace

@@ -65,8 +65,8 @@ func (g *Graph) levelOn(p *standing, on ScopeID, l lens) Level {
 	return None
 }
 
-// level is rule 8. Grants to scopes give only read or write, so the least fixed
-// point is two searches, one for each.
+// level is rule 8. Grants to scopes give only read, comment or write, so the least fixed
+// point is three searches, one for each.
 func (g *Graph) level(p *standing, s *scope, l lens) Level {
 	direct := p.directLevel(s, l)
 	for want := Write; want > max(direct, Hold) && len(s.feeders) > 0; want-- {

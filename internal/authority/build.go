@@ -186,11 +186,11 @@ func (t Terms) toScope() bool { return t.To.Scope != ScopeID{} }
 func (g *Graph) viaForGrant(issuer *person, on *scope, t Terms) (*grant, error) {
 	switch {
 	case t.Level < Hold || t.Level > Admin:
-		return nil, forbidden("the level must be hold, read, write or admin")
+		return nil, forbidden("the level must be hold, read, comment, write or admin")
 	case t.Level == Hold && (!issuer.owner() || on != g.root() || t.CanShare || t.toScope()):
 		return nil, forbidden("hold is granted only by an owner, to a host, on the whole space, and cannot be shared")
 	case t.toScope() && (t.Level > Write || t.CanShare):
-		return nil, forbidden("a grant to a group is read or write, and cannot be shared")
+		return nil, forbidden("a grant to a group is read, comment or write, and cannot be shared")
 	}
 	serves := func(x *grant) bool { return x.canIssue(on, t.Level, t.toScope()) }
 	if t.Via != (RecordID{}) {

@@ -11,7 +11,7 @@ func (a actor) mayCut(x *grant) bool {
 	if a.owner || a.signer.person == x.to {
 		return true
 	}
-	return a.via != nil && (x.descendsFrom(a.via) || (x.level == Read || x.level == Write) && a.via.administers(x.scope))
+	return a.via != nil && (x.descendsFrom(a.via) || x.level.ordinary() && a.via.administers(x.scope))
 }
 
 // acting returns the authority of a record that e makes now, through via, which may be nil.

@@ -1,4 +1,4 @@
-// Package authority decides who may hold, read, write or administer what in a
+// Package authority decides who may hold, read, comment on, write or administer what in a
 // space. Every answer is a function of the space's set of signed records alone:
 // there is no clock, no I/O, and no dependence on the order of arrival.
 //
@@ -10,7 +10,7 @@
 //  1. Owners are admins of every scope. Only a succession changes who they are.
 //  2. A grant narrows its parent.
 //  3. A grant is cut only by an owner, its audience, someone up its chain, or,
-//     if it is read or write, an admin of its scope.
+//     if it is read, comment or write, an admin of its scope.
 //  4. Fence: a revoke or remove misses a grant that was made knowing that the
 //     cutter's authority had ended.
 //  5. A remove cuts all of a person's grants that do not override it.

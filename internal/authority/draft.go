@@ -66,7 +66,7 @@ type body struct {
 	Nonce         []byte       `cbor:"8,keyasint,omitempty"`
 	Seen          []byte       `cbor:"9,keyasint,omitempty"`
 	List          []byte       `cbor:"10,keyasint,omitempty"`
-	Level         Level        `cbor:"11,keyasint,omitempty"`
+	Level         uint8        `cbor:"11,keyasint,omitempty"`
 	CanShare      bool         `cbor:"12,keyasint,omitempty"`
 	Chain         []byte       `cbor:"13,keyasint,omitempty"`
 	Notice        []byte       `cbor:"14,keyasint,omitempty"`
@@ -98,7 +98,7 @@ func (d Draft) Encode(signer Signer) []byte {
 		Kind: d.Kind, Space: optional(d.Space), Device: optional(d.DeviceRecord), Via: optional(d.Via),
 		Scope: optional(d.Scope), Person: optional(d.Person), Target: optional(d.Target), Nonce: optional(d.Nonce),
 		Seen: pack(d.Seen), List: slices.Concat(pack(d.Overrides), pack(d.Keep), pack(d.Follows), pack(d.Policy.Replaceable)),
-		Level: d.Level, CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
+		Level: d.Level.code(), CanShare: d.CanShare, Chain: d.Chain.Marshal(), Rules: d.Rules, Lease: d.Lease, NoHistory: d.NoHistory, Relay: d.Relay,
 		Until: d.Until, OverridesPast: d.OverridesPast, Trustees: pack(d.Trustees.People), Need: uint64(d.Trustees.Need + d.Policy.Hosts),
 		Approvals: packApprovals(approvals), Learner: d.Learner, Among: pack(d.Policy.Among), Heritable: d.Heritable,
 	}

@@ -263,7 +263,7 @@ func (g *Graph) cutters(x *grant) []identity.PersonID {
 		}
 	}
 	for _, p := range g.admins {
-		if (x.level == Read || x.level == Write) && p.directLevel(x.scope, liveOnly) == Admin {
+		if x.level.ordinary() && p.directLevel(x.scope, liveOnly) == Admin {
 			ids = append(ids, p.id)
 		}
 	}

@@ -30,6 +30,7 @@ type Graph struct {
 	devices      map[identity.DeviceID]deviceEntry
 	enrolments   []*enrolment
 	confined     bool // a record names a confined device
+	commenters   bool // a grant is of comment
 	cuts         []*cut
 	settings     []*setting     // the latest
 	policies     []*policy      // in order of addition
@@ -334,6 +335,7 @@ func (g *Graph) addGrant(x *grant) {
 	x.tally.grants = append(x.tally.grants, x)
 	x.tally.levels[ignoringCuts] |= 1 << x.level
 	g.count(x, +1)
+	g.commenters = g.commenters || x.level == Comment
 	x.signer.issued = append(x.signer.issued, x)
 	if x.via != nil {
 		x.sibling, x.via.child = x.via.child, x

@@ -11,16 +11,16 @@ import (
 // under it to an heir: a grant or a route of the same right, which each cut that ended it had seen and left alive.
 // A grant that follows the cut is no heir, so a person who is let back in revives nothing. Nor is one that had ended before the dead one was made.
 
-// Speaks reports whether a device that named some grants has been a writer of a scope ever since, or is a host.
-func (g *Graph) Speaks(id identity.DeviceID, on ScopeID, grants []RecordID) bool {
-	level := Write
+// Speaks reports whether a device that named some grants has had a level on a scope ever since, or is a host.
+func (g *Graph) Speaks(id identity.DeviceID, on ScopeID, used Level, grants []RecordID) bool {
+	level := used
 	if g.IsHost(id) {
 		level = Hold
 	}
 	if g.Entitled(id, on, level, grants, g.Heads()) {
 		return true
 	}
-	return g.DeviceLevel(id, on) >= level && g.Entitled(id, on, level, g.inherited(id, on, Write, grants), g.Heads())
+	return g.DeviceLevel(id, on) >= level && g.Entitled(id, on, level, g.inherited(id, on, used, grants), g.Heads())
 }
 
 // HasKept reports whether a device that named some grants has had a level on a scope ever since, by them or by their heirs.

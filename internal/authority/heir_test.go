@@ -12,7 +12,7 @@ func TestAGrantThatHadEndedBeforeAnotherWasMadeIsNotItsHeir(t *testing.T) {
 	s.add(must(s.g.Revoke(dev("temp"), first, false)))
 	late := s.grantOnTerms("deputy", "temp", Terms{Level: Write})
 	s.add(removal)
-	sameIDs(t, "the cuts that end what was written under the late grant", s.g.CutsEnding(dev("temp").ID(), s.scope("/"), []RecordID{late}), []RecordID{removal.ID()})
+	sameIDs(t, "the cuts that end what was written under the late grant", s.g.CutsEnding(dev("temp").ID(), s.scope("/"), Write, []RecordID{late}), []RecordID{removal.ID()})
 }
 
 // asReleased returns the draft of a retire or a succession as release 0.4.0 wrote it.
@@ -32,7 +32,7 @@ func TestARetirementLeavesAnHeirUnlessAnEarlierReleaseMadeIt(t *testing.T) {
 		}
 		s.add(must(Parse(retire.Bytes())))
 		s.then("? dead first\n? live second")
-		equal(t, "what was written under the first grant counts", s.g.Speaks(dev("walt").ID(), s.scope("/"), s.list("first")), !released)
+		equal(t, "what was written under the first grant counts", s.g.Speaks(dev("walt").ID(), s.scope("/"), Write, s.list("first")), !released)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestAChangeOfOwnersLeavesAnHeirUnlessAnEarlierReleaseProposedIt(t *testing.
 		succession := must(s.g.Enact(dev("olga"), proposal, approvals, nil))[0]
 		s.add(must(Parse(succession.Bytes())))
 		s.then("? dead first\n? live second")
-		equal(t, "what was written under the first grant counts", s.g.Speaks(dev("walt").ID(), s.scope("/"), s.list("first")), !released)
+		equal(t, "what was written under the first grant counts", s.g.Speaks(dev("walt").ID(), s.scope("/"), Write, s.list("first")), !released)
 
 		other := asReleased(succession)
 		other.Approvals, other.Heritable = approvals, released
@@ -69,7 +69,7 @@ func TestNewTermsThatCrossARemovalAreNotAmongTheCutsThatEndARight(t *testing.T) 
 			old: olga grant walt write /`)
 		s.enrol("ann")
 		old := s.list("old")
-		ending := func() []RecordID { return s.g.CutsEnding(dev("walt").ID(), s.scope("/"), old) }
+		ending := func() []RecordID { return s.g.CutsEnding(dev("walt").ID(), s.scope("/"), Write, old) }
 		removal := must(s.g.Revoke(dev("ann"), old[0], false))
 		heir := s.grantOnTerms("olga", "walt", Terms{Level: Admin})
 		terms := must(s.g.Revoke(dev("olga"), old[0], false))

@@ -149,7 +149,7 @@ func (a *author) terms(d *Draft, subject identity.PersonID) {
 	case KindSetting:
 		d.Via, d.Scope, d.Lease = none, ScopeID{}, pick(a, []LeaseSeconds{MinLease, MaxLease, NoLease})
 	case KindGrant:
-		d.Level = pick(a, []Level{Hold, Read, Read, Write, Write, Admin, Admin})
+		d.Level = pick(a, []Level{Hold, Read, Read, Comment, Write, Write, Admin, Admin})
 		d.NoHistory, d.Relay = d.Level != Hold && a.oneIn(4), d.Level == Hold && a.oneIn(4)
 		if a.oneIn(6) {
 			d.Target = a.find(isScope)

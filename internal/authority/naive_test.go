@@ -177,7 +177,7 @@ func (n *naive) expires(revoke *Record) bool {
 		}
 		above := n.records[r.Via()]
 		return above == nil || n.author(r) == target.Person() || slices.Contains(n.ancestors(target), above) ||
-			n.adminOver(above, target.Scope()) && (target.Level() == Read || target.Level() == Write)
+			n.adminOver(above, target.Scope()) && (target.Level() == Read || target.Level() == Comment || target.Level() == Write)
 	}
 	return via != nil && via.Level() == Hold && (target.Until() != 0 || known.any(dates))
 }
@@ -247,7 +247,7 @@ func (n *naive) narrows(grant, via *Record) bool {
 func (n *naive) mayCut(cut, grant *Record) bool {
 	via := n.records[cut.Via()]
 	return n.byOwner(cut, n.author(cut)) || n.author(cut) == grant.Person() || slices.Contains(n.ancestors(grant), via) ||
-		n.adminOver(via, grant.Scope()) && (grant.Level() == Read || grant.Level() == Write)
+		n.adminOver(via, grant.Scope()) && (grant.Level() == Read || grant.Level() == Comment || grant.Level() == Write)
 }
 
 // Rule 4.

@@ -111,7 +111,7 @@ func TestBuildersExplainTheirRefusals(t *testing.T) {
 		{"ann", Terms{To: eve, Scope: root, Level: Hold}, "only by an owner"},
 		{"olga", Terms{To: eve, Scope: root}, "level must be"},
 		{"olga", Terms{To: eve, Scope: s.scope("public"), Level: Write}, "public"},
-		{"olga", Terms{To: Audience{Scope: desk}, Scope: root, Level: Admin}, "read or write"},
+		{"olga", Terms{To: Audience{Scope: desk}, Scope: root, Level: Admin}, "read, comment or write"},
 	} {
 		_, err := s.g.Grant(dev(c.signer), c.terms)
 		wantError(t, err, ErrForbidden, c.mentions)

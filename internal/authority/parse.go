@@ -221,10 +221,10 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		return rare, malformed("%w", err)
 	case kind < uint64(KindGenesis) || kind > uint64(KindRoster):
 		return rare, malformed("kind %d is unknown", kind)
-	case level > uint64(Admin):
+	case level >= uint64(len(levelsByCode)):
 		return rare, malformed("level %d is unknown", level)
 	}
-	r.kind, r.level = Kind(kind), Level(level)
+	r.kind, r.level = Kind(kind), levelsByCode[level]
 	return rare, nil
 }
 

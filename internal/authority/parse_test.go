@@ -78,7 +78,7 @@ func TestParseNamesTheFault(t *testing.T) {
 	for mentions, raw := range map[string][]byte{
 		"is not between":    make([]byte, MaxRecordSize+1),
 		"is unknown":        encode(body{Kind: KindRoster + 1}),
-		"wrong fields":      encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Level: Read}),
+		"wrong fields":      encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Level: 2}),
 		"is not an ID":      encode(body{Kind: KindDevice, Space: one[1:], Chain: chain.Marshal()}),
 		"ascending order":   encode(body{Kind: KindDevice, Space: one, Chain: chain.Marshal(), Seen: slices.Concat(one, one)}),
 		"certificate chain": encode(body{Kind: KindDevice, Space: one, Chain: make([]byte, 256)}),
@@ -175,7 +175,7 @@ func FuzzRecord(f *testing.F) {
 // scanAgrees holds the scanner to the general decoder, which defines the encoding.
 func scanAgrees(t *testing.T, encoded []byte) {
 	var want body
-	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindRoster && want.Level <= Admin && want.Need <= MaxTrustees &&
+	valid := codec.Unmarshal(encoded, &want) == nil && want.Kind >= KindGenesis && want.Kind <= KindRoster && want.Level <= 5 && want.Need <= MaxTrustees &&
 		(want.Lease == 0 || want.Lease.valid()) && encoded[0] < 0xa0+24
 	for _, id := range [][]byte{want.Space, want.Signer, want.Device, want.Via, want.Scope, want.Person, want.Target, want.Nonce} {
 		valid = valid && (len(id) == 0 || len(id) == idSize && [idSize]byte(id) != [idSize]byte{})
@@ -191,7 +191,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 	id := func(f idField) []byte { return optional(r.field(f)) }
 	got := body{
 		r.kind, id(fieldSpace), id(fieldSigner), id(fieldDevice), id(fieldVia), id(fieldScope), id(fieldPerson), id(fieldTarget),
-		id(fieldNonce), r.seen(), r.list(), r.level, r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(), r.OverridesPast(),
+		id(fieldNonce), r.seen(), r.list(), r.level.code(), r.CanShare(), rare.chain, rare.notice, rare.rules, LeaseSeconds(rare.lease), r.NoHistory(), r.Relay(), r.OverridesPast(),
 		rare.owners, rare.trustees, rare.need, rare.approvals, EndDate(rare.until), r.Learner(), rare.among, r.fields&hasHeritable != 0, rare.number, rare.round,
 	}
 	if !bytes.Equal(codec.Marshal(got), encoded) {
@@ -203,7 +203,7 @@ func scanAgrees(t *testing.T, encoded []byte) {
 func fullBodies() [][]byte {
 	id := func(b byte) []byte { return optional(filled(b)) }
 	with := func(via []byte, heritable bool) []byte {
-		return codec.Marshal(body{KindGrant, id(1), id(2), id(3), via, nil, nil, nil, nil, id(9), id(10), Write, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), heritable, 0, 0})
+		return codec.Marshal(body{KindGrant, id(1), id(2), id(3), via, nil, nil, nil, nil, id(9), id(10), 3, true, []byte{1}, []byte{2}, 300, 90, true, true, true, id(11), id(12), 2, []byte{3}, 1e9, true, id(13), heritable, 0, 0})
 	}
 	return [][]byte{with(id(4), false), with(nil, true), codec.Marshal(body{Kind: KindRoster, Among: id(13), Number: 2, Round: 300})}
 }

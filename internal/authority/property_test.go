@@ -322,7 +322,7 @@ func TestBuildersDoWhatTheySayOrRefuse(t *testing.T) {
 			signer := dev(rapid.SampledFrom(h.devices).Draw(t, "signer"))
 			to := Audience{Person: who(rapid.SampledFrom(h.devices).Draw(t, "audience"))}
 			scope := rapid.SampledFrom(g.Scopes()).Draw(t, "scope")
-			level := Level(rapid.IntRange(1, 4).Draw(t, "level"))
+			level := Level(rapid.IntRange(int(Hold), int(Admin)).Draw(t, "level"))
 			if r, err := g.Grant(signer, Terms{To: to, Scope: scope, Level: level}); !errors.Is(err, ErrForbidden) {
 				equal(t, "Add a grant", g.Add(must(r, err)), nil)
 				equal(t, "it is live", g.Live(r.ID()), true)

@@ -281,7 +281,7 @@ func (g *Graph) Charters() (charters []Charter) {
 func (g *Graph) Rules() int {
 	rules := int(g.At(0).Rules())
 	switch {
-	case len(g.rosters.records) > 0 || g.confined:
+	case len(g.rosters.records) > 0 || g.confined || g.commenters:
 		return LatestRules
 	case g.HadPolicy():
 		return max(rules, RulesWithPolicy)

@@ -56,7 +56,7 @@ func (r *Record) checkTerms() error {
 	case r.Learner() && (r.level != Hold || r.Relay()):
 		return malformed("only a hold grant that is no relay's makes a learner")
 	case toScope && (r.level > Write || r.CanShare()):
-		return malformed("a grant to a group is read or write, and cannot be shared")
+		return malformed("a grant to a group is read, comment or write, and cannot be shared")
 	}
 	return nil
 }

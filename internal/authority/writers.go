@@ -7,16 +7,16 @@ import (
 	"harborline/internal/identity"
 )
 
-// CutsEnding returns the cuts that each ended a device's right to write in a scope, or to host it, by
+// CutsEnding returns the cuts that each ended a device's level on a scope, or its right to host it, by
 // some grants or their heirs. It returns none while that right lasts, and none if the grants never gave it.
-func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) (ids []RecordID) {
-	s, want, ok := g.goal(on, Write)
+func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, used Level, grants []RecordID) (ids []RecordID) {
+	s, want, ok := g.goal(on, used)
 	if !ok {
 		return nil
 	}
 	var named []*grant
 	seating := g.terms[0]
-	for _, id := range g.inherited(id, on, Write, grants) {
+	for _, id := range g.inherited(id, on, used, grants) {
 		if x := lookup[grant](g, id); x != nil {
 			named = append(named, x)
 		} else if c := lookup[cut](g, id); c != nil && c.term != nil {
@@ -30,7 +30,7 @@ func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, grants []RecordID) 
 		}
 	}
 	hadRight := len(named) == 1 && named[0].makesHost()
-	if len(named) == 1 && !hadRight && named[0].level < Write && named[0].to != nil { // It counted only while its holder was a host.
+	if len(named) == 1 && !hadRight && named[0].level < used && named[0].to != nil { // It counted only while its holder was a host.
 		x := g.hostGrant(named[0].to)
 		hadRight, cuts = x != nil, slices.AppendSeq(cuts, g.killers(x))
 	}

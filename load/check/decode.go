@@ -19,7 +19,7 @@ var kinds = map[authority.Kind]model.Kind{
 }
 
 var levels = map[authority.Level]model.Level{
-	authority.Hold: model.Hold, authority.Read: model.Read, authority.Write: model.Write, authority.Admin: model.Admin,
+	authority.Hold: model.Hold, authority.Read: model.Read, authority.Comment: model.Comment, authority.Write: model.Write, authority.Admin: model.Admin,
 }
 
 func decodeRecord(raw []byte) (*model.Record, authority.SpaceID, error) {

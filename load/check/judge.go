@@ -111,6 +111,8 @@ func (t *trial) judgeAuthor(c *content) {
 	switch {
 	case c.Kind == item.Vouch, c.Kind == item.Verdict, c.Kind.Answers(), c.Kind == item.Salvage && past.Host(c.Author):
 		need = model.Hold
+	case c.IsRemark():
+		need = model.Comment
 	case c.Kind.OfDocument(), c.Kind == item.Erasure:
 		need = model.Write
 	}

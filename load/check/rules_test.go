@@ -82,7 +82,7 @@ func (g *tangle) next() []byte {
 	}
 	scopes := slices.Delete(slices.Clone(g.graph.Scopes()), 1, 2)
 	scope := pick(g.Rand, append(scopes, scopes[0], scopes[0]))
-	level := authority.Hold + authority.Level(g.IntN(4))
+	level := authority.Hold + authority.Level(g.IntN(int(authority.Admin)))
 	switch {
 	case roll < 25:
 		d.Kind, d.Scope = authority.KindHorizon, scope

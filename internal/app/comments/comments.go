@@ -232,5 +232,5 @@ func (s *Service) checkWritable(d discussion) error {
 	case margin.Versions >= maxRemarks:
 		return schema.Errorf(schema.CodeTooLarge, "a document takes at most %d comments, replies and resolvings", maxRemarks).WithHint("an admin can erase old threads")
 	}
-	return cmp.Or(s.Catalog.CheckNotGuestGroup(d.Scope, "a comment"), s.Names.Require(d.Scope, authority.Write))
+	return cmp.Or(s.Catalog.CheckNotGuestGroup(d.Scope, "a comment"), s.Names.Require(d.Scope, authority.Comment))
 }

@@ -56,7 +56,7 @@ func (f *folder) openGap() error {
 // meanwhile may have been made from documents that have been erased or moved since.
 func (f *folder) noteLevel(level authority.Level, lost bool) error {
 	switch {
-	case !f.Barred && (lost || level == authority.Read):
+	case !f.Barred && (lost || level == authority.Read || level == authority.Comment):
 		return f.updateSetting(func(s *setting) { s.Barred = true })
 	case f.Barred && level >= authority.Write:
 		f.dropView() // so that it catches up again before it judges

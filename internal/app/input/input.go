@@ -123,7 +123,7 @@ func ParseCard(text string) (identity.Card, error) {
 func ParseLevel(name schema.Level) (authority.Level, error) {
 	level, err := authority.ParseLevel(string(name))
 	if err != nil {
-		return level, schema.Errorf(schema.CodeInvalid, "%q is not a level", Clip(string(name))).WithHint("use hold, read, write or admin")
+		return level, schema.Errorf(schema.CodeInvalid, "%q is not a level", Clip(string(name))).WithHint("use hold, read, comment, write or admin")
 	}
 	return level, nil
 }

@@ -67,7 +67,7 @@ func (s *scope) versionAdded(it *item.Item) {
 		return
 	}
 	doc, _ := s.v.node.Latest.Document(s.Space, it.Resource)
-	if len(doc.Heads) > 1 && !s.inMargin(it) || slices.ContainsFunc(it.Parents, func(parent item.ID) bool {
+	if len(doc.Heads) > 1 && !it.InMargin() || slices.ContainsFunc(it.Parents, func(parent item.ID) bool {
 		_, withheld := s.whyWithheld(parent)
 		return withheld
 	}) {

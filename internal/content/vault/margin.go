@@ -1,12 +1,12 @@
 package vault
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
@@ -19,26 +19,14 @@ import (
 // Node a margin is a document like any other. Here it never opens as one: nothing that lists,
 // copies, publishes or moves documents can come across a remark.
 
-// marginMark begins the nonce of every margin. The start of its document's ID follows.
-const marginMark = "\x00margin\x01"
-
 var (
 	errMargin       = fmt.Errorf("%w: it holds another document's comments", ErrNotFound)
 	errPublicMargin = fmt.Errorf("%w: a public document has no comments", document.ErrInvalid)
 )
 
-func marginNonce(subject item.ResourceID) (nonce [32]byte) {
-	copy(nonce[copy(nonce[:], marginMark):], subject[:])
-	return nonce
-}
-
-func (s *scope) inMargin(it *item.Item) bool {
-	return !s.public && it.Kind == item.Version && bytes.HasPrefix(it.Nonce[:], []byte(marginMark))
-}
-
 // MarginOf returns the resource that has a document's remarks, or would have.
 func MarginOf(in Scope, subject item.ResourceID) item.ResourceID {
-	return item.AnchorOf(in.Space, in.ID).Resource(marginNonce(subject))
+	return item.AnchorOf(in.Space, in.ID).Resource(item.MarginNonce(subject))
 }
 
 // Remark is one entry in a document's margin.
@@ -67,10 +55,10 @@ func (v *Vault) Remark(in Scope, subject item.ResourceID, data []byte) (item.ID,
 	if err := manifest.Check(); err != nil {
 		return item.ID{}, err
 	}
-	it, err := s.publish(item.Version, nil, false, func(body *item.Body) error {
+	it, err := s.publishWith(authority.Comment, item.Version, nil, false, func(body *item.Body) error {
 		key, err := s.writeKey(body.Heads)
 		if err == nil {
-			body.Nonce = marginNonce(subject)
+			body.Nonce = item.MarginNonce(subject)
 			body.Epoch, body.Sealed = key.id, manifest.Seal(key.secret, body.Nonce)
 		}
 		return err
@@ -85,7 +73,7 @@ func (s *scope) openRemark(id item.ID) (Remark, error) {
 	it, err := s.item(item.Version, id)
 	if err != nil {
 		return Remark{}, err
-	} else if !s.inMargin(it) {
+	} else if !it.InMargin() {
 		return Remark{}, ErrNotFound
 	}
 	var manifest *document.Manifest
@@ -96,7 +84,7 @@ func (s *scope) openRemark(id item.ID) (Remark, error) {
 		return Remark{}, err
 	}
 	subject, err := item.ParseResourceID(manifest.Path)
-	if err != nil || marginNonce(subject) != it.Nonce {
+	if err != nil || item.MarginNonce(subject) != it.Nonce {
 		return Remark{}, fmt.Errorf("%w: the remark is in another document's margin", document.ErrInvalid)
 	}
 	return Remark{ID: id, Subject: subject, Author: it.Author, Written: manifest.Written, Data: manifest.Edits}, nil
@@ -138,7 +126,7 @@ func (v *Vault) IsMargin(in Scope, doc replicate.Document) bool {
 		return false
 	}
 	it, err := s.anyItem(doc.Heads[0])
-	return err == nil && s.inMargin(it)
+	return err == nil && it.InMargin()
 }
 
 // subjectOf returns the document that a margin belongs to, if any of its remarks opens.
@@ -168,7 +156,7 @@ func (s *scope) announceRemark(a arrival, it *item.Item) bool {
 	if it == nil {
 		it, _ = s.anyItem(a.id) // one that is gone is no remark
 	}
-	if it == nil || !s.inMargin(it) {
+	if it == nil || !it.InMargin() {
 		return false
 	}
 	if remark, err := s.openRemark(a.id); err == nil {

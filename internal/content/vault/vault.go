@@ -261,8 +261,13 @@ func (s *scope) anyItem(id item.ID) (*item.Item, error) {
 // Node refuses it and build is called again, so whatever build checks after it
 // is given the stamp still holds when the item is stored.
 func (s *scope) publish(kind item.Kind, payload []byte, bulk bool, build func(*item.Body) error) (*item.Item, error) {
+	return s.publishWith(kind.Level(), kind, payload, bulk, build)
+}
+
+// publishWith is publish with a stamp that proves a given level.
+func (s *scope) publishWith(level authority.Level, kind item.Kind, payload []byte, bulk bool, build func(*item.Body) error) (*item.Item, error) {
 	for {
-		stamp, err := s.v.node.Stamp(s.Space, s.ID, kind.Level())
+		stamp, err := s.v.node.Stamp(s.Space, s.ID, level)
 		if err != nil {
 			return nil, err
 		}

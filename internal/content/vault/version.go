@@ -87,11 +87,12 @@ func (s *scope) version(resource item.ResourceID, id item.ID) (*version, error) 
 	if err != nil {
 		return nil, err
 	}
-	if resource != it.Resource && resource != (item.ResourceID{}) {
+	switch {
+	case resource != it.Resource && resource != (item.ResourceID{}):
 		return nil, ErrNotFound
-	} else if s.inMargin(it) {
+	case it.InMargin():
 		return nil, errMargin
-	} else if ver != nil {
+	case ver != nil:
 		return ver, nil
 	}
 	return s.v.recent.opened(id, func() (*version, error) { return s.openVersion(it) })

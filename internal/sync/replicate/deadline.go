@@ -10,7 +10,7 @@ import (
 // firstCuts returns the cuts that ended a signer's right. One that follows another is left out, since it was confirmed no sooner.
 func (sc *scope) firstCuts(sg *signer) []authority.RecordID {
 	g := sc.s.graph
-	all := g.CutsEnding(sg.device, sc.id, sg.grants)
+	all := g.CutsEnding(sg.device, sc.id, sg.level(), sg.grants)
 	return slices.DeleteFunc(slices.Clone(all), func(cut authority.RecordID) bool {
 		return slices.ContainsFunc(all, func(other authority.RecordID) bool { return other != cut && g.Covers([]authority.RecordID{cut}, other) })
 	})
@@ -74,13 +74,15 @@ func (sc *scope) deadline(cut authority.RecordID) deadline {
 	return d
 }
 
-// isLeaving reports whether a cut ended its own signer's right to write.
+// isLeaving reports whether a cut ended its own signer's right to write or to comment.
 func (sc *scope) isLeaving(cut authority.RecordID) bool {
 	g := sc.s.graph
 	signer := g.Record(cut).Signer()
 	person, known := g.PersonOf(signer)
 	return known && slices.ContainsFunc(g.GrantsTo(authority.Audience{Person: person}), func(grant authority.Grant) bool {
-		return slices.Contains(g.CutsEnding(signer, sc.id, []authority.RecordID{grant.ID}), cut)
+		return slices.ContainsFunc([]authority.Level{authority.Write, authority.Comment}, func(level authority.Level) bool {
+			return slices.Contains(g.CutsEnding(signer, sc.id, level, []authority.RecordID{grant.ID}), cut)
+		})
 	})
 }
 

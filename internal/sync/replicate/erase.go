@@ -192,7 +192,7 @@ func (s *space) levelFor(it *item.Item) authority.Level {
 	if it.Kind == item.Salvage && !s.graph.IsHost(it.Author) && !slices.Contains(s.graph.FormerHosts(), it.Author) {
 		return authority.Write
 	}
-	return it.Kind.Level()
+	return it.Level()
 }
 
 // Salvagers returns the authors of the copies of a blob that are not being erased.
@@ -325,7 +325,7 @@ func (sc *scope) noteForErasures(e *entry) {
 
 // withBody reads, at the start, those items of which the index needs more than their meta.
 func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
-	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage && st.item.Kind != item.Verdict {
+	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage && st.item.Kind != item.Verdict && !st.mayBeRemark() {
 		return st, true, nil
 	}
 	raw, err := n.cfg.Store.ReadAt(st.ref, 0, int(st.rawSize))
@@ -338,6 +338,12 @@ func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
 	}
 	n.disk.discard(st.ref)
 	return st, false, nil
+}
+
+// mayBeRemark goes by the meta, which lacks the nonce.
+func (st stored) mayBeRemark() bool {
+	it := st.item
+	return it.Kind == item.Version && st.size == st.rawSize && len(it.Parents)+len(it.Needs) == 0 && it.Epoch != item.ID{}
 }
 
 // restoreStage reads the mark of an erasure that is in force, or only links.

@@ -28,14 +28,14 @@ func (s *space) keepViews(revoker bool) {
 func (sc *scope) keepView(retired []*signer) {
 	s := sc.s
 	for _, sg := range retired {
-		key := appendSignerKey(nil, sg.device, sg.grants)
+		key := sg.appendKey(nil)
 		s.n.disk.storeMark(append(flat.AppendKey(meta(tagViewKept, s.id, 32+len(key)), sc.id), key...)) // While it waits for room, no item is stored.
 		s.recounts.kept.note(sc.id, key, s.n.disk.last)
 	}
 }
 
 func (sc *scope) keepsViewOf(sg *signer) bool {
-	return sc.s.recounts.kept.byScope[sc.id][string(appendSignerKey(nil, sg.device, sg.grants))] != 0
+	return sc.s.recounts.kept.byScope[sc.id][string(sg.appendKey(nil))] != 0
 }
 
 func (k *keptViews) note(scope authority.ScopeID, signerKey []byte, ref store.Ref) {
@@ -63,7 +63,7 @@ func (sc *scope) resumeKeptView() {
 	hosts := slices.Concat(s.graph.Hosts(), s.graph.FormerHosts())
 	for _, e := range sc.entries {
 		switch sg := e.signer; {
-		case sg.live || e.ref > kept[string(appendSignerKey(nil, sg.device, sg.grants))]:
+		case sg.live || e.ref > kept[string(sg.appendKey(nil))]:
 		case e.kind == item.Vouch:
 			for _, version := range e.links {
 				version.doc.speakFor(version)

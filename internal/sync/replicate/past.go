@@ -427,7 +427,7 @@ func (sc *scope) attach(summary archive.Scope) {
 func (p *scopePast) number(sg *signer) uint32 {
 	if int(sg.number) >= len(p.signers) || p.signers[sg.number] != sg {
 		sg.number, p.signers = uint32(len(p.signers)), append(p.signers, sg)
-		p.Signers = append(p.Signers, flat.AppendKeys(flat.AppendKey(nil, sg.device), sg.grants))
+		p.Signers = append(p.Signers, sg.appendKey(nil))
 	}
 	return sg.number
 }
@@ -447,9 +447,8 @@ func (p *storedPast) restore(s *space) {
 	sc.attach(p.Scope)
 	sc.seq = max(sc.seq, p.LastSeq)
 	for i, key := range p.Signers {
-		r, it := flat.NewReader(key), new(item.Item)
-		it.Author, it.Grants = r.Key(), flat.Keys[authority.RecordID](&r)
-		sg := sc.signer(it)
+		r := flat.NewReader(key)
+		sg := sc.signerLike(signer{device: r.Key(), grants: flat.Keys[authority.RecordID](&r), remarks: len(r.Rest()) > 0})
 		sg.number, sc.past.signers = uint32(i), append(sc.past.signers, sg)
 	}
 	for _, b := range p.blocks {

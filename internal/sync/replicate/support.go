@@ -39,6 +39,8 @@ type document struct {
 type signer struct {
 	device identity.DeviceID
 	grants []authority.RecordID
+	// remarks is set for the signer of an author's remarks, which count for as long as the author may comment.
+	remarks bool
 	// live is set if its versions and vouches count. It is what the graph's Speaks says now.
 	live bool
 	// cutsStored is set once an item of its has come after its cuts, in this run.
@@ -47,16 +49,32 @@ type signer struct {
 	number uint32
 }
 
-func appendSignerKey(b []byte, device identity.DeviceID, grants []authority.RecordID) []byte {
-	return flat.AppendKeys(flat.AppendKey(b, device), grants)
+func (sg *signer) appendKey(b []byte) []byte {
+	if b = flat.AppendKeys(flat.AppendKey(b, sg.device), sg.grants); sg.remarks {
+		b = append(b, 1)
+	}
+	return b
+}
+
+// level returns what its versions take.
+func (sg *signer) level() authority.Level {
+	if sg.remarks {
+		return authority.Comment
+	}
+	return authority.Write
 }
 
 func (sc *scope) signer(it *item.Item) *signer {
+	return sc.signerLike(signer{device: it.Author, grants: it.Grants, remarks: it.IsRemark()})
+}
+
+// signerLike returns the scope's signer with the same key as another.
+func (sc *scope) signerLike(like signer) *signer {
 	var buf [128]byte
-	key := appendSignerKey(buf[:0], it.Author, it.Grants)
+	key := like.appendKey(buf[:0])
 	sg := sc.bySigner[string(key)]
 	if sg == nil {
-		sg = &signer{device: it.Author, grants: it.Grants}
+		sg = &signer{device: like.device, grants: like.grants, remarks: like.remarks}
 		sg.live = sc.s.graph == nil || sc.counts(sg) // While the store is read, the graph comes last.
 		put(&sc.bySigner, string(key), sg)
 		sc.signers = append(sc.signers, sg)
@@ -64,8 +82,10 @@ func (sc *scope) signer(it *item.Item) *signer {
 	return sg
 }
 
-// counts reports whether a signer is a live writer or host of the scope.
-func (sc *scope) counts(sg *signer) bool { return sc.s.graph.Speaks(sg.device, sc.id, sg.grants) }
+// counts reports whether a signer still has its level on the scope, or is a host.
+func (sc *scope) counts(sg *signer) bool {
+	return sc.s.graph.Speaks(sg.device, sc.id, sg.level(), sg.grants)
+}
 
 // speaks reports whether an item lends support to versions. A host's word
 // counts in a vouch, but not for what it wrote under a grant that is now cut.
@@ -74,7 +94,7 @@ func (e *entry) speaks() bool {
 		return false
 	}
 	g := e.scope.s.graph
-	return e.kind == item.Vouch || (e.kind == item.Version && g.DeviceLevel(e.signer.device, e.scope.id) >= authority.Write)
+	return e.kind == item.Vouch || (e.kind == item.Version && g.DeviceLevel(e.signer.device, e.scope.id) >= e.signer.level())
 }
 
 func (sc *scope) document(id item.ResourceID) *document {

@@ -21,7 +21,7 @@ func accessRoutes() []route {
 			return p.Access.Revoke(ctx, req)
 		}),
 		get("/v1/can", "Say whether a person has a level, and why",
-			[]param{{"who", "A contact's name, a person ID, a card, or me.", true}, {"level", "hold, read, write or admin.", true}, targetParam},
+			[]param{{"who", "A contact's name, a person ID, a card, or me.", true}, {"level", "hold, read, comment, write or admin.", true}, targetParam},
 			func(c *call) (client.Answer, error) {
 				answer, err := c.peer.Access.Can(c.ctx, c.query.Get("who"), client.Level(c.query.Get("level")), c.query.Get("target"))
 				return answer, c.dated(answer.Freshness, err)

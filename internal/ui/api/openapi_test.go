@@ -47,7 +47,7 @@ func newSchemas(t *testing.T) *schemas {
 		case reflect.TypeFor[client.Duration]():
 			return &jsonschema.Schema{Type: "string", Examples: []any{"1.5s"}}
 		case reflect.TypeFor[client.Level]():
-			return &jsonschema.Schema{Type: "string", Enum: []any{client.None, client.Hold, client.Read, client.Write, client.Admin}}
+			return &jsonschema.Schema{Type: "string", Enum: []any{client.None, client.Hold, client.Read, client.Commenter, client.Write, client.Admin}}
 		case reflect.TypeFor[client.State]():
 			return &jsonschema.Schema{Type: "string", Enum: []any{client.Pending, client.Local, client.Saved, client.Replicated}}
 		case reflect.TypeFor[client.SyncState]():

@@ -11,7 +11,7 @@ import (
 type grantCmd struct {
 	Who       string       `arg:"" complete:"who" help:"The person, or with --group a scope of the same space."`
 	Scope     string       `arg:"" complete:"scope"`
-	Level     client.Level `required:"" enum:"hold,read,write,admin" placeholder:"L" help:"hold, read, write or admin."`
+	Level     client.Level `required:"" enum:"hold,read,comment,write,admin" placeholder:"L" help:"hold, read, comment, write or admin."`
 	CanShare  bool         `help:"Let them invite others, up to the same level."`
 	NoHistory bool         `help:"Give them each document as it is now, without its earlier versions."`
 	Until     dateArg      `placeholder:"DATE" help:"End the access after this day, such as 2030-03-31, or at a time, such as \"2030-03-31 18:00\"."`
@@ -74,7 +74,7 @@ func describeHistory(noHistory bool) string {
 
 type canCmd struct {
 	Who    string       `arg:"" complete:"who"`
-	Action client.Level `arg:"" enum:"hold,read,write,admin" help:"hold, read, write or admin."`
+	Action client.Level `arg:"" enum:"hold,read,comment,write,admin" help:"hold, read, comment, write or admin."`
 	Target string       `arg:"" name:"scope|doc" complete:"scope"`
 }
 

@@ -224,7 +224,7 @@ func readableGroups(ctx context.Context, c *client.Client, top client.Scope) (gr
 		if !below[scope.Parent] || scope.Public {
 			continue
 		}
-		if below[scope.Scope] = true; slices.Contains([]client.Level{client.Read, client.Write, client.Admin}, scope.Level) {
+		if below[scope.Scope] = true; slices.Contains([]client.Level{client.Read, client.Commenter, client.Write, client.Admin}, scope.Level) {
 			groups = append(groups, scope)
 		}
 	}

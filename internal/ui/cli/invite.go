@@ -92,7 +92,7 @@ func (e *env) drawQR(link string) error {
 
 type inviteCreateCmd struct {
 	Scope     string       `arg:"" complete:"scope"`
-	Level     client.Level `enum:"read,write,admin" default:"write" help:"read, write (the default) or admin."`
+	Level     client.Level `enum:"read,comment,write,admin" default:"write" help:"read, comment, write (the default) or admin."`
 	CanShare  bool         `help:"Let them pass this access on."`
 	NoHistory bool         `help:"Give them each document as it is now, without its earlier versions."`
 	Until     dateArg      `placeholder:"DATE" help:"End the access after this day, such as 2030-03-31, or at a time, such as \"2030-03-31 18:00\"."`

@@ -15,7 +15,7 @@ func (s *Space) mayCut(cut, grant *Node) bool {
 			return true
 		}
 	}
-	return s.administers(cut.via, grant.Scope) && (grant.Level == Read || grant.Level == Write)
+	return s.administers(cut.via, grant.Scope) && grant.Level != Hold && grant.Level != Admin
 }
 
 // fenced applies rule 4.

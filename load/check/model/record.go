@@ -22,11 +22,14 @@ const (
 	None Level = iota
 	Hold
 	Read
+	Comment
 	Write
 	Admin
 )
 
-func (l Level) String() string { return [...]string{"none", "hold", "read", "write", "admin"}[l] }
+func (l Level) String() string {
+	return [...]string{"none", "hold", "read", "comment", "write", "admin"}[l]
+}
 
 // Kind is the type of a record.
 type Kind uint8

@@ -69,7 +69,7 @@ func TestACommentFollowsTypingAndIsAnsweredResolvedAndErased(t *testing.T) {
 
 	reader := open(t, n.hire(t, "Reader", n.editor, "Courier", client.Read))
 	reader.click("dredging.md")
-	reader.see("Dated when?", "Only people who can edit may comment")
+	reader.see("Dated when?", "An admin can let you comment")
 	reader.seeNo(".comments", "Resolve")
 	reader.click("the northern channel")
 	reader.marked("the northern channel", "invoice")

@@ -10,7 +10,7 @@ import { explain, levels } from './words.js';
 
 /**
  * @typedef {{time?: string, after?: string, before?: string, text: string}} Change
- * @typedef {{access: {person: string, name?: string, level: 'read' | 'write' | 'admin', guest?: boolean}[], certain: boolean}} Readers
+ * @typedef {{access: {person: string, name?: string, level: 'read' | 'comment' | 'write' | 'admin', guest?: boolean}[], certain: boolean}} Readers
  */
 
 /** The most changes that the page shows. `harborline access-log` prints them all. */

@@ -78,7 +78,7 @@ export class CommentPanel {
   }
 
   get #writable() {
-    return may('write', this.#at.scope) && !this.#ended && !this.#onGuestCopy;
+    return may('comment', this.#at.scope) && !this.#ended && !this.#onGuestCopy;
   }
 
   get #onGuestCopy() {
@@ -135,7 +135,7 @@ export class CommentPanel {
       inSight.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
       this.#onGuestCopy
         ? h('p.muted', 'Comments do not pass between a guest and the team. Only the text does.')
-        : !may('write', this.#at.scope) && h('p.muted', 'Only people who can edit may comment.'),
+        : !may('comment', this.#at.scope) && h('p.muted', 'You can only read here. An admin can let you comment.'),
       resolved.length > 0 && button(`${this.#showResolved ? 'Hide' : 'Show'} ${count(resolved.length, 'resolved thread')}`, flip, { style: '.link', 'data-key': 'resolved' }),
       this.#showResolved && resolved.filter((t) => !inSight.includes(t)).map((t) => this.#thread(t)));
     if (refocus) refocus(this.el);

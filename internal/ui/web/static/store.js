@@ -138,7 +138,7 @@ export async function follow() {
   }
 }
 
-const ranks = ['none', 'hold', 'read', 'write', 'admin'];
+const ranks = ['none', 'hold', 'read', 'comment', 'write', 'admin'];
 export const atLeast = (level, wanted) => ranks.indexOf(level) >= ranks.indexOf(wanted);
 /** In a source's space the user acts under an alias. */
 export const isMe = (id) => id === store.me.person || Boolean(store.me.aliases?.includes(id));

@@ -37,8 +37,8 @@ export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 /** The same at the start of a sentence. A name keeps its spelling, since “carl” and “Carl” may be two people. */
 export const subject = (names, id) => (isMe(id) ? 'You' : personName(names, id));
 
-export const levels = { read: 'Can read', write: 'Can edit', admin: 'Admin' };
-const verbs = { hold: 'store', read: 'read', write: 'edit', admin: 'run' };
+export const levels = { read: 'Can read', comment: 'Can comment', write: 'Can edit', admin: 'Admin' };
+const verbs = { hold: 'store', read: 'read', comment: 'comment on', write: 'edit', admin: 'run' };
 
 export const audience = (grant, names) => (grant.group ? `everyone in ${grant.group === 'closed' ? 'a closed group' : place(grant.group)}` : someone(names, grant.person));
 export const grantee = (grant, names) => (grant.level === 'hold' ? 'A host' : grant.group ? capital(audience(grant)) : subject(names, grant.person));
