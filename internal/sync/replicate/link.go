@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/agenda"
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/sync/carry"
@@ -45,7 +46,8 @@ type Link struct {
 	parkedBytes int
 	pumpNow     await.Bell
 	// flushAt is set while unhurried messages wait.
-	flushAt time.Time
+	flushAt  time.Time
+	nextLook *agenda.Slot[*Link]
 	// turnsUntil is how long its channels keep their turns to go first, for the news that it has brought.
 	turnsUntil time.Time
 	// broughtRecords is set from when it adds some to a graph until that message has been dealt with.
@@ -65,7 +67,7 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 	n.lock()
 	defer n.unlock()
 	l := &Link{n: n, port: port, peer: port.Peer(), dialed: dialed, pumpNow: await.NewBell(), since: n.now, usedAt: n.now}
-	l.writer.link, l.renewal.link = l, l
+	l.writer.link, l.renewal.link, l.nextLook = l, l, n.watch.looks.NewSlot(l)
 	l.liveness = liveness{link: l, sentAt: n.now, heardAt: n.now, wellSince: n.now, patience: 1 - n.jitter.Float64()/2}
 	l.writer.path.Wake = l.pumpNow.Ring
 	port.Consult(facts{l})
@@ -106,6 +108,7 @@ func (l *Link) detach() {
 	}
 	n := l.n
 	l.closed = true
+	l.nextLook.Cancel()
 	l.port.Close()
 	l.pumpNow.Ring()
 	n.links = remove(n.links, l)
@@ -149,5 +152,5 @@ func (l *Link) send(m protocol.Message) {
 func (l *Link) sendSoon(within time.Duration) {
 	// Deadlines fall on a common grid, so that one look at the links serves many.
 	l.flushAt = earlier(l.flushAt, l.n.now.Add(within).Truncate(flushGrid))
-	l.lookAt(l.flushAt)
+	l.bookLook()
 }

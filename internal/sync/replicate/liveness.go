@@ -97,14 +97,7 @@ func (lv *liveness) ping(wait time.Duration) {
 		l.pumpNow.Ring()
 	}
 	lv.pongBy = earlier(lv.pongBy, l.n.now.Add(min(max(lv.answerTime(wait), l.n.slack()), lv.deadTime()/2, maxPingWait)))
-	l.lookAt(lv.pongBy)
-}
-
-func (l *Link) lookAt(t time.Time) {
-	if !l.n.reached(t) || !l.liveness.stalled {
-		l.n.watch.at = earlier(l.n.watch.at, t)
-		l.n.wakeAt(l.n.watch.at)
-	}
+	l.bookLook()
 }
 
 // streaming reports whether so much has arrived since it was last asked that a Pong may be queued behind it.
@@ -141,6 +134,7 @@ func (lv *liveness) onPong(heard time.Time) {
 	}
 	lv.pongBy, lv.patience = time.Time{}, 1-l.n.jitter.Float64()/2
 	lv.setStalled(false)
+	l.bookLook()
 }
 
 // measure asks for an echo, unless one is awaited. It does not test the link.

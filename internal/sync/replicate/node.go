@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/agenda"
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
@@ -126,6 +127,8 @@ type Node struct {
 	spaces map[authority.SpaceID]*space
 	order  []*space // as first seen
 	bytes  int64    // of items and records
+	// ticks has the spaces that have something to do.
+	ticks agenda.Agenda[*space]
 
 	uplink      uplink.Scheduler
 	queuedItems uint64
@@ -265,24 +268,16 @@ func (n *Node) Tick() time.Time {
 	n.lock()
 	defer n.unlock()
 	n.nextTick = time.Time{} // The timer is set at the end.
-	if !n.now.Before(n.watch.at) {
-		n.watch.tick()
-	}
+	n.watch.tick()
 	n.uplink.Tick(n.now)
 	n.disk.tick()
 	n.carried.Trim(n.now)
 	n.Budget.tick()
 	n.declined.tick(n)
-	for _, s := range n.order {
-		if n.reached(s.next) {
-			s.tick()
-		}
-	}
-	next := earlier(earlier(n.watch.at, n.disk.lazyAt), n.uplink.Next())
+	n.ticks.Run(n.now, (*space).tick)
+	next := earlier(earlier(n.watch.next(), n.disk.lazyAt), n.uplink.Next())
 	next = earlier(earlier(next, n.Budget.planAt), n.declined.checkAt)
-	for _, s := range n.order {
-		next = earlier(next, s.next)
-	}
+	next = earlier(next, n.ticks.Next())
 	n.nextTick = next.Add(1)
 	n.wakeAt(next)
 	return next

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/agenda"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
@@ -49,8 +50,8 @@ type space struct {
 	lateUntil time.Time
 	// overloaded is set while this host asks the writers to hold back.
 	overloaded bool
-	// next is when tick must run, or zero.
-	next time.Time
+	// next is when tick must run.
+	next *agenda.Slot[*space]
 
 	// Authority and freshness.
 	standing    standing
@@ -96,6 +97,7 @@ type space struct {
 
 func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
+	s.next = n.ticks.NewSlot(s)
 	s.standing.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s
 	s.unchecked.space = s
 	s.council.space, s.elections.space = s, s
@@ -177,7 +179,7 @@ func (n *Node) Join(id authority.SpaceID, peers []identity.DeviceID) error {
 
 func (s *space) wakeAt(t time.Time) {
 	if !t.IsZero() {
-		s.next = earlier(s.next, t)
+		s.next.Book(t)
 		s.n.wakeAt(t)
 	}
 }
@@ -206,7 +208,6 @@ func (s *space) wakeChannels() {
 }
 
 func (s *space) tick() {
-	s.next = time.Time{}
 	if s.due(s.routes.at) {
 		s.routes.choose()
 	}

@@ -3,13 +3,17 @@ package replicate
 import (
 	"slices"
 	"time"
+
+	"harborline/internal/base/agenda"
 )
 
 // linkWatch looks over all of a node's links.
 type linkWatch struct {
 	node *Node
-	// at is when they next need a look, and routineAt when they are next all inspected.
-	at, routineAt time.Time
+	// looks has those that wait to flush, or for a Pong.
+	looks agenda.Agenda[*Link]
+	// routineAt is when they are next all inspected.
+	routineAt time.Time
 	// testedAt is when they were last all pinged.
 	testedAt time.Time
 	slowness slowness
@@ -27,38 +31,49 @@ func (lw *linkWatch) testAll() {
 	}
 }
 
+func (lw *linkWatch) next() time.Time { return earlier(lw.routineAt, lw.looks.Next()) }
+
 func (lw *linkWatch) tick() {
 	n := lw.node
-	routine := !n.now.Before(lw.routineAt)
-	if routine {
+	if !n.now.Before(lw.routineAt) {
 		if late := n.now.Sub(lw.routineAt); late < sleepGap-tickEvery {
 			lw.slowness.observe(n.now, late)
 		}
 		lw.routineAt = n.now.Add(tickEvery)
 		n.dialer.forgetRemotes()
 		lw.inspectOverload()
-	}
-	lw.at = lw.routineAt
-	for _, l := range slices.Clone(n.links) {
-		if routine {
+		for _, l := range slices.Clone(n.links) {
 			l.liveness.inspect()
 		}
-		if l.closed {
-			continue
-		}
-		if n.reached(l.flushAt) {
-			l.flushAt = time.Time{}
-			l.pumpNow.Ring()
-		}
-		if n.reached(l.liveness.pongBy) && !l.liveness.stalled && l.liveness.streaming() {
-			l.liveness.pongBy = n.now.Add(routinePingWait)
-		}
-		if n.reached(l.liveness.pongBy) {
-			l.liveness.setStalled(true)
-		} else {
-			lw.at = earlier(lw.at, l.liveness.pongBy)
-		}
-		lw.at = earlier(lw.at, l.flushAt)
+	}
+	lw.looks.Run(n.now, (*Link).look)
+}
+
+// look does what a link's deadlines ask for.
+func (l *Link) look() {
+	n, lv := l.n, &l.liveness
+	if n.reached(l.flushAt) {
+		l.flushAt = time.Time{}
+		l.pumpNow.Ring()
+	}
+	if n.reached(lv.pongBy) && !lv.stalled && lv.streaming() {
+		lv.pongBy = n.now.Add(routinePingWait)
+	}
+	if n.reached(lv.pongBy) {
+		lv.setStalled(true)
+	}
+	l.bookLook()
+}
+
+// bookLook follows a change of one of the link's deadlines.
+func (l *Link) bookLook() {
+	at := l.flushAt
+	if !l.liveness.stalled {
+		at = earlier(at, l.liveness.pongBy)
+	}
+	if l.nextLook.Cancel(); !at.IsZero() && !l.closed {
+		l.nextLook.Book(at)
+		l.n.wakeAt(at)
 	}
 }
 
