@@ -44,6 +44,7 @@ func (g *lagging) withhold() { g.set(lagWithheld, true) }
 
 // leaveToComparison follows an item that the other end may well have.
 func (g *lagging) leaveToComparison(set *itemSet) {
+	g.channel.space.stir()
 	g.channel.compare.book(set, compareSoon)
 	g.unsentSince = earlier(g.unsentSince, g.channel.link.n.now)
 }

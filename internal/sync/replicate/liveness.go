@@ -191,10 +191,6 @@ func (lv *liveness) inspect() {
 		l.usedAt = n.now
 	}
 	l.renewal.tick()
-	for _, c := range l.channels {
-		c.lag.inspect()
-		c.pushBack.inspect()
-	}
 	if marked := l.writer.path.OldestMark(); !marked.IsZero() && !lv.delayed {
 		if lv.setDelayed(n.now.Sub(marked)); lv.delayed && quiet == pingAfter {
 			lv.ping(routinePingWait)

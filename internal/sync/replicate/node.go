@@ -129,6 +129,8 @@ type Node struct {
 	bytes  int64    // of items and records
 	// ticks has the spaces that have something to do.
 	ticks agenda.Agenda[*space]
+	// stirred are those to inspect.
+	stirred []*space
 
 	uplink      uplink.Scheduler
 	queuedItems uint64

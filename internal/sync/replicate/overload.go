@@ -15,6 +15,28 @@ import (
 
 var errOverloaded = errors.New("the space's host is overloaded, so writes wait on this device and are sent as it catches up")
 
+// inspectOverload judges by the readers that wait for the uplink, or that cannot keep up. One with a slow link of its own costs the others nothing.
+func (s *space) inspectOverload(capacity float64) {
+	n := s.n
+	bytes := 0
+	for _, c := range s.channels {
+		if c.link.writer.path.Waiting() {
+			bytes += c.queue.liveBytes()
+		}
+	}
+	if s.overloaded || capacity > 0 && float64(bytes) >= capacity*tickEvery.Seconds() { // It will still be behind at the next look.
+		s.lateUntil = n.now.Add(tickEvery + lateLasts)
+	}
+	limit := overloadedAt
+	if s.overloaded {
+		limit = relievedAt
+	}
+	if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds() || s.outrunsReaders(); overloaded != s.overloaded {
+		s.overloaded = overloaded
+		s.wakeChannels()
+	}
+}
+
 // outrunsReaders reports whether most of a host's readers are far behind, by its feed or by their own word. A few people cannot bring that about.
 func (s *space) outrunsReaders() bool {
 	readers, behind := 0, 0

@@ -132,7 +132,7 @@ func (c *channel) wake() {
 }
 
 func (c *channel) markReady() {
-	if !c.queued && !c.closed {
+	if c.space.stir(); !c.queued && !c.closed {
 		c.queued = true
 		c.link.ready = append(c.link.ready, c)
 	}

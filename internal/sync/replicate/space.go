@@ -52,6 +52,8 @@ type space struct {
 	overloaded bool
 	// next is when tick must run.
 	next *agenda.Slot[*space]
+	// stirred is set while it is among the node's stirred spaces.
+	stirred bool
 
 	// Authority and freshness.
 	standing    standing
@@ -208,6 +210,7 @@ func (s *space) wakeChannels() {
 }
 
 func (s *space) tick() {
+	s.stir()
 	if s.due(s.routes.at) {
 		s.routes.choose()
 	}

@@ -41,7 +41,7 @@ func (lw *linkWatch) tick() {
 		}
 		lw.routineAt = n.now.Add(tickEvery)
 		n.dialer.forgetRemotes()
-		lw.inspectOverload()
+		n.inspectSpaces()
 		for _, l := range slices.Clone(n.links) {
 			l.liveness.inspect()
 		}
@@ -74,33 +74,5 @@ func (l *Link) bookLook() {
 	if l.nextLook.Cancel(); !at.IsZero() && !l.closed {
 		l.nextLook.Book(at)
 		l.n.wakeAt(at)
-	}
-}
-
-// inspectOverload judges by the readers that wait for the uplink, or that cannot keep up. One with a slow link of its own costs the others nothing.
-func (lw *linkWatch) inspectOverload() {
-	n := lw.node
-	capacity := n.uplink.Load(n.now).Capacity
-	for _, s := range n.order {
-		if !s.host {
-			continue
-		}
-		bytes := 0
-		for _, c := range s.channels {
-			if c.link.writer.path.Waiting() {
-				bytes += c.queue.liveBytes()
-			}
-		}
-		if s.overloaded || capacity > 0 && float64(bytes) >= capacity*tickEvery.Seconds() { // It will still be behind at the next look.
-			s.lateUntil = n.now.Add(tickEvery + lateLasts)
-		}
-		limit := overloadedAt
-		if s.overloaded {
-			limit = relievedAt
-		}
-		if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds() || s.outrunsReaders(); overloaded != s.overloaded {
-			s.overloaded = overloaded
-			s.wakeChannels()
-		}
 	}
 }
