@@ -72,8 +72,15 @@ func (f *Finder) look(ctx context.Context) {
 	f.lost = map[authority.SpaceID]search{}
 	var due []authority.SpaceID
 	likely := map[identity.DeviceID]mesh.Entry{}
+	doubtful := f.Node.Unsettled()
+	if len(doubtful) == 0 {
+		return
+	}
 	known := f.links()
 	for _, space := range slices.Compact(codec.SortIDs(slices.AppendSeq(f.Node.Spaces(), maps.Keys(known)))) {
+		if !doubtful[space] {
+			continue
+		}
 		wait, lost := f.waitFor(space)
 		if !lost {
 			continue
@@ -140,9 +147,6 @@ func (f *Finder) call(space authority.SpaceID, link links.Link, hosts []identity
 
 // waitFor reports whether a space is in want of its hosts, and how long that should last before they are sought.
 func (f *Finder) waitFor(space authority.SpaceID) (wait time.Duration, lost bool) {
-	if f.Node.SpaceFreshness(space).State.Current() && !f.Node.Cuts.Needed(space) {
-		return 0, false
-	}
 	status, known := f.Node.SpaceStatus(space)
 	if !known || status.Membership == authority.Former && !status.Needed && !status.HandingOver {
 		return 0, false

@@ -130,6 +130,18 @@ func (n *Node) SpaceFreshness(id authority.SpaceID) (report freshness.Report) {
 	return report
 }
 
+// Unsettled returns the spaces that are not current, and those that have dismissed this node and still need it.
+func (n *Node) Unsettled() (ids map[authority.SpaceID]bool) {
+	n.lock()
+	defer n.unlock()
+	for _, s := range n.order {
+		if !s.standing.overall().State.Current() || s.needed() {
+			put(&ids, s.id, true)
+		}
+	}
+	return ids
+}
+
 // status takes the lock, and lets go of it after each page of documents.
 func (rp *reporter) status() (st SpaceStatus) {
 	s := rp.space
