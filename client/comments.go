@@ -21,6 +21,11 @@ func (c *Client) ResolveThread(ctx context.Context, req ResolveRequest) (Comment
 	return postChange[Commented](ctx, c, "/v1/comments/resolve", req)
 }
 
+// DecideSuggestion accepts or declines a suggestion. Accepting one that is [SuggestionOutdated] fails with [CodeConflict].
+func (c *Client) DecideSuggestion(ctx context.Context, req DecideRequest) (Commented, error) {
+	return postChange[Commented](ctx, c, "/v1/comments/decide", req)
+}
+
 // EraseComment is [Client.Erase] for a reply, or a comment with its replies.
 func (c *Client) EraseComment(ctx context.Context, req EraseCommentRequest) (Erased, error) {
 	return postChange[Erased](ctx, c, "/v1/comments/erase", req)
@@ -39,10 +44,24 @@ type (
 	CommentRequest = schema.CommentRequest
 	// ResolveRequest is [schema.ResolveRequest].
 	ResolveRequest = schema.ResolveRequest
+	// Suggestion is [schema.Suggestion].
+	Suggestion = schema.Suggestion
+	// SuggestionStatus is [schema.SuggestionStatus].
+	SuggestionStatus = schema.SuggestionStatus
+	// DecideRequest is [schema.DecideRequest].
+	DecideRequest = schema.DecideRequest
 	// Commented is [schema.Commented].
 	Commented = schema.Commented
 	// EraseCommentRequest is [schema.EraseCommentRequest].
 	EraseCommentRequest = schema.EraseCommentRequest
+)
+
+// The values of [SuggestionStatus].
+const (
+	SuggestionOpen     = schema.SuggestionOpen
+	SuggestionOutdated = schema.SuggestionOutdated
+	SuggestionAccepted = schema.SuggestionAccepted
+	SuggestionDeclined = schema.SuggestionDeclined
 )
 
 // EventComment is [schema.EventComment].

@@ -55,6 +55,22 @@ The first plan gave newcomers without history the open threads. But the comment'
 
 A diff alone lost a paragraph that was both moved and reworded. Such a passage is now looked for in the new line that has most of its paragraph's words.
 
+## Suggestions
+
+| A suggestion is | Against |
+|---|---|
+| A version that is set aside | A host would have to take versions from a commenter, and one vouch would make it the text |
+| The new wording of its passage | People select a sentence and change one word. The rest, with any name in it, would outlive `erase --version` |
+| **Edits to its passage** | It cannot be shown once its version is gone, unless it still fitted then |
+
+Accepting could have been a three-way merge. It is an exact match of the passage, because a lawyer's wording was for those very words.
+That alone does not keep a cut name out, since a suggestion elsewhere may repeat it. So one with a word that the document has lost altogether does not fit either.
+This also stops some innocent suggestions, which a writer can then type.
+
+Accepting is two writes: the version, and then the remark that says so. In the other order a crash would report a change that was never made.
+In this order it leaves a suggestion that no longer fits. The remark names the version, and counts only while that is not set aside.
+Hosts cannot read a remark, so each reader drops a decision or a new pin whose author was no writer then.
+
 ## Cost
 
 One document of 21 KB, with 60 threads on 60 different versions and 1,200 remarks, on one very busy machine, once:

@@ -45,4 +45,5 @@ The last was built. The group is known by the terms that its record vouches for,
 A late edit of the guest's that was set aside still leads to the copy from To review, which is why the copy's page remains, with a warning.
 
 A guest's comments were kept in the copy, where the team never looked. Passing them on needs a second author in each remark, a record of which were taken, and erasure
-both ways, and the guest would still see no answer. They are refused instead, as is any other document in the group. These were weighed by reasoning only.
+both ways, and the guest would still see no answer. So they stay in the copy, and an admin, who reads that group, is shown them on the original and answers in place. Other members do not see them:
+to give the team that group would put the copy back in everyone's lists. Any other document in the group is refused. These were weighed by reasoning only.

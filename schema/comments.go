@@ -36,6 +36,40 @@ type Thread struct {
 	// Was is how the passage read when the comment was made, if that differs and this device may read that version.
 	Was      string `json:"was,omitempty"`
 	Resolved bool   `json:"resolved,omitempty"`
+	// Suggestion is set if the thread proposes other words for its passage.
+	Suggestion *Suggestion `json:"suggestion,omitempty"`
+	// Guest is the name of the guest whose thread this is, and who sees every reply in it. Only admins are shown such threads.
+	Guest string `json:"guest,omitempty"`
+}
+
+// SuggestionStatus is where a suggestion stands.
+type SuggestionStatus string
+
+// The statuses of a suggestion.
+const (
+	SuggestionOpen SuggestionStatus = "open"
+	// SuggestionOutdated cannot be accepted: its passage has changed or cannot be read here, or it has a word that has been cut since.
+	SuggestionOutdated SuggestionStatus = "outdated"
+	SuggestionAccepted SuggestionStatus = "accepted"
+	SuggestionDeclined SuggestionStatus = "declined"
+)
+
+// Suggestion is a change that waits for a writer.
+type Suggestion struct {
+	Status SuggestionStatus `json:"status"`
+	// Original is the passage as it was, and Replacement what should stand there. Both are empty if that version cannot be read here.
+	Original    string `json:"original"`
+	Replacement string `json:"replacement"`
+}
+
+// DecideRequest puts a suggestion into the text, or without Accept declines it.
+type DecideRequest struct {
+	Doc    Doc    `json:"doc"`
+	Thread string `json:"thread"`
+	Accept bool   `json:"accept,omitempty"`
+	Consent
+	Wait    State    `json:"wait,omitempty"`
+	Timeout Duration `json:"timeout,omitempty"`
 }
 
 // Comments are the threads of a document, in the order of their passages, after those that have none.
@@ -53,6 +87,8 @@ type CommentRequest struct {
 	// Passage is what a new thread is about. None means the whole document.
 	Passage *Passage `json:"passage,omitempty"`
 	Text    string   `json:"text"`
+	// Replacement makes it a suggestion of these words for Passage, or of cutting it if there are none. Text may then be empty.
+	Replacement *string `json:"replacement,omitempty"`
 	Consent
 	Wait    State    `json:"wait,omitempty"`
 	Timeout Duration `json:"timeout,omitempty"`
@@ -67,7 +103,7 @@ type ResolveRequest struct {
 	Timeout Duration `json:"timeout,omitempty"`
 }
 
-// Commented is the result of a [CommentRequest] or a [ResolveRequest].
+// Commented is the result of a [CommentRequest], a [ResolveRequest] or a [DecideRequest].
 type Commented struct {
 	// ID is that of what was written.
 	ID     string `json:"comment"`

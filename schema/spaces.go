@@ -47,7 +47,7 @@ type Scope struct {
 	Public bool   `json:"public,omitempty"`
 	// Level is this device's level on the scope.
 	Level Level `json:"level"`
-	// ForGuest marks a group that holds only a guest's copy of one document. It takes no other document, and no comments.
+	// ForGuest marks a group that holds only a guest's copy of one document. It takes no other document.
 	ForGuest bool `json:"for_guest,omitempty"`
 	// GuestCopies are such groups directly inside the scope. Its admins are given them here, and not as scopes.
 	GuestCopies []GuestCopy `json:"guest_copies,omitempty"`

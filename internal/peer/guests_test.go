@@ -125,9 +125,7 @@ func TestAGuestsGroupTakesNothingThatTheTeamWouldNotSee(t *testing.T) {
 	t.Parallel()
 	ctx, s := t.Context(), shareStory(t, client.Write)
 	for _, p := range []*testnet.Peer{s.editor, s.gus} {
-		_, err := p.Comment(ctx, client.CommentRequest{Doc: testnet.Doc(s.copy), Text: "Ask Ines."})
-		wantCode(t, err, client.CodeForbidden)
-		_, err = p.Put(ctx, testnet.Doc(s.group+":notes.md"), strings.NewReader("Notes"), local)
+		_, err := p.Put(ctx, testnet.Doc(s.group+":notes.md"), strings.NewReader("Notes"), local)
 		wantCode(t, err, client.CodeForbidden)
 	}
 	_, err := s.editor.Move(ctx, testnet.Doc("paper:secret-plan.md"), testnet.Doc(s.group+":plan.md"), local)

@@ -260,6 +260,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Comments = comments.Service{
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,
+		GuestGroups: p.Guests.GroupsOf, Put: p.Documents.Put,
 	}
 	*p.Guests = guests.Service{
 		Device: p.device, Node: p.node, Vault: p.vault,

@@ -7,6 +7,7 @@ package comments
 import (
 	"cmp"
 	"context"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,10 @@ type Service struct {
 	Finder     *locate.Finder
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
+
+	// GuestGroups returns the groups of a document's shares, and Put writes a version.
+	GuestGroups func(locate.Document) []authority.ScopeID
+	Put         func(context.Context, schema.Doc, io.Reader, schema.WriteOptions) (schema.Written, error)
 }
 
 // threads returns a document's threads, and counts the remarks that wait for their key.
@@ -49,7 +54,26 @@ func (s *Service) threads(at locate.Document) (_ []thread, locked int, _ error) 
 	ctx, cancel := context.WithTimeout(s.Life.Ctx, arrival.JoinWait)
 	defer cancel()
 	remarks, locked, err := s.Vault.Margin(ctx, at.Scope, at.Resource)
-	return threadsOf(remarks), locked, err
+	threads := threadsOf(remarks)
+	for i := 0; i < len(threads) && err == nil; i++ {
+		threads[i], err = s.rightful(threads[i])
+	}
+	return threads, locked, err
+}
+
+// withGuests is threads, with those of the guests' copies if this device is an admin's.
+func (s *Service) withGuests(at locate.Document) ([]thread, int, error) {
+	var groups []authority.ScopeID
+	all, locked, err := s.threads(at)
+	if level, _ := s.Catalog.LevelIn(at.Scope); level == authority.Admin && err == nil { // an unknown space gives no rights
+		err = s.Vault.WithEveryRead(func() { groups = s.GuestGroups(at) })
+	}
+	for _, id := range groups {
+		group := vault.Scope{Space: at.Scope.Space, ID: id}
+		more, alsoLocked, unread := s.threads(locate.Document{Scope: group, Resource: catalog.GuestCopyOf(group)})
+		all, locked, err = append(all, more...), locked+alsoLocked, cmp.Or(err, unread)
+	}
+	return all, locked, err
 }
 
 // discussion is a document's current version, with its threads.
@@ -66,7 +90,7 @@ func (s *Service) open(doc schema.Doc) (d discussion, err error) {
 	}
 	d.current, err = s.Finder.Unlocked(d.Scope, func() (vault.Entry, error) { return s.Vault.Stat(d.Scope, d.Resource, item.ID{}) })
 	if err == nil {
-		d.threads, d.locked, err = s.threads(d.Document)
+		d.threads, d.locked, err = s.withGuests(d.Document)
 	}
 	return d, locate.About(doc, err)
 }
@@ -78,7 +102,7 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 	if err != nil || len(d.threads) == 0 {
 		return out, err
 	}
-	x, authorOf, names := s.textsOf(ctx, d.Document), s.Catalog.AuthorsIn(d.Scope.Space), s.Names.In(d.Scope.Space)
+	x, authorOf, names := s.texts(ctx), s.Catalog.AuthorsIn(d.Scope.Space), s.Names.In(d.Scope.Space)
 	starts := map[string]int{}
 	for _, t := range d.threads {
 		var said []schema.Comment
@@ -90,13 +114,17 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 				})
 			}
 		}
-		shown := schema.Thread{Comment: said[0], Replies: said[1:], Resolved: len(t.unsettled()) == 0}
+		shown := schema.Thread{Comment: said[0], Replies: said[1:], Resolved: t.resolved(), Suggestion: x.suggestion(t, d)}
+		if t.home() != d.Document {
+			terms, _, _ := s.Catalog.ShareTerms(t.home().Scope)
+			shown.Guest = cmp.Or(names[terms.Person.String()], terms.Name, names.Of(terms.Person.String()))
+		}
 		if first := t[0].Pin; first != nil {
-			now, found := x.place(t, d.current.Version)
+			now, found := x.place(t, d.Document, d.current.Version)
 			if shown.Detached = !found; found {
-				shown.Passage, starts[shown.ID] = now.passage(x.of(d.current.Version)), 1+now.Start
+				shown.Passage, starts[shown.ID] = now.passage(x.of(d.Document, d.current.Version)), 1+now.Start
 			}
-			if was := x.quote(*first); !found || was != shown.Passage.Quote {
+			if was := x.quote(t, *first); !found || was != shown.Passage.Quote {
 				shown.Was = was
 			}
 		}
@@ -129,14 +157,15 @@ func findComment(threads []thread, text string) (thread, item.ID, error) {
 }
 
 // RemarksOf returns what must be erased to be rid of a comment: for the first of a thread, all of the thread.
-func (s *Service) RemarksOf(at locate.Document, comment string) ([]item.ID, error) {
-	threads, _, err := s.threads(at)
+// They are in the margin of home.
+func (s *Service) RemarksOf(at locate.Document, comment string) (home locate.Document, _ []item.ID, _ error) {
+	threads, _, err := s.withGuests(at)
 	if err != nil {
-		return nil, err
+		return at, nil, err
 	}
 	t, id, err := findComment(threads, comment)
 	if err != nil {
-		return nil, err
+		return at, nil, err
 	}
 	ids := []item.ID{id}
 	for _, r := range t {
@@ -144,30 +173,35 @@ func (s *Service) RemarksOf(at locate.Document, comment string) ([]item.ID, erro
 			ids = append(ids, r.ID)
 		}
 	}
-	return ids, nil
+	return t.home(), ids, nil
 }
 
 // Comment begins a thread, or replies in one.
 func (s *Service) Comment(ctx context.Context, req schema.CommentRequest) (schema.Commented, error) {
 	text := strings.TrimSpace(strings.ReplaceAll(req.Text, "\r\n", "\n"))
 	switch {
-	case len(text) > maxText:
+	case len(text) > maxText || req.Replacement != nil && len(*req.Replacement) > maxText:
 		return schema.Commented{}, schema.Errorf(schema.CodeTooLarge, "a comment holds at most %d KiB", maxText>>10).WithHint("put the rest in a document")
-	case !strings.ContainsFunc(text, input.HasInk) || !utf8.ValidString(text):
+	case req.Replacement != nil && (req.Passage == nil || !utf8.ValidString(*req.Replacement)):
+		return schema.Commented{}, schema.Errorf(schema.CodeInvalid, "a suggestion takes a passage, and words in UTF-8 to put in its place")
+	case req.Replacement == nil && !strings.ContainsFunc(text, input.HasInk) || !utf8.ValidString(text):
 		return schema.Commented{}, schema.Errorf(schema.CodeInvalid, "the comment is empty, or not UTF-8")
 	case req.Thread != "" && req.Passage != nil:
 		return schema.Commented{}, schema.Errorf(schema.CodeInvalid, "a reply has no passage of its own")
 	}
-	return s.write(ctx, req.Doc, req.Wait, req.Timeout, func(d discussion) (entry, error) {
-		e := entry{Act: says}
-		if req.Thread != "" {
+	return s.write(ctx, req.Doc, req.Wait, req.Timeout, func(d discussion) (draft, error) {
+		e := draft{d.Document, entry{Act: says}}
+		switch {
+		case req.Thread != "":
 			t, _, err := findComment(d.threads, req.Thread)
 			if err != nil {
 				return e, err
 			}
-			e = t.next(says)
-		} else if req.Passage != nil {
-			current := s.textsOf(ctx, d.Document).of(d.current.Version)
+			e = t.draft(says)
+		case s.Catalog.Hidden(d.Scope):
+			return e, schema.Errorf(schema.CodeForbidden, "this is a guest's copy, where only the guest begins threads").WithHint("comment on the team's document")
+		case req.Passage != nil:
+			current := s.texts(ctx).of(d.Document, d.current.Version)
 			if current == "" && d.current.Size > 0 {
 				return e, schema.Errorf(schema.CodeNotText, "passages can be marked only in text that the editor opens, and that is on this device").WithHint("comment on the whole document")
 			}
@@ -176,29 +210,45 @@ func (s *Service) Comment(ctx context.Context, req schema.CommentRequest) (schem
 				return e, err
 			}
 			e.Pin = &pin{d.current.Version, at}
+			if req.Replacement != nil {
+				if e.Edits, err = editsOf(ctx, at.of(current), *req.Replacement); err != nil {
+					return e, err
+				}
+			}
 		}
 		e.Text = text
-		return e, s.Disclosure.Guard().Check(ctx, audience.Passage{To: d.Scope, Name: "the comment", Consent: req.Consent}, strings.NewReader(text))
+		return e, s.Disclosure.Guard().Check(ctx, audience.Passage{To: e.home.Scope, Name: "the comment", Consent: req.Consent}, strings.NewReader(Words(codec.Marshal(e.entry))))
 	})
 }
 
 // Resolve closes a thread as this device has it, or opens it again.
 func (s *Service) Resolve(ctx context.Context, req schema.ResolveRequest) (schema.Commented, error) {
-	return s.write(ctx, req.Doc, req.Wait, req.Timeout, func(d discussion) (entry, error) {
+	return s.write(ctx, req.Doc, req.Wait, req.Timeout, func(d discussion) (draft, error) {
 		t, _, err := findComment(d.threads, req.Thread)
-		if err != nil {
-			return entry{}, err
-		} else if req.Reopen {
-			return t.next(reopens), nil
+		switch {
+		case err != nil:
+			return draft{}, err
+		case req.Reopen:
+			return t.draft(reopens), nil
+		case t.undecided():
+			return draft{}, schema.Errorf(schema.CodeConflict, "this is a suggestion, which has to be accepted or declined")
 		}
-		e := t.next(resolves)
+		e := t.draft(resolves)
 		e.Settled = t.unsettled()
 		return e, nil
 	})
 }
 
+// draft is an entry, and the document in whose margin it goes.
+type draft struct {
+	home locate.Document
+	entry
+}
+
+func (t thread) draft(a act) draft { return draft{t.home(), t.next(a)} }
+
 // write adds the entry that compose makes to a document's margin, and waits.
-func (s *Service) write(ctx context.Context, doc schema.Doc, state schema.State, timeout schema.Duration, compose func(discussion) (entry, error)) (schema.Commented, error) {
+func (s *Service) write(ctx context.Context, doc schema.Doc, state schema.State, timeout schema.Duration, compose func(discussion) (draft, error)) (schema.Commented, error) {
 	wait, err := progress.NewWait(schema.WriteOptions{Wait: state, Timeout: time.Duration(timeout)})
 	if err != nil {
 		return schema.Commented{}, err
@@ -214,11 +264,17 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, state schema.State,
 	if err != nil {
 		return schema.Commented{}, err
 	}
-	id, err := s.Vault.Remark(d.Scope, d.Resource, codec.Marshal(e))
+	id, err := s.Vault.Remark(e.home.Scope, e.home.Resource, codec.Marshal(e.entry))
 	if err != nil {
 		return schema.Commented{}, locate.About(doc, err)
 	}
-	written, err := s.Progress.Finish(ctx, wait, vault.Entry{Scope: d.Scope, Version: id})
+	written, err := s.Progress.Finish(ctx, wait, vault.Entry{Scope: e.home.Scope, Version: id})
+	if e.Act == accepts {
+		if err == nil {
+			_, err = s.Progress.Finish(ctx, wait, vault.Entry{Scope: d.Scope, Version: e.Result})
+		}
+		written.State = describe.State(min(s.Node.Writes.State(d.Scope.Space, id), s.Node.Writes.State(d.Scope.Space, e.Result)))
+	}
 	return schema.Commented{ID: id.String(), Thread: cmp.Or(e.Thread, id).String(), State: written.State}, err
 }
 
@@ -232,5 +288,5 @@ func (s *Service) checkWritable(d discussion) error {
 	case margin.Versions >= maxRemarks:
 		return schema.Errorf(schema.CodeTooLarge, "a document takes at most %d comments, replies and resolvings", maxRemarks).WithHint("an admin can erase old threads")
 	}
-	return cmp.Or(s.Catalog.CheckNotGuestGroup(d.Scope, "a comment"), s.Names.Require(d.Scope, authority.Comment))
+	return s.Names.Require(d.Scope, authority.Comment)
 }

@@ -23,20 +23,24 @@ type pin struct {
 	Span    span    `cbor:"2,keyasint"`
 }
 
-// texts reads the versions of one document as an editor has them.
+// texts reads versions as an editor has them.
 type texts struct {
 	ctx   context.Context
 	vault *vault.Vault
-	at    locate.Document
 	// read has the latest few. An empty text cannot be read here.
-	read  *lru.Cache[item.ID, string]
+	read  *lru.Cache[versionOf, string]
 	diffs *lru.Cache[[2]string, []merge.Edit]
 }
 
-func (s *Service) textsOf(ctx context.Context, at locate.Document) *texts {
-	read, _ := lru.New[item.ID, string](maxTexts) // only a size below 1 fails
+type versionOf struct {
+	locate.Document
+	version item.ID
+}
+
+func (s *Service) texts(ctx context.Context) *texts {
+	read, _ := lru.New[versionOf, string](maxTexts) // only a size below 1 fails
 	diffs, _ := lru.New[[2]string, []merge.Edit](maxTexts)
-	return &texts{ctx, s.Vault, at, read, diffs}
+	return &texts{ctx, s.Vault, read, diffs}
 }
 
 func (x *texts) diff(before, after string) []merge.Edit {
@@ -48,24 +52,24 @@ func (x *texts) diff(before, after string) []merge.Edit {
 	return edits
 }
 
-func (x *texts) of(version item.ID) string {
-	text, known := x.read.Get(version)
+func (x *texts) of(at locate.Document, version item.ID) string {
+	text, known := x.read.Get(versionOf{at, version})
 	if known || version == (item.ID{}) { // To the vault, zero would be the current one.
 		return text
 	}
-	if r, err := x.vault.Open(x.at.Scope, x.at.Resource, version); err == nil && r.Entry.Size <= typing.MaxStored {
+	if r, err := x.vault.Open(at.Scope, at.Resource, version); err == nil && r.Entry.Size <= typing.MaxStored {
 		content, err := io.ReadAll(r)
 		if edited, ok := typing.ToEditor(content); ok && err == nil {
 			text = string(edited)
 		}
 	}
-	x.read.Add(version, text)
+	x.read.Add(versionOf{at, version}, text)
 	return text
 }
 
 // quote returns the words at a pin, or none if they cannot be read here.
-func (x *texts) quote(p pin) string {
-	if text := x.of(p.Version); p.Span.fits(text) {
+func (x *texts) quote(t thread, p pin) string {
+	if text := x.of(t.home(), p.Version); p.Span.fits(text) {
 		return p.Span.of(text)
 	}
 	return ""
@@ -81,10 +85,10 @@ type journey struct {
 var arrivals, _ = lru.New[journey, span](maxArrivals)
 
 // place returns where a thread's passage is in a version, going by its latest pin that can be read here.
-func (x *texts) place(t thread, version item.ID) (span, bool) {
-	text := x.of(version)
+func (x *texts) place(t thread, at locate.Document, version item.ID) (span, bool) {
+	text := x.of(at, version)
 	for _, p := range t.pins() {
-		before := x.of(p.Version)
+		before := x.of(t.home(), p.Version)
 		if text == "" || !p.Span.fits(before) {
 			continue
 		}
@@ -117,11 +121,12 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 	if err != nil || len(log) == 0 {
 		return err
 	}
-	x, latest := s.textsOf(ctx, at), log[len(log)-1].Version
+	x, latest := s.texts(ctx), log[len(log)-1].Version
 	for _, t := range threads {
-		if now, found := x.place(t, latest); found {
+		if now, found := x.place(t, at, latest); found {
 			e := t.next(pins)
 			e.Pin = &pin{latest, now}
+			_, e.Fits = x.withSuggestion(t, at, latest)
 			if _, err := s.Vault.Remark(in, resource, codec.Marshal(e)); err != nil {
 				return err
 			}

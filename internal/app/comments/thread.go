@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
+	"harborline/internal/app/locate"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -20,6 +22,9 @@ const (
 	reopens
 	// pins only gives a thread another pin.
 	pins
+	// accepts and declines end a suggestion, and resolve its thread.
+	accepts
+	declines
 )
 
 // entry is the data of a remark.
@@ -33,15 +38,25 @@ type entry struct {
 	Turn uint32 `cbor:"5,keyasint,omitempty"`
 	// Settled are the comments and reopenings that a resolver had seen.
 	Settled []item.ID `cbor:"6,keyasint,omitempty"`
+	// Edits make a thread's first comment a suggestion.
+	Edits []edit `cbor:"7,keyasint,omitempty"`
+	// Fits goes with pins, if the thread's suggestion still fitted there.
+	Fits bool `cbor:"8,keyasint,omitempty"`
+	// Result goes with accepts. It is the version that has the suggested words.
+	Result item.ID `cbor:"9,keyasint,omitzero"`
 }
 
-// Words returns the text in a remark's data. One that only resolves or reopens a thread has none.
+// Words returns the text in a remark's data, and any words that it suggests. One that only resolves or reopens a thread has none.
 func Words(data []byte) string {
 	var e entry
 	if codec.Unmarshal(data, &e) != nil {
 		return ""
 	}
-	return e.Text
+	words := e.Text
+	for _, change := range e.Edits {
+		words += "\n" + change.Text
+	}
+	return strings.TrimSpace(words)
 }
 
 type remark struct {
@@ -79,6 +94,11 @@ func threadsOf(remarks []vault.Remark) (threads []thread) {
 	return threads
 }
 
+// home returns the document in whose margin the thread is. For a guest's, that is their copy.
+func (t thread) home() locate.Document {
+	return locate.Document{Scope: t[0].Scope, Resource: t[0].Subject}
+}
+
 // next returns an entry that follows all of the thread.
 func (t thread) next(a act) entry {
 	turn := t[len(t)-1].Turn
@@ -90,7 +110,7 @@ func (t thread) unsettled() (open []item.ID) {
 	settled := map[item.ID]bool{}
 	for _, r := range t {
 		for _, id := range r.Settled {
-			settled[id] = settled[id] || r.Act == resolves
+			settled[id] = settled[id] || r.Act == resolves || r.Act == accepts || r.Act == declines
 		}
 	}
 	for _, r := range t {
@@ -104,7 +124,7 @@ func (t thread) unsettled() (open []item.ID) {
 // pins returns the places that the thread has been given, the latest first.
 func (t thread) pins() (list []pin) {
 	for _, r := range slices.Backward(t) {
-		if r.Pin != nil && t[0].Pin != nil {
+		if r.Pin != nil && t[0].Pin != nil && (r.Act == pins || r.ID == t[0].ID) {
 			list = append(list, *r.Pin)
 		}
 	}

@@ -36,16 +36,16 @@ func (s *Service) EraseComment(ctx context.Context, req schema.EraseCommentReque
 	if err != nil {
 		return schema.Erased{}, err
 	}
-	remarks, err := s.Comments.RemarksOf(at, req.Comment)
+	home, remarks, err := s.Comments.RemarksOf(at, req.Comment)
 	if err != nil {
 		return schema.Erased{}, locate.About(req.Doc, err)
 	}
 	j := s.begin(ctx, at.Scope, false)
 	j.out.Resource, j.out.Path = at.Resource.String(), req.Doc.Path
-	erasures, err := s.Vault.EraseVersions(ctx, at.Scope, vault.MarginOf(at.Scope, at.Resource), remarks)
+	erasures, err := s.Vault.EraseVersions(ctx, home.Scope, vault.MarginOf(home.Scope, home.Resource), remarks)
 	if errors.Is(err, replicate.ErrNotAlone) {
 		err = schema.Errorf(schema.CodeForbidden, "only an admin can erase someone else's comment, or one after which others have commented").
 			WithHint("`harborline who SCOPE` lists the admins")
 	}
-	return j.finish(req.Waiting, j.note(at.Scope, erasures, locate.About(req.Doc, err)))
+	return j.finish(req.Waiting, j.note(home.Scope, erasures, locate.About(req.Doc, err)))
 }

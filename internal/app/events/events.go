@@ -167,6 +167,11 @@ func (w *Watch) Poll() (schema.Event, bool) {
 		if h.Kind == schema.EventMissed {
 			return schema.Event{Kind: schema.EventMissed, Missed: w.takenMissed}, true
 		}
+		if h.Kind == schema.EventComment && w.hides(h) { // A guest's threads are shown with the original.
+			if group := w.service.Holder(h.Scope.Space).Catalog.GuestGroup(h.Scope); group != nil {
+				h.Scope, h.Resource = group.Team, group.Original
+			}
+		}
 		if w.covers(h.Scope) && !w.hides(h) {
 			return w.describe(h), true
 		}

@@ -156,10 +156,10 @@ func (s *Service) administered(doc schema.Doc) (locate.Document, error) {
 
 // checkGuest refuses what the grant would, before a group is made for it.
 func (s *Service) checkGuest(team vault.Scope, req schema.ShareRequest) (identity.Card, error) {
-	if req.Level != schema.Read && req.Level != schema.Write {
-		return identity.Card{}, schema.Errorf(schema.CodeInvalid, "one document is shared for read or write, not %q", input.Clip(string(req.Level)))
+	if req.Level != schema.Read && req.Level != schema.Commenter && req.Level != schema.Write {
+		return identity.Card{}, schema.Errorf(schema.CodeInvalid, "one document is shared for read, comment or write, not %q", input.Clip(string(req.Level)))
 	}
-	wanted, _ := input.ParseLevel(req.Level) // it is one of the two
+	wanted, _ := input.ParseLevel(req.Level) // it is one of the three
 	_, err := input.EndDate(req.Until)
 	if err = cmp.Or(err, input.CheckWaiting(req.Waiting)); err != nil {
 		return identity.Card{}, err

@@ -66,7 +66,7 @@ func (s *Story) writeJoin(ctx context.Context, heads []*version, text []byte, mi
 		if mixed {
 			w.Edits = codec.Marshal(manner{Mixed: true})
 		}
-		_, err = s.settler.Vault.Put(ctx, s.Current.Scope, w, bytes.NewReader(fromEditor(text, original)))
+		_, err = s.settler.Vault.Put(ctx, s.Current.Scope, w, bytes.NewReader(FromEditor(text, original)))
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (s *Story) Prepare(save schema.TypedSave) (Save, error) {
 		model = s.firstParent(model)
 	}
 	original, err := s.stored(model)
-	out.Content = fromEditor([]byte(save.Text), original)
+	out.Content = FromEditor([]byte(save.Text), original)
 	return out, err
 }
 

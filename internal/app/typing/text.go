@@ -20,11 +20,11 @@ const MaxStored = 2 * MaxText
 // reports whether a save would give the same bytes back.
 func ToEditor(content []byte) ([]byte, bool) {
 	text := bytes.ReplaceAll(content, []byte("\r"), nil)
-	return text, len(text) <= MaxText && merge.IsText(text) && utf8.Valid(text) && bytes.Equal(fromEditor(text, content), content)
+	return text, len(text) <= MaxText && merge.IsText(text) && utf8.Valid(text) && bytes.Equal(FromEditor(text, content), content)
 }
 
-// fromEditor gives text the line ends of original.
-func fromEditor(text, original []byte) []byte {
+// FromEditor gives text the line ends of original.
+func FromEditor(text, original []byte) []byte {
 	if bytes.IndexByte(original, '\r') < 0 {
 		return text
 	}

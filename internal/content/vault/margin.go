@@ -32,6 +32,7 @@ func MarginOf(in Scope, subject item.ResourceID) item.ResourceID {
 // Remark is one entry in a document's margin.
 type Remark struct {
 	ID      item.ID
+	Scope   Scope
 	Subject item.ResourceID
 	Author  identity.DeviceID
 	// Written is what the author claims.
@@ -87,7 +88,7 @@ func (s *scope) openRemark(id item.ID) (Remark, error) {
 	if err != nil || item.MarginNonce(subject) != it.Nonce {
 		return Remark{}, fmt.Errorf("%w: the remark is in another document's margin", document.ErrInvalid)
 	}
-	return Remark{ID: id, Subject: subject, Author: it.Author, Written: manifest.Written, Data: manifest.Edits}, nil
+	return Remark{ID: id, Scope: s.Scope, Subject: subject, Author: it.Author, Written: manifest.Written, Data: manifest.Edits}, nil
 }
 
 // Margin returns the remarks on a document, and counts those that wait for their key.

@@ -22,6 +22,9 @@ func commentRoutes() []route {
 		change("/v1/comments/resolve", "Close a thread, or open it again", func(p *peer.Peer, ctx context.Context, req client.ResolveRequest) (client.Commented, error) {
 			return p.Comments.Resolve(ctx, req)
 		}),
+		change("/v1/comments/decide", "Accept or decline a suggestion", func(p *peer.Peer, ctx context.Context, req client.DecideRequest) (client.Commented, error) {
+			return p.Comments.Decide(ctx, req)
+		}),
 		change("/v1/comments/erase", "Destroy a reply, or a comment with its replies, on every peer", func(p *peer.Peer, ctx context.Context, req client.EraseCommentRequest) (client.Erased, error) {
 			return p.Erasing.EraseComment(ctx, req)
 		}),

@@ -11,6 +11,9 @@ import (
 
 type commentCmd struct {
 	Add     commentAddCmd     `cmd:"" help:"Comment on a passage, or on a whole document."`
+	Suggest commentSuggestCmd `cmd:"" help:"Suggest other words for a passage."`
+	Accept  commentAcceptCmd  `cmd:"" help:"Put a suggestion into the text."`
+	Decline commentDeclineCmd `cmd:"" help:"Turn a suggestion down, or take back your own."`
 	List    commentListCmd    `cmd:"" help:"Show a document's open threads."`
 	Reply   commentReplyCmd   `cmd:"" help:"Answer a comment. That opens a resolved thread again."`
 	Resolve commentResolveCmd `cmd:"" help:"Close a thread."`
@@ -152,13 +155,18 @@ func (e *env) thread(t client.Thread) {
 	default:
 		e.say("The whole document%s", resolved)
 	}
-	if t.Was != "" {
+	if t.Guest != "" {
+		e.say("With the guest %s, who sees every reply", t.Guest)
+	}
+	if t.Suggestion != nil {
+		e.suggestion(*t.Suggestion)
+	} else if t.Was != "" {
 		e.say("It read: %q", t.Was)
 	}
 	for _, c := range append([]client.Comment{t.Comment}, t.Replies...) {
 		e.say("  %s  %s", short(c.ID), marks(cmp.Or(c.AuthorName, short(c.Author)), timestamp(c.Written), when(!c.State.Reached(client.Saved), "on this device only")))
-		for line := range strings.SplitSeq(c.Text, "\n") {
-			e.say("      %s", line)
+		for line := range strings.Lines(c.Text) {
+			e.say("      %s", strings.TrimSuffix(line, "\n"))
 		}
 	}
 }

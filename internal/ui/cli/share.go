@@ -11,7 +11,7 @@ import (
 type shareCmd struct {
 	Doc   docArg       `arg:"" complete:"doc"`
 	Who   string       `arg:"" complete:"who"`
-	Level client.Level `required:"" enum:"read,write" placeholder:"L" help:"read or write."`
+	Level client.Level `required:"" enum:"read,comment,write" placeholder:"L" help:"read, comment or write."`
 	Until dateArg      `placeholder:"DATE" help:"End the share after this day, such as 2030-03-31, or at a time."`
 	Yes   bool         `short:"y" help:"Do not ask about metadata in the file."`
 	waitingFlags

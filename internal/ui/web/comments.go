@@ -17,6 +17,10 @@ func commentOperations(c *client.Client) Operations {
 			r.Wait = client.Local
 			return c.ResolveThread(ctx, r)
 		}),
+		"comments/decide": call(func(ctx context.Context, r client.DecideRequest) (client.Commented, error) {
+			r.Wait = client.Local
+			return c.DecideSuggestion(ctx, r)
+		}),
 		"comments/erase": call(c.EraseComment),
 	}
 }

@@ -62,8 +62,11 @@ func TestTheTeamSeesOneDocumentAndBothSidesAreCounted(t *testing.T) {
 	guest.press(" twice")
 	n.editor.AwaitText(draft, "The port paid twice.\n")
 	guest.click("Comments")
-	guest.see("Comments do not pass between a guest and the team")
-	guest.seeNo(".comments", "Add")
+	guest.click("Add a comment")
+	guest.see("The team’s admins see it.")
+	guest.press("Twice?")
+	guest.submit("Comment")
+	guest.seeIn(".thread", "Twice?")
 	guest.inspect("guest-comments")
 	guest.click("Who can see this")
 	guest.see("3 people can read", "other guests")
@@ -85,10 +88,9 @@ func TestTheTeamSeesOneDocumentAndBothSidesAreCounted(t *testing.T) {
 	// An address of the copy that was kept from before says what it is.
 	copied := must(n.editor.Stat(ctx, testnet.Doc(shared.Group+":draft.md")))(t)
 	a.until(`address => Boolean(location.hash = address)`, "#/doc/"+copied.Scope+"/"+copied.Resource)
-	a.click("Comments")
-	a.see("This is a guest’s copy.", "Comments do not pass")
+	a.see("This is a guest’s copy.", "Answer the guest’s comments on the team’s document")
 	a.click("Open the team’s document")
-	a.see("Shared outside.")
+	a.see("Shared outside.", "Twice?", "who sees every reply here")
 }
 
 func TestAGuestAndAColleagueTypeAtOnePoint(t *testing.T) {

@@ -8,12 +8,13 @@ import { settled } from './files.js';
 import { noteFocus } from './focus.js';
 import { Passages } from './passages.js';
 import { aboutAccess, aboutErasure, isMe, listen, live, may, scopeOf } from './store.js';
-import { button, dialog, field, onSubmit } from './ui.js';
+import { button, checkbox, dialog, field, onSubmit } from './ui.js';
 import { count, explain, stateChip, subject, when } from './words.js';
 
 /**
  * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string }} Comment
- * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean }} Thread
+ * @typedef {{ status: 'open' | 'outdated' | 'accepted' | 'declined', original: string, replacement: string }} Suggestion
+ * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string }} Thread
  * @typedef {{ kind: string, scope?: string, resource?: string }} PeerEvent
  */
 
@@ -23,6 +24,17 @@ const textBox = (/** @type {object} */ more) => h('textarea', {
   name: 'text', required: true, dir: 'auto', spellcheck: 'false', ...more,
   onkeydown: (/** @type {KeyboardEvent & { target: HTMLTextAreaElement }} */ e) => void (e.key === 'Enter' && (e.ctrlKey || e.metaKey) && e.target.form?.requestSubmit()),
 });
+
+const suggestionWords = {
+  open: 'Suggestion',
+  outdated: 'This suggestion no longer fits the text, and cannot be accepted.',
+  accepted: 'This suggestion was accepted.',
+  declined: 'This suggestion was declined.',
+};
+
+/** @param {Suggestion} suggestion */
+const wording = ({ status, original, replacement }) => h('.suggestion', h('small', suggestionWords[status]),
+  original && h('del', { dir: 'auto' }, original), replacement && h('ins', { dir: 'auto' }, replacement));
 
 export class CommentPanel {
   el = h('aside.comments', { 'aria-label': 'Comments', hidden: true });
@@ -81,8 +93,9 @@ export class CommentPanel {
     return may('comment', this.#at.scope) && !this.#ended && !this.#onGuestCopy;
   }
 
+  /** Whether an admin is looking at a guest's copy, and not at the team's document. */
   get #onGuestCopy() {
-    return Boolean(scopeOf(this.#at.scope)?.for_guest);
+    return Boolean(scopeOf(this.#at.scope)?.original);
   }
 
   /** @param {string} thread */
@@ -134,7 +147,7 @@ export class CommentPanel {
       stranded.map(([, form]) => h('section.thread', h('small', 'The thread that you were answering has been erased.'), form)),
       inSight.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
       this.#onGuestCopy
-        ? h('p.muted', 'Comments do not pass between a guest and the team. Only the text does.')
+        ? h('p.muted', 'Answer the guest’s comments on the team’s document.')
         : !may('comment', this.#at.scope) && h('p.muted', 'You can only read here. An admin can let you comment.'),
       resolved.length > 0 && button(`${this.#showResolved ? 'Hide' : 'Show'} ${count(resolved.length, 'resolved thread')}`, flip, { style: '.link', 'data-key': 'resolved' }),
       this.#showResolved && resolved.filter((t) => !inSight.includes(t)).map((t) => this.#thread(t)));
@@ -146,13 +159,30 @@ export class CommentPanel {
     const goTo = () => (this.#focus(t.comment), this.passages.goTo(t.comment));
     const resolve = () => call('comments/resolve', { doc: this.#at, thread: t.comment, reopen: Boolean(t.resolved) }).then(this.#reload);
     return h('section.thread' + (t.comment === this.#current ? '.current' : ''),
+      t.guest && banner('warn', ['With the guest ', named(t.guest), ', who sees every reply here. Of the team, only admins do.']),
       t.passage && button(h('span', named(t.passage.quote)), goTo, { style: '.quotation', title: 'Show it in the text', 'data-key': 'passage' + t.comment }),
       t.detached && h('small', t.was ? 'Its passage is no longer in the text.' : 'Its passage cannot be found, since the version that it was in is gone or cannot be read here.'),
-      t.was && h('small.was', 'It read: ', named(t.was)),
+      t.suggestion ? wording(t.suggestion) : t.was && h('small.was', 'It read: ', named(t.was)),
       [t, ...t.replies].map((c) => this.#comment(c, c === t && t.replies.length > 0)),
       t.resolved && this.#halfWritten(t.comment) && h('small', 'This thread has been resolved. Your reply opens it again.'),
       ((this.#writable && !t.resolved) || this.#halfWritten(t.comment)) && this.#replyForm(t.comment),
-      this.#writable && button([icon('check'), t.resolved ? 'Reopen' : 'Resolve'], resolve, { style: '.link', 'data-key': 'resolve' + t.comment }));
+      this.#writable && (this.#decisions(t) ?? button([icon('check'), t.resolved ? 'Reopen' : 'Resolve'], resolve, { style: '.link', 'data-key': 'resolve' + t.comment })));
+  }
+
+  /**
+   * The buttons of a suggestion that nobody has decided on.
+   * @param {Thread} t
+   */
+  #decisions({ suggestion, comment: thread, author }) {
+    if (suggestion?.status !== 'open' && suggestion?.status !== 'outdated') return undefined;
+    const decide = (/** @type {boolean} */ accept) => async () => {
+      await settled(this.#at);
+      await withConsent((consent) => call('comments/decide', { doc: this.#at, thread, accept, ...consent })).finally(this.#reload);
+    };
+    const writer = may('write', this.#at.scope);
+    return h('.actions',
+      writer && suggestion.status === 'open' && button('Accept', decide(true), { style: '.primary', 'data-key': 'accept' + thread }),
+      (writer || isMe(author)) && button(isMe(author) ? 'Take it back' : 'Decline', decide(false), { 'data-key': 'decline' + thread }));
   }
 
   /**
@@ -171,7 +201,7 @@ export class CommentPanel {
     return h('.comment',
       h('header', avatar(c.author_name || name, c.author), h('span.what', h('strong', named(name)), h('small', when(c.written))),
         may(isMe(c.author) ? 'write' : 'admin', this.#at.scope) && button('Erase', erase, { style: '.link', 'aria-label': 'Erase comment', 'data-key': 'erase' + c.comment })),
-      h('p', { dir: 'auto' }, c.text),
+      c.text && h('p', { dir: 'auto' }, c.text),
       c.state === 'local' && stateChip('local'));
   }
 
@@ -199,20 +229,32 @@ export class CommentPanel {
     const passage = this.passages.selection;
     let onPassage = Boolean(passage);
     const quotation = passage && h('.quotation', h('span', named(passage.quote)));
+    const comment = textBox({ rows: 4 });
+    const words = textBox({ name: 'replacement', rows: 3, required: false, disabled: true });
+    const suggested = Object.assign(field('Your wording', words, 'A writer accepts or declines it. Leave it empty to suggest a cut.'), { hidden: true });
+    const suggest = (/** @type {{ target: HTMLInputElement }} */ { target: { checked } }) => {
+      suggested.hidden = words.disabled = comment.required = !checked;
+    };
+    words.value = passage?.quote ?? '';
+    const readers = scopeOf(this.#at.scope)?.for_guest ? 'The team’s admins see it.' : 'Everyone who can read the document sees it.';
     const made = await dialog({
       title: passage ? 'Comment on this passage' : 'Comment on the whole document',
       action: 'Comment',
-      body: [quotation, field('Your comment', textBox({ rows: 4 }), 'Everyone who can read the document sees it. It is never published.')],
-      opened: ({ closed }) => quotation && this.#dropIfErased(quotation, passage.quote, closed),
-      submit: async ({ text }) => {
+      body: [quotation, field('Your comment', comment, `${readers} It is never published.`), passage && [checkbox('Suggest other words', { onchange: suggest }), suggested]],
+      opened: ({ closed }) => quotation && this.#ifErased(passage.quote, closed, () => {
+        fill(quotation, h('span.muted', 'These words are no longer in the text.'));
+        words.value = '';
+      }),
+      submit: async ({ text, replacement }) => {
         await settled(this.#at);
         // Colleagues may have typed meanwhile, and the selection has followed that.
         const now = onPassage ? this.passages.selection : undefined;
+        if (replacement !== undefined && now?.quote !== passage?.quote) throw new Error('The words that you selected have just been changed, so your wording no longer fits. Copy it, and select them again');
         if (onPassage && !now) {
           onPassage = false; // the same words elsewhere are another passage
           throw new Error('The words that you selected have just been changed. Press Comment again to comment on the whole document');
         }
-        return (await this.#send({ text, passage: now })) ?? false;
+        return (await this.#send({ text, passage: now, replacement })) ?? false;
       },
     });
     if (!made) return;
@@ -221,16 +263,16 @@ export class CommentPanel {
   }
 
   /**
-   * Takes a quotation away if an erasure leaves the document without its words.
-   * @param {HTMLElement} quotation
+   * Calls back if an erasure leaves the document without some words.
    * @param {string} quote
    * @param {AbortSignal} signal
+   * @param {() => void} drop
    */
-  #dropIfErased(quotation, quote, signal) {
+  #ifErased(quote, signal, drop) {
     listen(signal, async (/** @type {PeerEvent} */ e) => {
       if (!aboutErasure(e)) return;
       const { text = '' } = await call('read', this.#at).catch(() => ({}));
-      if (!text.replaceAll('\r', '').includes(quote)) fill(quotation, h('span.muted', 'These words are no longer in the text.'));
+      if (!text.replaceAll('\r', '').includes(quote)) drop();
     });
   }
 }

@@ -39,7 +39,7 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
   let notice = null;
   let shownNotes = '';
   const sheet = new Sheet(source, signal, draft, { writable, extension: passages?.extension ?? [], undercut: () => (notice = 'undercut') });
-  const layouts = markdown ? modes(panes, writable) : undefined;
+  const layouts = markdown ? modes(panes, writable, may('comment', doc.scope)) : undefined;
   passages?.attach(sheet.view, signal, () => panes.dataset.mode === 'read' && layouts?.querySelector('button')?.click());
   const showConflicts = conflictBanners(clashes, signal, draft, writable ? (passage, wording) => sheet.replace(passage, wording) : undefined);
 
@@ -110,13 +110,14 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
 /**
  * @param {HTMLElement} panes
  * @param {boolean} writable
+ * @param {boolean} selects whether the user works in the source, if only to comment
  */
-function modes(panes, writable) {
+function modes(panes, writable, selects) {
   const buttons = [['write', writable ? 'Write' : 'Source'], ['both', 'Both'], ['read', 'Preview']].map(([mode, label]) => button(label, () => choose(mode), { 'data-key': mode }));
   const choose = (/** @type {string} */ mode) => {
     panes.dataset.mode = mode;
     for (const b of buttons) b.ariaPressed = String(b.dataset.key === mode);
   };
-  choose(!writable ? 'read' : matchMedia('(min-width: 1000px)').matches ? 'both' : 'write');
+  choose(!selects ? 'read' : matchMedia('(min-width: 1000px)').matches ? 'both' : 'write');
   return h('.segments', { role: 'group', 'aria-label': 'Layout' }, buttons);
 }

@@ -11,7 +11,7 @@ import { baseName, count, docHref, levels, personName } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path?: string}} Doc
- * @typedef {{group: string, person: string, name?: string, level: 'read' | 'write', until?: string, held_back?: boolean}} Share
+ * @typedef {{group: string, person: string, name?: string, level: 'read' | 'comment' | 'write', until?: string, held_back?: boolean}} Share
  */
 
 /** @type {(doc: Doc, terms: {who: string, level: string, until?: string}) => Promise<any>} */
@@ -22,7 +22,7 @@ export async function shareDocument(doc) {
   /** @type {Share[]} */
   const shares = await call('shares', ref(doc));
   const who = select('who', [...store.contacts.map((/** @type {any} */ c) => [c.person, c.name]), ['card', 'Someone new, by their card']]);
-  const level = select('level', [['read', levels.read], ['write', levels.write]], 'read');
+  const level = select('level', [['read', levels.read], ['comment', levels.comment], ['write', levels.write]], 'read');
   const day = input('last_day', { type: 'date', required: false });
   const more = h('.stack');
   /** @type {Share | undefined} */
@@ -40,7 +40,7 @@ export async function shareDocument(doc) {
     title: ['Share only ', named(baseName(doc.path))],
     action: 'Share',
     body: [
-      h('p', 'They get this document as it is now, and every later change. They see no other document, no earlier version and none of your comments, and cannot comment.'),
+      h('p', 'They get this document as it is now, and every later change. They see no other document, no earlier version and none of your comments. If they may comment, admins see what they say and can answer.'),
       field('With', who), more,
       field('Access', level, 'Changes pass between you while a device of an admin is online.'),
       field('Last day (optional)', day),
@@ -71,7 +71,7 @@ export function guestBanners(signal, doc) {
   const el = h('');
   const line = (/** @type {Share} */ share) => banner(share.held_back ? 'warn' : 'note',
     [
-      h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), share.level === 'write' ? ' can read and edit this document' : ' can read this document',
+      h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), ` can ${{ read: 'read', comment: 'read and comment on', write: 'read and edit' }[share.level]} this document`,
       share.until ? `, until ${new Date(share.until).toLocaleString()}.` : '.',
       share.held_back && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
       share.held_back && !may('admin', doc.scope) && ' An admin can send it.',
@@ -82,25 +82,11 @@ export function guestBanners(signal, doc) {
     signal,
     when: (/** @type {{kind: string}} */ event) => event.kind === 'overview' || aboutScope()(event),
     gap: 500,
-    load: async () => [await call('shares', ref(doc)), await commentedCopies(doc)],
-    draw: (/** @type {[Share[], Doc[]]} */ [shares, copies]) => fill(el, shares.map(line),
-      copies.map((copy) => banner('note', 'A guest’s copy has comments of its own.', link(docHref(copy), 'Read them', '.button')))),
+    load: () => call('shares', ref(doc)),
+    draw: (/** @type {Share[]} */ shares) => fill(el, shares.map(line)),
     failed: () => {}, // the page around it reports that
   });
   return el;
-}
-
-/**
- * Earlier releases let people comment on a guest's copy. Only admins can read those comments.
- * @param {Doc} doc
- */
-async function commentedCopies(doc) {
-  const found = [];
-  for (const { group, resource, original } of scopeOf(doc.scope)?.guest_copies ?? []) {
-    const copy = { scope: group, resource };
-    if (original === doc.resource && (await call('comments', copy).catch(() => ({}))).threads?.length) found.push(copy);
-  }
-  return found;
 }
 
 /**

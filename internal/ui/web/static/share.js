@@ -9,7 +9,7 @@ import { levels, place, scopeName } from './words.js';
 
 const levelHelp = {
   read: 'Reads and downloads everything here, its history too.',
-  comment: 'Also comments, and cannot change any text.',
+  comment: 'Also comments and suggests, but cannot change any text.',
   write: 'Also writes, uploads and deletes.',
   admin: 'Also adds and removes people, and reads every group inside.',
 };

@@ -2,6 +2,7 @@
 // The field that is typed in: CodeMirror, bound to a draft.
 import { Run, carets, fade, glow, isBroughtIn, placeCaret } from './company.js';
 import { EditorSelection, EditorState, EditorView, insertNewline, keymap, standardKeymap, yCollab, yUndoManagerKeymap } from './libraries.js';
+import { may } from './store.js';
 
 /**
  * @typedef {import('./libraries.js').Transaction} Transaction
@@ -56,7 +57,7 @@ export class Sheet {
       extensions: [
         EditorView.lineWrapping,
         EditorView.perLineTextDirection.of(true),
-        EditorView.editable.of(writable),
+        EditorView.editable.of(writable || may('comment', this.#draft.doc.scope)), // a commenter needs a caret to select with
         EditorState.readOnly.of(!writable),
         EditorState.changeFilter.of((tr) => writable || isBroughtIn(tr)), // not every command heeds readOnly
         EditorState.transactionFilter.of(caretAfterTyping),
