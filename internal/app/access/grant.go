@@ -186,7 +186,7 @@ func (s *Service) resolveAudience(ctx context.Context, scope vault.Scope, group 
 
 // resolveGrantee also makes sure that the person can become a contact, if they are to.
 func (s *Service) resolveGrantee(req schema.GrantRequest) (identity.Card, error) {
-	card, err := s.Contacts.Resolve(req.Who)
+	card, err := s.Names.Grantee(req.Who)
 	if err != nil || req.Name == "" {
 		return card, err
 	}

@@ -164,7 +164,7 @@ func (s *Service) checkGuest(team vault.Scope, req schema.ShareRequest) (identit
 	if err = cmp.Or(err, input.CheckWaiting(req.Waiting)); err != nil {
 		return identity.Card{}, err
 	}
-	card, err := s.Contacts.Resolve(req.Who)
+	card, err := s.Names.Grantee(req.Who)
 	if err != nil {
 		return card, err
 	}

@@ -4,6 +4,7 @@ package naming
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -195,22 +196,14 @@ func (r *Resolver) In(space authority.SpaceID) schema.Names {
 }
 
 // Member is resolvePerson, and also reads the name or the start of the ID by which a space
-// lists someone. Members pick those themselves, so they serve to ask and to remove, never to grant.
+// lists someone. Members pick their names themselves, so this serves to ask and to remove, never to grant.
 func (r *Resolver) Member(space authority.SpaceID, who string) (identity.PersonID, error) {
 	card, unknown := r.Contacts.Resolve(who)
 	if schema.CodeOf(unknown) != schema.CodeNotFound {
 		return card.Person, unknown
 	}
 	who, names := input.NormalName(who), r.In(space)
-	people, _ := catalog.InGraph(r.Node, space, func(g *authority.Graph) (people []identity.PersonID, _ error) {
-		people = slices.Clone(g.Owners())
-		for _, grant := range r.Catalog.ViewOf(g).Grants(g, g.Grants(), space.Root()) {
-			if grant.To.Scope == (authority.ScopeID{}) {
-				people = append(people, grant.To.Person)
-			}
-		}
-		return codec.SortIDs(people), nil
-	})
+	people := r.shownIn(space)
 	found := input.WithPrefix(people, who)
 	for _, person := range people {
 		if who != "" && names[person.String()] == who {
@@ -225,6 +218,45 @@ func (r *Resolver) Member(space authority.SpaceID, who string) (identity.PersonI
 		return found[0], nil
 	default:
 		return identity.PersonID{}, input.Ambiguous("people", who, found)
+	}
+}
+
+// shownIn returns a space's present and former members, but for those of groups that are closed to this device.
+func (r *Resolver) shownIn(space authority.SpaceID) []identity.PersonID {
+	people, _ := catalog.InGraph(r.Node, space, func(g *authority.Graph) (people []identity.PersonID, _ error) {
+		people = slices.Clone(g.Owners())
+		for _, grant := range r.Catalog.ViewOf(g).Grants(g, g.Grants(), space.Root()) {
+			if grant.To.Scope == (authority.ScopeID{}) {
+				people = append(people, grant.To.Person)
+			}
+		}
+		return codec.SortIDs(people), nil
+	})
+	return people
+}
+
+// Grantee finds someone to give access to. It also reads the start of an ID, if only one of all
+// those whom this device shows has it. Anyone can make a key that starts like another's.
+func (r *Resolver) Grantee(who string) (identity.Card, error) {
+	card, unknown := r.Contacts.Resolve(who)
+	if schema.CodeOf(unknown) != schema.CodeNotFound {
+		return card, unknown
+	}
+	people := slices.Collect(maps.Keys(r.Contacts.Table.Get()))
+	for _, space := range r.Node.Spaces() {
+		people = append(people, r.shownIn(space)...)
+		if person, err := r.Member(space, who); err == nil {
+			unknown = schema.Errorf(schema.CodeNotFound, "there is no contact called %q", input.Clip(who)).
+				WithHint("the member %s goes by that name, as anyone could; if you mean them, give that ID", schema.Names(nil).Of(person.String()))
+		}
+	}
+	switch found := input.WithPrefix(codec.SortIDs(people), who); len(found) {
+	case 0:
+		return card, unknown
+	case 1:
+		return r.Contacts.KnownCard(found[0]), nil
+	default:
+		return card, input.Ambiguous("people", who, found)
 	}
 }
 

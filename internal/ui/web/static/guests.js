@@ -4,7 +4,7 @@ import { call, ref } from './api.js';
 import { changeDialog } from './confirmation.js';
 import { withConsent } from './consent.js';
 import { avatar, banner, fill, h, link, named } from './dom.js';
-import { endOf, lastDayOf } from './share.js';
+import { endOf, lastDayOf, peopleToPick } from './share.js';
 import { aboutAccess, aboutScope, atLeast, live, may, scopeOf, store } from './store.js';
 import { button, copyBox, dialog, field, input, pasteBox, select } from './ui.js';
 import { baseName, count, docHref, levels, personName } from './words.js';
@@ -21,7 +21,7 @@ const send = (doc, terms) => withConsent(({ confirmed }) => call('share', { doc:
 export async function shareDocument(doc) {
   /** @type {Share[]} */
   const shares = await call('shares', ref(doc));
-  const who = select('who', [...store.contacts.map((/** @type {any} */ c) => [c.person, c.name]), ['card', 'Someone new, by their card']]);
+  const who = select('who', [...(await peopleToPick(scopeOf(doc.scope).space)), ['card', 'Someone new, by their card']], store.contacts[0]?.person ?? 'card');
   const level = select('level', [['read', levels.read], ['comment', levels.comment], ['write', levels.write]], 'read');
   const day = input('last_day', { type: 'date', required: false });
   const more = h('.stack');

@@ -23,6 +23,20 @@ export const endOf = (day) => (day ? new Date(`${day}T24:00`).toISOString() : un
 /** The reverse of endOf. */
 export const lastDayOf = (until) => (until ? new Date(new Date(until) - 1).toLocaleDateString('sv') : '');
 
+/**
+ * The people to choose from: contacts, and then the other members of a space. Those name themselves, so each has the start of their ID.
+ * @param {string} space
+ * @returns {Promise<[string, string][]>} IDs and labels
+ */
+export async function peopleToPick(space) {
+  const { access, in_groups = [] } = await call('graph', { scope: space });
+  const members = [...access, ...in_groups].filter((a) => a.person && a.level !== 'hold' && !isMe(a.person) && !store.contacts.some((c) => c.person === a.person));
+  return [
+    ...store.contacts.map((c) => [c.person, c.name]),
+    ...members.map((a) => [a.person, `${a.name || 'Unnamed'} (member ${a.person.slice(0, 12)}, not a contact)`]).sort((a, b) => a[1].localeCompare(b[1])),
+  ];
+}
+
 export async function share(scope) {
   const admin = may('admin', scope.scope);
   const { grants } = await call('graph', { scope: scope.scope });
@@ -35,7 +49,7 @@ export async function share(scope) {
   const who = select('who', [
     ['invite', 'Someone new, by invitation link'],
     ['card', 'Someone new, by their card'],
-    ...store.contacts.map((c) => ['person:' + c.person, c.name]),
+    ...(await peopleToPick(scope.space)).map(([person, label]) => ['person:' + person, label]),
     ...groups.map((s) => ['group:' + s.scope, `Everyone in ${place(s.scope)}`]),
   ]);
   const usual = offered.includes('write') ? 'write' : 'read';
