@@ -1,4 +1,4 @@
-// Command sealedindex compares search's index, which is in memory, with one that is sealed on the disk. See journal/search.md.
+// Command sealedindex compares two indexes that search does not use: one in memory, and one sealed in a single file. See journal/search.md.
 package main
 
 import (
@@ -10,7 +10,6 @@ import (
 	"runtime"
 	"time"
 
-	"harborline/internal/content/wordindex"
 	"harborline/tools/prose"
 )
 
@@ -47,11 +46,11 @@ func main() {
 }
 
 func inMemory(stories []string) {
-	var index wordindex.Index
+	var index Index
 	before := heap()
 	timed("memory: build, at every start", func() any {
 		for _, story := range stories {
-			index.Add(wordindex.Prepare(story))
+			index.Add(Prepare(story))
 		}
 		return ""
 	})
@@ -59,7 +58,7 @@ func inMemory(stories []string) {
 	for _, q := range prose.Queries {
 		timed("memory: "+q.Name, func() any {
 			var found [][]bool
-			for _, term := range must(wordindex.Parse(q.Text)) {
+			for _, term := range parse(q.Text) {
 				found = append(found, index.Find(term))
 			}
 			return inAll(found)

@@ -16,7 +16,7 @@ import (
 
 // openHandouts opens the record of what has left as a file. An alias has its own, which is hidden and destroyed with its home.
 func (p *Peer) openHandouts() (err error) {
-	p.handouts, err = handouts.Open(p.sideDisk(), p.home.Path(home.HandoutsDir), func(err error) { p.life.LogFailure("remembering what was read", err) })
+	p.handouts, err = handouts.Open(p.home.LogFS(p.sideDisk()), p.home.Path(home.HandoutsDir), func(err error) { p.life.LogFailure("remembering what was read", err) })
 	if err == nil {
 		p.closers = append(p.closers, p.handouts.Close)
 	}

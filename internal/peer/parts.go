@@ -36,6 +36,7 @@ import (
 	"harborline/internal/app/repair"
 	"harborline/internal/app/retention"
 	"harborline/internal/app/search"
+	"harborline/internal/app/search/sealeddir"
 	"harborline/internal/app/self"
 	"harborline/internal/app/spaces"
 	"harborline/internal/app/status"
@@ -89,7 +90,8 @@ type parts struct {
 	keeper      *repair.Keeper
 	successors  *successors.Finder
 
-	handouts *handouts.Record
+	handouts    *handouts.Record
+	searchIndex *sealeddir.Dir
 }
 
 // newParts makes the parts empty, so that callbacks can name them before wireParts has filled them in.

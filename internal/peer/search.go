@@ -3,12 +3,14 @@ package peer
 import (
 	"context"
 
+	"harborline/internal/app/home"
 	"harborline/internal/app/search"
+	"harborline/internal/app/search/sealeddir"
 	"harborline/internal/content/vault"
 	"harborline/schema"
 )
 
-// Search covers every identity, which share the everyday peer's index.
+// Search covers every identity, each of which stores its own index.
 func (p *Peer) Search(ctx context.Context, req schema.SearchRequest) (out schema.SearchResult, err error) {
 	var within vault.Scope
 	if req.Scope != "" {
@@ -29,7 +31,18 @@ func (p *Peer) Search(ctx context.Context, req schema.SearchRequest) (out schema
 
 func (p *Peer) libraries() (all []search.Library) {
 	for _, q := range p.Identities() {
-		all = append(all, search.Library{Node: q.node, Vault: q.vault, Arrival: q.Arrival, Catalog: q.catalog, Finder: q.finder})
+		all = append(all, search.Library{Node: q.node, Vault: q.vault, Arrival: q.Arrival, Catalog: q.catalog, Finder: q.finder, Index: q.searchIndex})
 	}
 	return all
+}
+
+// openSearchIndex seals the index under the device's secret, and the home's key if there is one. An alias's is hidden with its home.
+func (p *Peer) openSearchIndex() {
+	p.searchIndex = &sealeddir.Dir{Disk: p.sideDisk(), Path: p.home.Path(home.SearchDir), Secret: p.device.Marshal(), Free: p.freeBytes}
+	if key := p.home.Key(); key != nil {
+		p.searchIndex.Secret = append(p.searchIndex.Secret, key.Marshal()...)
+	} else if p.Self.IsAlias {
+		p.searchIndex.Disk = p.everyday().Aliases.nest
+	}
+	p.closers = append(p.closers, p.searchIndex.Close)
 }

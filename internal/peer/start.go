@@ -64,6 +64,7 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.life.Go(p.successors.Run)
 	if !p.Self.IsAlias {
 		p.folders.Start(p.life.Ctx)
+		p.searching.Resume()
 	}
 	if p.Self.IsEveryday() {
 		p.life.Go(p.Aliases.tendAll)
@@ -154,6 +155,7 @@ func (p *Peer) openStore() (err error) {
 	if scratch, ok := fs.(*scratchfs.FS); ok {
 		p.closers = append(p.closers, scratch.Close)
 	}
+	p.openSearchIndex()
 	if err := p.openHandouts(); err != nil {
 		return err
 	}
@@ -207,12 +209,12 @@ func (p *Peer) openStore() (err error) {
 	return nil
 }
 
-// sideDisk is for the logs that are kept beside the store. They end with the process if that does.
+// sideDisk is for the files that are kept beside the store. They end with the process if that does.
 func (p *Peer) sideDisk() store.FS {
 	if scratch, ok := p.config.FS.(*scratchfs.FS); ok {
-		return p.home.LogFS(scratch)
+		return scratch
 	}
-	return p.home.LogFS(store.OS)
+	return store.OS
 }
 
 // freeBytes returns the room for the store, if it is on the system's own disk.

@@ -48,6 +48,7 @@ const (
 	UnsavedDir   = "unsaved"
 	StoreDir     = "store"
 	FollowingDir = StoreDir + "/following"
+	SearchDir    = StoreDir + "/search"
 	lockFile     = "lock"
 )
 

@@ -130,6 +130,8 @@ func (h *Home) convertDir(dir string, key *atrest.Key, to atrest.State) error {
 	switch {
 	case dir == UnsavedDir, filepath.ToSlash(dir) == FollowingDir:
 		return atrest.Tree{Dir: path, Key: key}.Convert(to)
+	case filepath.ToSlash(dir) == SearchDir: // It is made again under the new key.
+		return os.RemoveAll(path)
 	case sealedlog.IsLog(path):
 		return errors.Join(archive.Convert(path, to), sealedlog.Convert(path, key, to))
 	}

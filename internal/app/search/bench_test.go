@@ -61,8 +61,29 @@ func BenchmarkSearch(b *testing.B) {
 		done <- time.Since(began)
 	}()
 	edit("during the first search", func(int) bool { return len(done) == 0 })
-	b.Logf("the first search took %v and %.0f MB, on top of %.0f MB", <-done, heap()-before, before)
+	b.Logf("the first search took %v", <-done)
 
+	defer func() {
+		b.Logf("search holds %.0f MB, on top of %.0f MB", heap()-before, before)
+		p.Stop()
+		size := 0
+		for _, file := range filesOf(b, p) {
+			size += len(file)
+		}
+		b.Logf("its files take %d MB", size/1e6)
+		began = time.Now()
+		p.Start()
+		started := time.Now()
+		ask(b, p, client.SearchRequest{Query: prose.Queries[0].Text})
+		b.Logf("starting again took %v, and the first search %v", started.Sub(began), time.Since(started))
+		stored := must(indexOf(b, p).Names())(b)
+		began = time.Now()
+		must(p.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("archive:1/story 1.md")}))(b)
+		for slices.Equal(slices.DeleteFunc(must(indexOf(b, p).Names())(b), func(name string) bool { return !slices.Contains(stored, name) }), stored) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		b.Logf("an erasure reached one of %d files after %v", len(stored), time.Since(began))
+	}()
 	for _, q := range prose.Queries {
 		b.Run(q.Name, func(b *testing.B) {
 			var found client.SearchResult

@@ -1,10 +1,10 @@
 package search
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 
+	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -18,14 +18,50 @@ type address struct {
 
 // changes is the documents that may differ from what the collection has of them. Noting one is all that a live edit pays for search.
 type changes struct {
-	// wanted is set by the first search, and forgetting while a call of [Service.Forget] waits its turn.
-	wanted, forgetting atomic.Bool
+	// wanted is set once there is an index.
+	wanted atomic.Bool
 
 	mu    sync.Mutex
 	noted map[address]struct{}
+	// erased are the scopes that have had an erasure.
+	erased map[vault.Scope]struct{}
+	// wake is for the goroutine that keeps the files.
+	wake await.Bell
 }
 
-func (c *changes) begin() { c.wanted.Store(true) }
+// begin reports whether it is the first call.
+func (c *changes) begin() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wanted.Load() {
+		return false
+	}
+	c.wake, c.erased = await.NewBell(), map[vault.Scope]struct{}{}
+	c.wanted.Store(true)
+	return true
+}
+
+func (c *changes) ring() {
+	if c.wanted.Load() {
+		c.wake.Ring()
+	}
+}
+
+func (c *changes) noteErased(in vault.Scope) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.wanted.Load() {
+		c.erased[in] = struct{}{}
+		c.wake.Ring()
+	}
+}
+
+func (c *changes) takeErased() (erased map[vault.Scope]struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	erased, c.erased = c.erased, map[vault.Scope]struct{}{}
+	return erased
+}
 
 func (c *changes) note(in vault.Scope, resource item.ResourceID) {
 	if !c.wanted.Load() || resource == (item.ResourceID{}) {
@@ -54,7 +90,7 @@ func (s *Service) HandleNode(e replicate.Event) {
 		s.changes.note(vault.Scope{Space: e.Item.Space, ID: e.Item.Scope}, e.Item.Resource)
 	case replicate.ItemsErased:
 		s.changes.note(in, e.Resource)
-		s.Forget()
+		s.changes.noteErased(in)
 	case replicate.RecordsAdded, replicate.ScopeLost, replicate.ScopeErased:
 		s.Forget()
 	default:
@@ -68,15 +104,5 @@ func (s *Service) HandleVault(e vault.Event) {
 	}
 }
 
-// Forget drops the words of whatever has been erased or may no longer be read, without waiting for the next search.
-func (s *Service) Forget() {
-	if !s.changes.wanted.Load() || s.changes.forgetting.Swap(true) {
-		return
-	}
-	s.Life.Go(func(context.Context) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.changes.forgetting.Store(false)
-		s.collection.refresh(s.readable(), s.changes.take())
-	})
-}
+// Forget drops the words of whatever may no longer be read, without waiting for the next search.
+func (s *Service) Forget() { s.changes.ring() }

@@ -2,11 +2,12 @@ package search
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline/internal/content/vault"
-	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
@@ -14,93 +15,63 @@ import (
 // collection is what is known of the documents of the scopes that have been searched.
 type collection struct {
 	shelves map[vault.Scope]*shelf
-	index   wordindex.Index
-	// extracts is the bytes of all the documents' extracts.
-	extracts int
-	// toLoad and toParse are the unread documents. The last is taken first, so that a fresh edit passes a backlog.
-	toLoad, toParse queue
+	// loaded are the libraries whose stored batches have been taken in.
+	loaded []Library
+	// toLoad and toParse are the unread documents, and toRedo those that may give more at another try.
+	toLoad, toParse, toRedo queue
 }
 
-// shelf is the documents of one scope.
-type shelf struct {
-	scope     vault.Scope
-	library   Library
-	documents map[item.ResourceID]*document
-	unread    int
-	// outOfReach are those whose content was not here when it was tried. No event says that it has come.
-	outOfReach map[*document]struct{}
+// task is a document to read.
+type task struct {
+	shelf *shelf
+	document
 }
 
-// document is the current version of one. What comes before state never changes.
-type document struct {
+// queue is a stack, so that a fresh edit passes a backlog.
+type queue []queued
+
+type queued struct {
 	shelf    *shelf
 	resource item.ResourceID
 	version  item.ID
-	path     string
-	name     wordindex.Line
-	// dated is the file's own date, if it brought one.
-	written, dated int64
-
-	state state
-	// pieces has its text, if any, or that of each message of a mailbox. It only grows.
-	pieces      []piece
-	skipped     schema.SkipReason
-	skippedPart string
 }
 
-// piece is a text that can be a hit.
-type piece struct {
-	text wordindex.TextID
-	// extract is the compressed words of a file that took the parser. Other texts are read again for their snippets.
-	extract []byte
-	// message is set for mail. Its number is zero unless it is in a mailbox.
-	message *schema.MailMessage
+func (q *queue) push(sh *shelf, doc *document) {
+	*q = append(*q, queued{sh, doc.Resource, doc.Version})
 }
 
-// noPiece stands for the pieces of a document that is matched by its name alone.
-var noPiece = []piece{{}}
-
-func (p *piece) number() int {
-	if p.message == nil {
-		return 0
-	}
-	return p.message.Number
-}
-
-func (doc *document) dateOf(p *piece) time.Time {
-	if p.message != nil && !p.message.Date.IsZero() {
-		return p.message.Date
-	}
-	return time.UnixMicro(doc.dated)
-}
-
-type state uint8
-
-const (
-	unread state = iota
-	read
-	dropped
-)
-
-// queue is a stack of documents, some of which may have been dropped since.
-type queue []*document
-
-func (q *queue) pop() *document {
+// pop passes over those that are no longer in a state.
+func (q *queue) pop(in state) (task, bool) {
 	for len(*q) > 0 {
 		last := len(*q) - 1
-		doc := (*q)[last]
-		if *q = slices.Delete(*q, last, last+1); doc.state == unread {
-			return doc
+		next := (*q)[last]
+		*q = slices.Delete(*q, last, last+1)
+		if at, found := next.shelf.find(next.resource); found && at.doc().Version == next.version && at.doc().state == in {
+			return task{next.shelf, *at.doc()}, true
 		}
 	}
 	*q = nil
-	return nil
+	return task{}, false
 }
 
-// current returns a document's current version, unless it is deleted, erased, set aside or may not be read.
-func (sh *shelf) current(resource item.ResourceID) (vault.Entry, bool) {
-	entry, err := sh.library.Vault.Stat(sh.scope, resource, item.ID{})
-	return entry, err == nil && !entry.Deleted
+// inParallel calls do for each number below n, on all cores.
+func inParallel(n int, do func(int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
+	}
+	_ = group.Wait() // None fails.
+}
+
+func (c *collection) shelfOf(in vault.Scope, library Library) *shelf {
+	if c.shelves == nil {
+		c.shelves = map[vault.Scope]*shelf{}
+	}
+	if c.shelves[in] == nil {
+		c.shelves[in] = newShelf(in, library)
+	}
+	return c.shelves[in]
 }
 
 func (c *collection) unreadIn(in vault.Scope) int {
@@ -110,126 +81,163 @@ func (c *collection) unreadIn(in vault.Scope) int {
 	return 0
 }
 
-// open lists a scope, unless it has a shelf. If it has, what was out of reach is tried again.
+// load takes in what a library has stored. A file that does not open, or is of a scope that may not be read, is left to be deleted.
+func (c *collection) load(library Library, readable map[vault.Scope]Library) {
+	names, _ := library.Index.Names() // The documents are then read again.
+	batches := make([]*batch, len(names))
+	inParallel(len(names), func(i int) {
+		if b, err := loadBatch(library.Index, names[i]); err == nil && readable[b.Scope] == library {
+			batches[i] = b
+		}
+	})
+	for _, b := range batches {
+		if b != nil {
+			sh := c.shelfOf(b.Scope, library)
+			sh.batches = append(sh.batches, b)
+		}
+	}
+	for _, sh := range c.shelves {
+		if sh.library == library {
+			sh.admitStored()
+		}
+	}
+}
+
+// open lists a scope, unless that has been done. If it has, what was out of reach is tried again.
 func (c *collection) open(in vault.Scope, library Library) error {
-	if sh := c.shelves[in]; sh != nil {
+	sh := c.shelfOf(in, library)
+	if sh.listed {
 		c.retry(sh)
 		return nil
 	}
-	listing, err := library.Vault.ListUnder(in, "")
+	entries, err := sh.missing()
 	if err != nil {
 		return err
 	}
-	entries := listing.Entries
-	if c.shelves == nil {
-		c.shelves = map[vault.Scope]*shelf{}
+	for _, b := range sh.batches {
+		for row := range b.Rows {
+			if at := (place{b, row}); at.doc().Gap != nil && at.doc().Gap.Reason == schema.SkippedTooHard && at.firstMessage() == 0 {
+				c.toRedo.push(sh, at.doc()) // The machine may only have been busy.
+			}
+		}
 	}
-	sh := &shelf{scope: in, library: library, documents: make(map[item.ResourceID]*document, len(entries)), outOfReach: map[*document]struct{}{}}
-	c.shelves[in] = sh
-	queued := len(c.toLoad)
-	for _, entry := range entries {
-		c.add(sh, entry)
+	order := make([]*vault.Entry, len(entries))
+	for i := range entries {
+		order[i] = &entries[i]
 	}
-	slices.SortFunc(c.toLoad[queued:], func(a, b *document) int { return cmp.Compare(a.written, b.written) })
+	slices.SortFunc(order, func(a, b *vault.Entry) int { return cmp.Compare(a.Written.UnixMicro(), b.Written.UnixMicro()) })
+	for _, entry := range order {
+		if vault.IsConflictName(entry.Path) { // A listing may have given it that for a while, and a row has the version's own.
+			c.review(sh, entry.Resource)
+		} else {
+			c.toLoad.push(sh, sh.list(*entry).doc())
+		}
+	}
+	sh.listed = true
 	return nil
 }
 
 func (c *collection) retry(sh *shelf) {
+	if c.isFull() {
+		return
+	}
 	tried := 0
-	for doc := range sh.outOfReach {
+	for at := range sh.outOfReach {
+		resource := at.doc().Resource
 		if tried++; tried > maxRetries {
-			if held, _ := sh.library.Node.Latest.Document(sh.scope.Space, doc.resource); held.Partial {
+			if held, _ := sh.library.Node.Latest.Document(sh.scope.Space, resource); held.Partial {
 				continue
 			}
 		}
-		if entry, ok := sh.current(doc.resource); ok && !entry.Locked && sh.library.Vault.AvailableOffline(entry) {
-			c.drop(doc)
-			c.add(sh, entry)
+		if entry, ok := sh.current(resource); ok && !entry.Locked && sh.library.Vault.AvailableOffline(entry) {
+			sh.drop(resource)
+			c.toLoad.push(sh, sh.list(entry).doc())
 		}
 	}
 }
 
-// refresh drops the scopes that are no longer readable, and replaces the documents that have changed.
-func (c *collection) refresh(readable map[vault.Scope]Library, changed map[address]struct{}) {
+// refresh drops the scopes that are no longer readable, loads new libraries, and replaces the documents that have changed.
+func (c *collection) refresh(libraries []Library, readable map[vault.Scope]Library, changed map[address]struct{}) {
 	for in, sh := range c.shelves {
-		if readable[in] == sh.library {
-			continue
+		if readable[in] != sh.library {
+			sh.batches, sh.listing, sh.places, sh.earlier, sh.outOfReach = nil, nil, nil, nil, nil // so it wants nothing that is being read
+			delete(c.shelves, in)
 		}
-		for _, doc := range sh.documents {
-			c.drop(doc)
-		}
-		delete(c.shelves, in)
 	}
+	for _, library := range libraries {
+		if !slices.Contains(c.loaded, library) {
+			c.load(library, readable)
+		}
+	}
+	c.loaded = libraries
 	for at := range changed {
-		sh := c.shelves[at.scope]
-		if sh == nil {
-			continue
-		}
-		doc := sh.documents[at.resource]
-		entry, exists := sh.current(at.resource)
-		if doc != nil && exists && doc.version == entry.Version {
-			continue
-		} else if doc != nil {
-			c.drop(doc)
-		}
-		if exists {
-			c.add(sh, entry)
+		if sh := c.shelves[at.scope]; sh != nil {
+			c.review(sh, at.resource)
 		}
 	}
-	for _, q := range []*queue{&c.toLoad, &c.toParse} {
-		*q = slices.DeleteFunc(*q, func(doc *document) bool { return doc.state == dropped })
+	for _, sh := range c.shelves {
+		sh.sweep()
 	}
 }
 
-func (c *collection) add(sh *shelf, entry vault.Entry) {
-	doc := &document{
-		shelf: sh, resource: entry.Resource, version: entry.Version,
-		path: entry.Path, name: wordindex.NewLine(entry.Path), written: entry.Written.UnixMicro(), dated: entry.Time.UnixMicro(),
-	}
-	sh.documents[doc.resource], c.toLoad = doc, append(c.toLoad, doc)
-	sh.unread++
-}
-
-func (c *collection) drop(doc *document) {
-	if doc.state == unread {
-		doc.shelf.unread--
-	}
-	for _, p := range doc.pieces {
-		c.index.Remove(p.text)
-		c.extracts -= len(p.extract)
-	}
-	doc.state, doc.pieces = dropped, nil
-	delete(doc.shelf.documents, doc.resource)
-	delete(doc.shelf.outOfReach, doc)
-}
-
-// take puts what has been read of a document in the index, unless the document has gone meanwhile.
-func (c *collection) take(doc *document, r reading) {
-	if doc.state != unread {
-		return
-	}
-	if c.takePiece(doc, r); doc.skipped == "" {
-		doc.skipped, doc.skippedPart = r.skipped, r.skippedPart
-	}
-	doc.state = read
-	doc.shelf.unread--
-	if r.skipped == schema.SkippedOnlineOnly || r.skipped == schema.SkippedUnavailable {
-		doc.shelf.outOfReach[doc] = struct{}{}
+func (c *collection) review(sh *shelf, resource item.ResourceID) {
+	entry, exists := sh.current(resource)
+	if !exists || !sh.wants(&document{Resource: resource, Version: entry.Version}) {
+		if sh.drop(resource); exists {
+			c.toLoad.push(sh, sh.list(entry).doc())
+		}
 	}
 }
 
-// takePiece adds a text to a document that is being read. It reports whether there is any use in reading on.
-func (c *collection) takePiece(doc *document, r reading) bool {
-	switch {
-	case doc.state != unread:
-		return false
-	case r.words == nil:
-	case c.index.Size()+c.extracts > maxIndex:
-		doc.skipped = schema.SkippedIndexFull
-		return false
-	default:
-		doc.pieces = append(doc.pieces, piece{c.index.Add(*r.words), r.extract, r.message})
-		c.extracts += len(r.extract)
+// purge follows an erasure. That can end documents which it does not name, and reach versions whose rows were dropped long ago.
+func (c *collection) purge(sh *shelf) {
+	for _, b := range sh.batches {
+		for row := range b.Rows {
+			if doc := &b.Rows[row]; doc.state != dropped && !sh.isCurrent(doc) {
+				c.review(sh, doc.Resource)
+			}
+		}
 	}
-	return true
+	sh.markStale()
+}
+
+// lose has the documents of a batch that cannot be read read again.
+func (c *collection) lose(sh *shelf, b *batch) {
+	for row := range b.Rows {
+		if doc := &b.Rows[row]; doc.state != dropped {
+			sh.drop(doc.Resource)
+			c.review(sh, doc.Resource)
+		}
+	}
+	sh.sweep()
+}
+
+// take adds a batch that has been read, without the documents that have gone meanwhile.
+func (sh *shelf) take(b *batch) {
+	for row := range b.Rows {
+		if sh.wants(&b.Rows[row]) {
+			sh.admit(place{b, row})
+		}
+	}
+	sh.batches = append(sh.batches, b)
+	sh.sweep()
+}
+
+// passOver notes that an unread document cannot be read now.
+func (sh *shelf) passOver(doc *document, reason schema.SkipReason) {
+	if at, _ := sh.find(doc.Resource); sh.wants(doc) && at.doc().state == unread {
+		at.doc().state, at.doc().Gap, sh.outOfReach[at] = passedOver, &gap{Reason: reason}, struct{}{}
+		sh.unread--
+	}
+}
+
+// isFull reports whether too much waits in memory for room on the disk.
+func (c *collection) isFull() bool {
+	size := 0
+	for _, sh := range c.shelves {
+		for _, b := range sh.batches {
+			size += len(b.encoded)
+		}
+	}
+	return size > maxUnstored
 }

@@ -19,18 +19,20 @@ func TestAPeerThatNeverSearchesKeepsNothing(t *testing.T) {
 }
 
 func TestALostScopeLeavesNoWordsNotEvenOfAFileThatWasBeingRead(t *testing.T) {
-	sh := &shelf{library: Library{Vault: new(vault.Vault)}, documents: map[item.ResourceID]*document{}}
-	c := collection{shelves: map[vault.Scope]*shelf{{}: sh}}
-	c.add(sh, vault.Entry{Resource: item.ResourceID{1}})
-	c.add(sh, vault.Entry{Resource: item.ResourceID{2}})
-	words := newReading("the source", filetext.Text{})
-	words.extract = []byte("the source")
-	if c.take(c.toLoad.pop(), words); c.index.Size() == 0 {
+	var c collection
+	sh := c.shelfOf(vault.Scope{}, Library{Vault: new(vault.Vault)})
+	read := func(resource item.ResourceID) *batch {
+		d := newDraft(sh.scope)
+		d.begin(*sh.list(vault.Entry{Resource: resource}).doc())
+		d.addText("the source", extractOf(filetext.Text{Words: "the source"}))
+		return d.finish()
+	}
+	if sh.take(read(item.ResourceID{1})); len(sh.batches) != 1 || sh.batches[0].index == nil {
 		t.Fatal("nothing was taken in")
 	}
-	late := c.toLoad.pop()
-	c.refresh(nil, nil)
-	if c.take(late, words); c.index.Size() != 0 || c.extracts != 0 || len(c.shelves) != 0 {
-		t.Errorf("it keeps %d and %d bytes", c.index.Size(), c.extracts)
+	late := read(item.ResourceID{2})
+	c.refresh(nil, nil, nil)
+	if sh.take(late); len(sh.batches)+len(sh.places)+len(c.shelves) != 0 {
+		t.Errorf("it keeps %d batches", len(sh.batches))
 	}
 }

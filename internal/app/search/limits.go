@@ -12,8 +12,20 @@ const (
 	maxConditions = 16
 	// defaultWait is how long a search waits for documents to be read.
 	defaultWait = 10 * time.Second
-	// maxIndex bounds the memory for words. Documents that come after it are found by name only, and reported.
-	maxIndex = 1 << 30
+	// maxUnstored bounds the memory for batches that the disk refuses. Documents that come after it are found by name only, and reported.
+	maxUnstored = 1 << 30
+	// edition changes with the stored format, and whenever a file would be read as other words. All is then read again.
+	edition = 1
+	// listingRows bounds the documents of a batch that has not been read.
+	listingRows = 1 << 14
+	// mergeWidth batches are merged at a time. Those below leastFullness count as of one size.
+	mergeWidth, leastFullness = 4, 1.0 / 256
+	// handInEvery is how long what has been read may wait to be searchable.
+	handInEvery = 5 * time.Second
+	// catchUpEvery is how often changes are indexed unasked, and cleanEvery how often the words of replaced versions leave the disk.
+	catchUpEvery, cleanEvery = time.Minute, 10 * time.Minute
+	// maxAskedSingly is how many new documents are looked up one by one, before the whole scope is listed instead.
+	maxAskedSingly = 2000
 	// maxReaders bounds the goroutines that read documents. They also keep to a quarter of the cores.
 	maxReaders = 4
 	// batchFiles and batchBytes bound what one run of the parser is offered.

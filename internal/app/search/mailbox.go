@@ -12,11 +12,31 @@ import (
 )
 
 // parseMailbox puts each message in the index by itself, a batch at a time, so that the file may be of any size.
-// It returns the first gap.
-func (s *Service) parseMailbox(ctx context.Context, doc *document, mailbox *bufio.Reader) (first reading) {
-	var batch []filetext.Message
-	var files [][]byte
-	number := 0
+func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader) {
+	var (
+		messages []filetext.Message
+		files    [][]byte
+		number   int
+		// row is the mailbox's in d, and first its first gap.
+		d     *draft
+		row   *document
+		first *gap
+	)
+	add := func(m filetext.Message, text filetext.Text) {
+		if next := r.draftFor(t.shelf); next != d {
+			d, row = next, next.begin(t.document)
+			row.GoesOn = true
+		}
+		if number++; m.Size > filetext.MaxFile {
+			text.Gap = filetext.TooLarge
+		}
+		kept := extractOf(text)
+		kept.Message = cmp.Or(kept.Message, new(schema.MailMessage))
+		kept.Message.Number, kept.Message.Offset, kept.Message.Size = number, m.Offset, m.Size
+		if found := gapOf(text, d.addText(text.Words, kept)); first == nil && found != nil {
+			first, found.Part = found, strings.TrimSuffix(fmt.Sprintf("message %d: %s", number, found.Part), ": ")
+		}
+	}
 	parse := func() (goOn bool) {
 		for len(files) > 0 {
 			texts, err := filetext.Extract(ctx, files...)
@@ -24,34 +44,31 @@ func (s *Service) parseMailbox(ctx context.Context, doc *document, mailbox *bufi
 				return false
 			}
 			for i, text := range texts {
-				if number++; batch[i].Size > filetext.MaxFile {
-					text.Gap = filetext.TooLarge
-				}
-				r := parsedReading(text.Words, text)
-				r.message = cmp.Or(r.message, new(schema.MailMessage))
-				r.message.Number, r.message.Offset, r.message.Size = number, batch[i].Offset, batch[i].Size
-				if first.skipped == "" && r.skipped != "" {
-					first.skipped, first.skippedPart = r.skipped, strings.TrimSuffix(fmt.Sprintf("message %d: %s", number, r.skippedPart), ": ")
-				}
-				s.mu.Lock()
-				goOn = s.collection.takePiece(doc, r)
-				s.mu.Unlock()
-				if !goOn {
-					return false
-				}
+				add(messages[i], text)
 			}
-			batch, files = batch[len(texts):], files[len(texts):]
+			messages, files = messages[len(texts):], files[len(texts):]
 		}
-		return true
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return t.shelf.wants(&t.document)
 	}
 	for m, err := range filetext.Messages(mailbox) {
 		if err != nil {
-			return reading{skipped: schema.SkippedUnavailable}
+			r.skip(t, schema.SkippedUnavailable)
+			return
+		} else if r.full {
+			r.skip(t, schema.SkippedIndexFull)
+			return
 		}
-		if batch, files = append(batch, m), append(files, m.Content); (len(batch) == batchFiles || m.Offset+m.Size-batch[0].Offset >= batchBytes) && !parse() {
-			return first
+		if messages, files = append(messages, m), append(files, m.Content); (len(messages) == batchFiles || m.Offset+m.Size-messages[0].Offset >= batchBytes) && !parse() {
+			return
 		}
 	}
-	parse()
-	return first
+	if !parse() {
+		return
+	} else if row == nil {
+		r.add(t, filetext.Text{}, true)
+	} else {
+		row.GoesOn, row.Gap = false, first
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
+	"sync/atomic"
 
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -63,69 +65,167 @@ func (r rank) compare(other rank) int {
 	return cmp.Or(bytes.Compare(r.resource[:], other.resource[:]), cmp.Compare(r.message, other.message))
 }
 
+// ranked is a hit: a text of a row, or of one that comes before it in a mailbox.
 type ranked struct {
 	rank
+	shelf *shelf
 	doc   *document
-	piece *piece
+	in    *batch
+	text  int
 }
 
-// match fills in a result's counts, and returns its page, with copies of the documents.
-func (c *collection) match(q question, out *schema.SearchResult) []ranked {
-	q.query.lookUp(&c.index)
+// shown is a hit with all that describing it needs, once the lock is given up.
+type shown struct {
+	task
+	message int
+	kept    extract
+	// alone is set if no other document can have its path.
+	alone bool
+}
+
+// tally is the search of one batch.
+type tally struct {
+	shelf *shelf
+	*batch
+	found   findings
+	failure error
+
+	total   int
+	skipped map[schema.SkipReason]int
+	// best is in order, and one more than the page.
+	best []ranked
+}
+
+// match fills in a result's counts, and returns its page. If it fails, a batch is lost and its documents are unread again.
+func (c *collection) match(q question, out *schema.SearchResult) (page []shown, failed error) {
 	out.Total, out.Documents, out.Unread, out.Next = 0, 0, 0, ""
 	clear(out.Skipped)
-	var hits []ranked
-	var best []ranked // in order, and one more than the page
+	var tallies []*tally
+	found := map[*batch]*findings{}
 	for _, in := range q.scopes {
-		sh := c.shelves[in]
-		if sh == nil {
-			continue
-		}
-		out.Documents, out.Unread = out.Documents+len(sh.documents), out.Unread+sh.unread
-		for _, doc := range sh.documents {
-			if doc.skipped != "" {
-				out.Skipped[doc.skipped]++
-			}
-			hits = q.appendHits(hits[:0], doc)
-			for _, hit := range hits {
-				r := hit.rank
-				if out.Total++; (q.after == nil || r.compare(*q.after) > 0) && (len(best) <= q.limit || r.compare(best[q.limit].rank) < 0) {
-					at, _ := slices.BinarySearchFunc(best, r, ranked.compare)
-					best = slices.Insert(best, at, hit)
-					best = best[:min(len(best), q.limit+1)]
-				}
+		if sh := c.shelves[in]; sh != nil {
+			out.Documents, out.Unread = out.Documents+len(sh.places), out.Unread+sh.unread
+			for _, b := range sh.batches {
+				t := &tally{shelf: sh, batch: b, skipped: map[schema.SkipReason]int{}}
+				tallies, found[b] = append(tallies, t), &t.found
 			}
 		}
 	}
+	inParallel(len(tallies), func(i int) {
+		if t := tallies[i]; t.index != nil {
+			t.failure = t.with(t.shelf.library.Index, func(encoded io.ReaderAt) error { return q.query.lookUp(t.index, encoded, &t.found) })
+		}
+	})
+	inParallel(len(tallies), func(i int) { tallies[i].count(&q, found) })
+	var best []ranked
+	for _, t := range tallies {
+		out.Total, best = out.Total+t.total, append(best, t.best...)
+		for reason, count := range t.skipped {
+			out.Skipped[reason] += count
+		}
+		if t.failure != nil {
+			failed = t.failure
+			c.lose(t.shelf, t.batch)
+		}
+	}
+	if failed != nil {
+		return nil, failed
+	}
+	slices.SortFunc(best, func(a, b ranked) int { return a.compare(b.rank) })
 	if len(best) > q.limit {
 		best = best[:q.limit]
 		out.Next = best[q.limit-1].String()
 	}
-	for i, hit := range best {
-		best[i].doc = new(*hit.doc)
+	for _, hit := range best {
+		kept, err := hit.extract()
+		if err != nil {
+			c.lose(hit.shelf, hit.in)
+			return nil, err
+		}
+		page = append(page, shown{task: task{hit.shelf, *hit.doc}, message: hit.message, kept: kept})
 	}
-	return best
+	markAlone(page, tallies)
+	return page, nil
 }
 
-// appendHits adds those of a document to an empty list. A mailbox whose messages all match by its name is one hit.
-func (q question) appendHits(hits []ranked, doc *document) []ranked {
-	if q.skipped && doc.skipped == "" {
-		return hits
-	}
-	pieces, named := doc.pieces, 0
-	if len(pieces) == 0 {
-		pieces = noPiece
-	}
-	for i := range pieces {
-		p := &pieces[i]
-		if g := q.query.grade(doc, p); g != noMatch {
-			if hits = append(hits, ranked{rank{g, doc.written, doc.resource, p.number()}, doc, p}); g == byName {
-				named++
+// markAlone spares most hits the vault's index of paths, which after a start takes a read of every document.
+func markAlone(page []shown, tallies []*tally) {
+	namesakes := make([]atomic.Int32, len(page))
+	inParallel(len(tallies), func(i int) {
+		t, hitsAt := tallies[i], map[string][]int{}
+		for n, hit := range page {
+			if hit.shelf == t.shelf {
+				hitsAt[hit.Path] = append(hitsAt[hit.Path], n)
 			}
 		}
+		for row := 0; row < len(t.Rows) && len(hitsAt) > 0; row++ {
+			if doc := &t.Rows[row]; doc.state != dropped {
+				for _, n := range hitsAt[doc.Path] {
+					namesakes[n].Add(1)
+				}
+			}
+		}
+	})
+	for n := range page {
+		page[n].alone = namesakes[n].Load() == 1
 	}
-	if named == len(pieces) {
-		hits[0].message, hits = 0, hits[:1]
+}
+
+func (hit ranked) extract() (kept extract, err error) {
+	if hit.in.index != nil {
+		err = hit.in.with(hit.shelf.library.Index, func(encoded io.ReaderAt) error {
+			note, err := hit.in.index.Note(encoded, hit.text)
+			if len(note) == 0 {
+				return err
+			}
+			return decoding.Unmarshal(note, &kept)
+		})
 	}
-	return hits
+	return kept, err
+}
+
+// count goes through the batch's documents. A mailbox whose messages all match by its name is one hit.
+func (t *tally) count(q *question, found map[*batch]*findings) {
+	var hits []ranked
+	for row := range t.Rows {
+		doc := &t.Rows[row]
+		if doc.state == dropped || doc.GoesOn || q.skipped && doc.Gap == nil {
+			continue
+		} else if doc.Gap != nil {
+			t.skipped[doc.Gap.Reason]++
+		}
+		allNamed, last := true, place{t.batch, row}
+		grade := func(at place, found *findings) {
+			first := int(at.doc().First)
+			for text := first; text < first+max(int(at.doc().Texts), 1); text++ {
+				p := piece{at.stampOf(text), text, found}
+				g := q.query.grade(doc, &p)
+				if allNamed = allNamed && g == byName; g != noMatch {
+					hits = append(hits, ranked{rank{g, doc.Written, doc.Resource, int(p.Number)}, t.shelf, doc, at.batch, text})
+				}
+			}
+		}
+		if hits = hits[:0]; len(t.shelf.earlier) > 0 {
+			for _, at := range t.shelf.earlier[doc.Resource] {
+				grade(at, found[at.batch])
+			}
+		}
+		if doc.state == read || t.shelf.earlier[doc.Resource] == nil {
+			grade(last, &t.found)
+		}
+		if allNamed {
+			hits[0].message, hits = 0, hits[:1]
+		}
+		for i := range hits {
+			t.add(q, &hits[i])
+		}
+	}
+}
+
+func (t *tally) add(q *question, hit *ranked) {
+	if t.total++; (q.after == nil || hit.compare(*q.after) > 0) && (len(t.best) <= q.limit || hit.compare(t.best[q.limit].rank) < 0) {
+		at, _ := slices.BinarySearchFunc(t.best, hit.rank, ranked.compare)
+		t.best = slices.Insert(t.best, at, *hit)
+		t.best = t.best[:min(len(t.best), q.limit+1)]
+	}
 }

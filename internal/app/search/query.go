@@ -1,6 +1,7 @@
 package search
 
 import (
+	"io"
 	"path"
 	"regexp"
 	"slices"
@@ -21,11 +22,11 @@ type condition struct {
 	not    bool
 	term   wordindex.Term
 	filter filter
-	// found has the texts with the term, once it has been looked up.
-	found wordindex.Found
+	// number is its place in the query.
+	number int
 }
 
-type filter func(*document, *piece) bool
+type filter func(*document, stamp) bool
 
 // token matches a minus, a filter's name, and a word or a phrase.
 var token = regexp.MustCompile(`(-?)(?:(?i:(folder|type|after|before):)("[^"]*"?|[^\s\pZ"]*)|("[^"]*"?|[^\s\pZ"]+))`)
@@ -34,7 +35,7 @@ func parseQuery(text string) (q query, _ error) {
 	var or, not bool
 	conditions := 0
 	for _, m := range token.FindAllStringSubmatch(wordindex.StraightQuotes.Replace(text), -1) {
-		c := condition{not: not != (m[1] != "")}
+		c := condition{not: not != (m[1] != ""), number: conditions}
 		terms, err := wordindex.Parse(m[4])
 		switch {
 		case err != nil:
@@ -83,18 +84,18 @@ func parseFilter(name, value string) (filter, error) {
 		return nil, schema.Errorf(schema.CodeInvalid, "%s: needs a value, with no space before it", name).WithHint(`such as folder:"court files", type:pdf or after:2024-03-01`)
 	case name == "folder":
 		folder := "/" + strings.Trim(value, "/") + "/"
-		return func(doc *document, _ *piece) bool { return strings.Contains("/"+fold(doc.path), folder) }, nil
+		return func(doc *document, _ stamp) bool { return strings.Contains("/"+fold(doc.Path), folder) }, nil
 	case name == "type":
 		extensions := append(strings.Fields(families[value]), strings.TrimPrefix(value, "."))
-		return func(doc *document, p *piece) bool {
-			return value == "mail" && p.message != nil || slices.Contains(extensions, strings.TrimPrefix(fold(path.Ext(doc.path)), "."))
+		return func(doc *document, p stamp) bool {
+			return value == "mail" && p.IsMail || slices.Contains(extensions, strings.TrimPrefix(fold(path.Ext(doc.Path)), "."))
 		}, nil
 	}
 	start, err := time.Parse(time.DateOnly[:min(len(value), len(time.DateOnly))], value)
 	if err != nil || !slices.Contains([]int{4, 7, 10}, len(value)) {
 		return nil, schema.Errorf(schema.CodeInvalid, "%s: takes a year, a month or a day", name).WithHint("such as 2024, 2024-03 or 2024-03-01")
 	}
-	return func(doc *document, p *piece) bool { return doc.dateOf(p).Before(start) == (name == "before") }, nil
+	return func(_ *document, p stamp) bool { return (p.Dated < start.UnixMicro()) == (name == "before") }, nil
 }
 
 // wanted returns the terms that a snippet marks.
@@ -107,14 +108,23 @@ func (q query) wanted() (terms []wordindex.Term) {
 	return terms
 }
 
-func (q query) lookUp(index *wordindex.Index) {
-	for _, clause := range q {
-		for i, c := range clause {
-			if c.filter == nil {
-				clause[i].found = index.Find(c.term)
-			}
+// findings has, for each condition of a query in order, the texts of a batch that have its term.
+type findings [maxConditions]wordindex.Found
+
+func (q query) lookUp(index *wordindex.Segment, encoded io.ReaderAt, found *findings) (err error) {
+	for _, c := range slices.Concat(q...) {
+		if c.filter == nil && err == nil {
+			found[c.number], err = index.Find(encoded, c.term)
 		}
 	}
+	return err
+}
+
+// piece is a text that can be a hit.
+type piece struct {
+	stamp
+	text  int
+	found *findings
 }
 
 // grade is how well something matches. The best is the least.
@@ -141,9 +151,9 @@ func (q query) grade(doc *document, p *piece) (worst grade) {
 
 func (c *condition) grade(doc *document, p *piece) grade {
 	g := noMatch
-	if c.filter != nil && c.filter(doc, p) || c.filter == nil && doc.name.Has(c.term) {
+	if c.filter != nil && c.filter(doc, p.stamp) || c.filter == nil && doc.name.Has(c.term) {
 		g = byName
-	} else if c.found.Has(p.text) {
+	} else if p.found[c.number].Has(p.text) {
 		g = byText
 	}
 	switch {

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -16,120 +17,179 @@ import (
 	"harborline/schema"
 )
 
-// reading is what came of reading one document.
-type reading struct {
-	// words is nil if there are none.
-	words       *wordindex.Prepared
-	extract     []byte
-	message     *schema.MailMessage
-	skipped     schema.SkipReason
-	skippedPart string
-}
-
 // startReaders sets goroutines to work on the queues, which end when those are empty. The lock is held.
 func (s *Service) startReaders() {
-	for most := min(max(runtime.GOMAXPROCS(0)/4, 1), maxReaders, len(s.collection.toLoad)); s.loaders < most; s.loaders++ {
-		s.Life.Go(s.loadAll)
+	c := &s.collection
+	for most := min(max(runtime.GOMAXPROCS(0)/4, 1), maxReaders, len(c.toLoad)); s.loaders < most; s.loaders++ {
+		s.Life.Go((&reader{Service: s, count: &s.loaders}).loadAll)
 	}
-	if s.parsers == 0 && len(s.collection.toParse) > 0 { // With one, a process is left for a file that someone opens.
+	if s.parsers == 0 && len(c.toParse)+len(c.toRedo) > 0 { // With one, a process is left for a file that someone opens.
 		s.parsers++
-		s.Life.Go(s.parseAll)
+		s.Life.Go((&reader{Service: s, count: &s.parsers}).parseAll)
 	}
 }
 
-// next takes a document off a queue. If there is none and the worker is idle, it counts the worker out.
-func (s *Service) next(q *queue, workers *int, idle bool) *document {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	doc := q.pop()
-	if doc == nil && idle {
-		*workers--
-		s.startReaders()
-	}
-	return doc
+// reader is one of those goroutines. It indexes by itself, and takes the lock only to fetch work and hand in whole batches.
+type reader struct {
+	*Service
+	// count is that of its kind.
+	count  *int
+	drafts map[*shelf]*draft
+	// since is when it last handed in, and full whether the collection was then.
+	since time.Time
+	full  bool
 }
 
-func (s *Service) finish(doc *document, r reading) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.collection.take(doc, r)
+// next takes a document off a queue. If there is none and the reader is idle, it counts the reader out.
+func (r *reader) next(pop func() (task, bool), idle bool) (task, bool) {
+	if time.Since(r.since) > handInEvery {
+		r.handIn()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t, found := pop()
+	if !found && idle {
+		*r.count--
+		r.startReaders()
+	}
+	return t, found
+}
+
+// handIn makes what has been read searchable, and has it stored.
+func (r *reader) handIn() {
+	batches := map[*shelf]*batch{}
+	for sh, d := range r.drafts {
+		batches[sh] = d.finish()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for sh, b := range batches {
+		sh.take(b)
+		r.changes.ring()
+	}
+	r.drafts, r.since, r.full = map[*shelf]*draft{}, time.Now(), r.collection.isFull()
+	r.startReaders()
+}
+
+// draftFor returns one that has room.
+func (r *reader) draftFor(sh *shelf) *draft {
+	if d := r.drafts[sh]; d != nil && d.words.Fullness() >= 1 {
+		r.handIn()
+	}
+	if r.drafts[sh] == nil {
+		r.drafts[sh] = newDraft(sh.scope)
+	}
+	return r.drafts[sh]
+}
+
+func (r *reader) add(t task, text filetext.Text, parsed bool) {
+	d := r.draftFor(t.shelf)
+	doc := d.begin(t.document)
+	var kept *extract
+	if text.Words = t.asItReads(text.Words); parsed {
+		kept = extractOf(text)
+	}
+	doc.Gap = gapOf(text, d.addText(text.Words, kept))
+}
+
+func gapOf(text filetext.Text, whole bool) *gap {
+	if text.Gap == "" && whole {
+		return nil
+	}
+	return &gap{Reason: cmp.Or(schema.SkipReason(text.Gap), schema.SkippedTooLarge), Part: text.Part}
+}
+
+func extractOf(text filetext.Text) *extract {
+	kept := &extract{Words: snappy.Encode(nil, []byte(text.Words))}
+	if text.Mail != nil {
+		kept.Message = &schema.MailMessage{From: text.Mail.From, Subject: text.Mail.Subject, Date: text.Mail.Date.UTC()}
+	}
+	return kept
+}
+
+func (r *reader) skip(t task, reason schema.SkipReason) {
+	if !slices.Contains([]schema.SkipReason{schema.SkippedOnlineOnly, schema.SkippedUnavailable, schema.SkippedIndexFull}, reason) {
+		r.add(t, filetext.Text{Gap: filetext.Gap(reason)}, false)
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.shelf.passOver(&t.document, reason)
+}
+
+func (r *reader) load(t task) (file []byte, mailbox *bufio.Reader, _ schema.SkipReason) {
+	if r.full {
+		return nil, nil, schema.SkippedIndexFull
+	}
+	return t.load()
 }
 
 // loadAll reads plain texts, and passes other files on to the parser.
-func (s *Service) loadAll(ctx context.Context) {
+func (r *reader) loadAll(ctx context.Context) {
+	defer r.handIn()
 	for ctx.Err() == nil {
-		doc := s.next(&s.collection.toLoad, &s.loaders, true)
-		if doc == nil {
+		t, found := r.next(func() (task, bool) { return r.collection.toLoad.pop(unread) }, true)
+		if !found {
 			return
 		}
-		file, mailbox, skipped := doc.load()
+		file, mailbox, skipped := r.load(t)
 		if skipped != "" {
-			s.finish(doc, reading{skipped: skipped})
+			r.skip(t, skipped)
 		} else if text, plain := filetext.Plain(file); plain && mailbox == nil {
-			s.finish(doc, newReading(doc.asItReads(text.Words), text))
+			r.add(t, text, false)
 		} else {
-			s.mu.Lock()
-			s.collection.toParse = append(s.collection.toParse, doc)
-			s.mu.Unlock()
+			r.mu.Lock()
+			r.collection.toParse.push(t.shelf, &t.document)
+			r.mu.Unlock()
 		}
 		runtime.Gosched() // A live edit goes first.
 	}
 }
 
-func (s *Service) parseAll(ctx context.Context) {
-	var docs []*document
+func (r *reader) parseAll(ctx context.Context) {
+	defer r.handIn()
+	var tasks []task
 	var files [][]byte
+	pop := func() (task, bool) {
+		if t, found := r.collection.toParse.pop(unread); found || len(tasks) > 0 {
+			return t, found
+		}
+		return r.collection.toRedo.pop(read)
+	}
 	for size := 0; ctx.Err() == nil; {
-		for len(docs) < batchFiles && size < batchBytes {
-			doc := s.next(&s.collection.toParse, &s.parsers, len(docs) == 0)
-			if doc == nil && len(docs) == 0 {
+		for len(tasks) < batchFiles && size < batchBytes && ctx.Err() == nil {
+			t, found := r.next(pop, len(tasks) == 0)
+			if !found && len(tasks) == 0 {
 				return
-			} else if doc == nil {
+			} else if !found {
 				break
 			}
-			if file, mailbox, skipped := doc.load(); skipped != "" {
-				s.finish(doc, reading{skipped: skipped})
+			if file, mailbox, skipped := r.load(t); skipped != "" {
+				r.skip(t, skipped)
 			} else if mailbox != nil {
-				s.finish(doc, s.parseMailbox(ctx, doc, mailbox))
+				r.parseMailbox(ctx, t, mailbox)
 			} else {
-				docs, files, size = append(docs, doc), append(files, file), size+len(file)
+				tasks, files, size = append(tasks, t), append(files, file), size+len(file)
 			}
 		}
 		texts, _ := filetext.Extract(ctx, files...) // It fails only when the peer stops.
 		for i, text := range texts {
-			s.finish(docs[i], parsedReading(docs[i].asItReads(text.Words), text))
+			r.add(tasks[i], text, true)
 			size -= len(files[i])
 		}
-		docs, files = slices.Delete(docs, 0, len(texts)), slices.Delete(files, 0, len(texts))
+		tasks, files = slices.Delete(tasks, 0, len(texts)), slices.Delete(files, 0, len(texts))
+		r.handIn() // The next run may take long.
 	}
-}
-
-func newReading(words string, text filetext.Text) reading {
-	r := reading{skipped: schema.SkipReason(text.Gap), skippedPart: text.Part}
-	if words != "" {
-		if r.words = new(wordindex.Prepare(words)); r.words.Cut {
-			r.skipped = cmp.Or(r.skipped, schema.SkippedTooLarge)
-		}
-	}
-	return r
-}
-
-func parsedReading(words string, text filetext.Text) reading {
-	r := newReading(words, text)
-	if r.extract = slices.Clone(snappy.Encode(nil, []byte(words))); text.Mail != nil {
-		r.message = &schema.MailMessage{From: text.Mail.From, Subject: text.Mail.Subject, Date: text.Mail.Date.UTC()}
-	}
-	return r
 }
 
 // load returns a document's bytes, or a stream of them if it is a mailbox, or why it has none worth reading. It fetches nothing.
-func (doc *document) load() (file []byte, mailbox *bufio.Reader, _ schema.SkipReason) {
-	v, in := doc.shelf.library.Vault, doc.shelf.scope
-	entry, _ := doc.shelf.current(doc.resource)
-	if entry.Scope, entry.Resource, entry.Version = in, doc.resource, doc.version; !v.AvailableOffline(entry) {
+func (t task) load() (file []byte, mailbox *bufio.Reader, _ schema.SkipReason) {
+	v, in := t.shelf.library.Vault, t.shelf.scope
+	entry, _ := t.shelf.current(t.Resource)
+	if entry.Scope, entry.Resource, entry.Version = in, t.Resource, t.Version; !v.AvailableOffline(entry) {
 		return nil, nil, schema.SkippedOnlineOnly
 	}
-	content, err := v.Open(in, doc.resource, doc.version)
+	content, err := v.Open(in, t.Resource, t.Version)
 	if err != nil {
 		return nil, nil, schema.SkippedUnavailable
 	}
@@ -144,22 +204,22 @@ func (doc *document) load() (file []byte, mailbox *bufio.Reader, _ schema.SkipRe
 	return file, nil, schema.SkipReason(gap)
 }
 
-func (doc *document) asItReads(text string) string {
-	if slices.Contains([]string{".md", ".markdown", ""}, strings.ToLower(path.Ext(doc.path))) {
+func (t task) asItReads(text string) string {
+	if slices.Contains([]string{".md", ".markdown", ""}, strings.ToLower(path.Ext(t.Path))) {
 		return wordindex.WithoutMarkdown(text)
 	}
 	return text
 }
 
 // wording returns the text that was indexed, or nothing if it has left this device since.
-func (doc *document) wording(p *piece) string {
-	if p.text == 0 {
-		return ""
-	} else if p.extract != nil {
-		words, _ := snappy.Decode(nil, p.extract) // It has never left memory.
+func (t task) wording(kept extract) string {
+	if kept.Words != nil {
+		words, _ := snappy.Decode(nil, kept.Words) // It was authenticated.
 		return string(words)
+	} else if t.state != read {
+		return ""
 	}
-	file, _, _ := doc.load()
+	file, _, _ := t.load()
 	text, _ := filetext.Plain(file)
-	return doc.asItReads(text.Words)
+	return t.asItReads(text.Words)
 }

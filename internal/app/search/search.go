@@ -1,7 +1,8 @@
 // Package search finds documents by their words and names.
 //
-// Its index is in memory only, and does not exist until the first search. Between searches it only notes
-// which documents have changed, and forgets those that are erased or may no longer be read.
+// Its index begins with the first search, and is kept on the disk from then on, in sealed batches of some thousands of documents.
+// A stored row counts only while its version is current, so nothing else has to be stored, and no crash can make it wrong.
+// After an erasure, each batch with a row that no longer counts is written again without it.
 package search
 
 import (
@@ -16,6 +17,7 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/search/sealeddir"
 	"harborline/internal/content/vault"
 	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/freshness"
@@ -30,6 +32,7 @@ type Library struct {
 	Arrival *arrival.Waiter
 	Catalog *catalog.Catalog
 	Finder  *locate.Finder
+	Index   *sealeddir.Dir
 }
 
 // Service searches the documents of a person's identities as one.
@@ -57,33 +60,31 @@ func (s *Service) Search(ctx context.Context, req schema.SearchRequest, within v
 	}
 	waiting, stop := s.Life.Bound(ctx, cmp.Or(time.Duration(req.Wait), defaultWait))
 	defer stop()
-	s.changes.begin()
+	s.begin()
 	q.scopes, out.LeftOut = s.searchable(waiting, within)
 	for _, library := range s.Libraries() {
 		told, stop := s.Life.Bound(ctx, defaultWait)
 		library.Node.AwaitObserver(told)
 		stop()
 	}
-	if err := s.update(q.scopes); err != nil {
-		return out, err
-	}
-	s.Life.WaitWhile(waiting, func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return slices.ContainsFunc(q.scopes, func(in vault.Scope) bool { return s.collection.unreadIn(in) > 0 })
-	})
-	for ctx.Err() == nil && !s.answer(q, &out) {
+	for answered := false; !answered && ctx.Err() == nil; answered = s.answer(q, &out) {
 		if err := s.update(q.scopes); err != nil {
 			return out, err
 		}
+		s.Life.WaitWhile(waiting, func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.startReaders() // More may have changed.
+			return slices.ContainsFunc(q.scopes, func(in vault.Scope) bool { return s.collection.unreadIn(in) > 0 })
+		})
 	}
 	return out, ctx.Err()
 }
 
 // readable returns the private scopes that this device may read now.
-func (s *Service) readable() map[vault.Scope]Library {
+func readableIn(libraries []Library) map[vault.Scope]Library {
 	scopes := map[vault.Scope]Library{}
-	for _, library := range s.Libraries() {
+	for _, library := range libraries {
 		for _, space := range library.Node.Spaces() {
 			for _, id := range library.Catalog.ReadableScopes(space) {
 				if in := (vault.Scope{Space: space, ID: id}); !library.Catalog.Deleted(in) && !library.Catalog.Hidden(in) {
@@ -99,7 +100,7 @@ func (s *Service) readable() map[vault.Scope]Library {
 func (s *Service) searchable(waiting context.Context, within vault.Scope) (scopes []vault.Scope, leftOut []schema.Unsearched) {
 	leftOut = []schema.Unsearched{}
 	until, _ := waiting.Deadline()
-	for in, library := range s.readable() {
+	for in, library := range readableIn(s.Libraries()) {
 		if within != (vault.Scope{}) && (in.Space != within.Space || !slices.Contains(library.Catalog.Lineage(in), within.ID)) {
 			continue
 		}
@@ -120,13 +121,20 @@ func (s *Service) searchable(waiting context.Context, within vault.Scope) (scope
 	return scopes, leftOut
 }
 
+// refresh returns the scopes that may be read. The lock is held.
+func (s *Service) refresh() map[vault.Scope]Library {
+	libraries := s.Libraries()
+	readable := readableIn(libraries)
+	s.collection.refresh(libraries, readable, s.changes.take())
+	return readable
+}
+
 // update brings the collection in step with the vaults, takes in the scopes that it lacks, and has what is unread read.
 func (s *Service) update(scopes []vault.Scope) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.startReaders()
-	readable := s.readable()
-	s.collection.refresh(readable, s.changes.take())
+	readable := s.refresh()
 	for _, in := range scopes {
 		if library, ok := readable[in]; ok {
 			if err := s.collection.open(in, library); err != nil {
@@ -137,17 +145,18 @@ func (s *Service) update(scopes []vault.Scope) error {
 	return nil
 }
 
-// answer fills in a page. It reports false if a hit turned out to have gone, and has been noted as changed.
+// answer fills in a page. It reports false if a hit turned out to have gone, and has been noted as changed, or if a batch was lost.
 func (s *Service) answer(q question, out *schema.SearchResult) (sound bool) {
 	s.mu.Lock()
-	page := s.collection.match(q, out)
+	page, err := s.collection.match(q, out)
 	s.mu.Unlock()
-	out.Hits, sound = out.Hits[:0], true
+	s.Life.LogFailure("reading the search index", err)
+	out.Hits, sound = out.Hits[:0], err == nil
 	for _, found := range page {
 		if hit, ok := describeHit(found, q.query.wanted()); ok {
 			out.Hits = append(out.Hits, hit)
 		} else {
-			s.changes.note(found.doc.shelf.scope, found.doc.resource)
+			s.changes.note(found.shelf.scope, found.Resource)
 			sound = false
 		}
 	}
@@ -155,27 +164,31 @@ func (s *Service) answer(q question, out *schema.SearchResult) (sound bool) {
 }
 
 // describeHit asks the vault, which has the last word on whether a document is still there to be read.
-func describeHit(found ranked, terms []wordindex.Term) (hit schema.Hit, ok bool) {
-	doc := found.doc
+func describeHit(doc shown, terms []wordindex.Term) (hit schema.Hit, ok bool) {
 	library, in := doc.shelf.library, doc.shelf.scope
-	entry, ok := doc.shelf.current(doc.resource)
+	entry, ok := doc.shelf.current(doc.Resource)
 	if !ok {
 		return hit, false
 	}
-	if entry.Version != doc.version {
-		if _, err := library.Vault.Stat(in, doc.resource, doc.version); err != nil || found.message > 0 { // A message may be elsewhere in the new version.
+	if entry.Version != doc.Version {
+		if _, err := library.Vault.Stat(in, doc.Resource, doc.Version); err != nil || doc.message > 0 { // A message may be elsewhere in the new version.
 			return hit, false
 		}
 	}
-	entry.Path = library.Vault.NameOf(entry) // which changes with no new version, as a namesake comes or goes
+	if !doc.alone || entry.Path != doc.Path {
+		entry.Path = library.Vault.NameOf(entry) // which changes with no new version, as a namesake comes or goes
+	}
 	hit = schema.Hit{
 		Document: library.Finder.DescribeDocument(entry, library.Catalog.AuthorsIn(in.Space)), ScopePath: library.Catalog.ScopePath(in),
-		Snippet: []schema.Span{}, Skipped: doc.skipped, SkippedPart: doc.skippedPart,
+		Snippet: []schema.Span{},
 	}
-	if found.message > 0 {
-		hit.Message = found.piece.message
+	if doc.Gap != nil {
+		hit.Skipped, hit.SkippedPart = doc.Gap.Reason, doc.Gap.Part
 	}
-	for _, span := range wordindex.Snippet(doc.wording(found.piece), terms) {
+	if doc.message > 0 {
+		hit.Message = doc.kept.Message
+	}
+	for _, span := range wordindex.Snippet(doc.wording(doc.kept), terms) {
 		hit.Snippet = append(hit.Snippet, schema.Span(span))
 	}
 	return hit, true

@@ -138,6 +138,7 @@ func TestAReaderFindsNothingOnceRemovedAndNoWordReachesTheDisk(t *testing.T) {
 	owner.Write("desk:a.md", "A whistleblower", client.Saved)
 	testnet.Eventually(t, "the second", func() error { return finds(t, reader, "whistle", "a.md=A [whistleblower]") })
 
+	awaitStored(t, reader, "whistle", true)
 	_ = filepath.WalkDir(reader.Config.Home, func(path string, _ fs.DirEntry, _ error) error { // Files may come and go.
 		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte("whistle")) {
 			t.Errorf("%s has the word", path)
@@ -152,6 +153,7 @@ func TestAReaderFindsNothingOnceRemovedAndNoWordReachesTheDisk(t *testing.T) {
 		}
 		return nil
 	})
+	awaitStored(t, reader, "whistle", false)
 	expect(t, reader, "whistle", "")
 
 	host.Stop()

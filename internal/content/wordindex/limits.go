@@ -10,8 +10,15 @@ const (
 	maxPhrase = 64
 	// leastInside is the length in bytes from which a term is found inside words too, and not only at their start.
 	leastInside = 3
-	// wordCost is about what the index spends on a word, beside its letters and its list.
-	wordCost = 120
+	// A segment is full with any of these: texts, their words, different words, and bytes of notes.
+	// They bound the memory for building one, and what is written again to take a text out.
+	fullTexts, fullPositions, fullWords, fullNotes = 1 << 14, 8 << 20, 500_000, 16 << 20
+	// blockWords is how many words are looked through at a time, and maxSlices how many ways there are to rule a block out.
+	blockWords, maxSlices = 128, 4096
+	// locatorStep is about the length of a short text, in words.
+	locatorStep = 256
+	// PageSize is what a segment is read in multiples of.
+	PageSize = 4096
 	// snippetBefore and snippetAfter are the bytes shown around a match.
 	snippetBefore = 70
 	snippetAfter  = 180

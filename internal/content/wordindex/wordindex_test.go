@@ -1,7 +1,9 @@
 package wordindex
 
 import (
-	"slices"
+	"bytes"
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -16,6 +18,26 @@ func marked(text string, terms []Term) (out string) {
 		out += span.Text
 	}
 	return out
+}
+
+func opened(t rapid.TB, b *Builder) (*Segment, *bytes.Reader) {
+	encoded := bytes.NewReader(b.Encode([]byte("label")))
+	s, label, err := Open(encoded, encoded.Size())
+	if string(label) != "label" {
+		t.Fatalf("its label is %q, %v", label, err)
+	}
+	return s, encoded
+}
+
+func has(t *testing.T, text string, term Term) bool {
+	var b Builder
+	b.Add(text, nil)
+	s, encoded := opened(t, &b)
+	found, err := s.Find(encoded, term)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return found.Has(0)
 }
 
 func TestWhatAQueryFinds(t *testing.T) {
@@ -38,12 +60,10 @@ func TestWhatAQueryFinds(t *testing.T) {
 		{"> a _quoted_\n> line", `"a quoted line"`, "[a _quoted_ line]"},
 		{"[board](https://example.org)", "example.org", "board (https://[example.org])"},
 	} {
-		var x Index
 		text := WithoutMarkdown(c.text)
-		id := x.Add(Prepare(text))
 		terms, _ := Parse(c.query)
 		for _, term := range terms {
-			if inIndex, inLine := x.Find(term).Has(id), NewLine(text).Has(term); inIndex != (c.want != "") || inLine != inIndex {
+			if inIndex, inLine := has(t, text, term), NewLine(text).Has(term); inIndex != (c.want != "") || inLine != inIndex {
 				t.Errorf("%q in %q: the index says %v, and the line %v", c.query, c.text, inIndex, inLine)
 			}
 		}
@@ -63,46 +83,57 @@ func TestALongQueryIsRefusedAndNotShortened(t *testing.T) {
 
 // A Line is searched without an index, and so serves as the model.
 func TestTheIndexAgreesWithAScanAndKeepsNothingOfWhatIsRemoved(t *testing.T) {
-	var filler string // so that words' IDs have one byte or two
-	for i := range 120 {
-		filler += string(rune('一' + i))
-	}
 	rapid.Check(t, func(t *rapid.T) {
-		var x Index
-		texts := map[TextID]string{x.Add(Prepare(filler)): filler}
-		var ids = []TextID{1}
-		t.Repeat(map[string]func(*rapid.T){
-			"add": func(t *rapid.T) {
-				text := rapid.StringMatching(`([ab一丁]{1,4} ){0,12}`).Draw(t, "text")
-				id := x.Add(Prepare(text))
-				texts[id], ids = text, append(ids, id)
-			},
-			"remove": func(t *rapid.T) {
-				if len(ids) > 1 {
-					i := rapid.IntRange(1, len(ids)-1).Draw(t, "which")
-					x.Remove(ids[i])
-					ids = slices.Delete(ids, i, i+1)
+		var texts []string
+		s, encoded := opened(t, new(Builder))
+		for range 4 {
+			var b, fresh Builder
+			added := rapid.SliceOfN(rapid.StringMatching(`([ab一丁]{1,4} ){0,12}|([abc]{4,7} ){120}`), 0, 6).Draw(t, "texts") // The long ones fill blocks.
+			for _, text := range added {
+				b.Add(text, []byte(text))
+			}
+			keep := Found(rapid.SliceOfN(rapid.Bool(), len(texts), len(texts)).Draw(t, "kept"))
+			if err := b.AddFrom(s, encoded, keep); err != nil {
+				t.Fatal(err)
+			}
+			for i, text := range texts {
+				if keep[i] {
+					added = append(added, text)
 				}
-			},
-			"find": func(t *rapid.T) {
-				terms, _ := Parse(rapid.StringMatching(`"?([ab一丁]{1,3}[ -]){1,3}`).Draw(t, "query"))
-				for _, term := range terms {
-					found := x.Find(term)
-					for _, id := range ids {
-						if found.Has(id) != NewLine(texts[id]).Has(term) {
-							t.Fatalf("%+v in %q: %v", term, texts[id], found.Has(id))
-						}
+			}
+			texts = added
+			s, encoded = opened(t, &b)
+			for i, text := range texts {
+				fresh.Add(text, []byte(text))
+				if note, err := s.Note(encoded, i); string(note) != text {
+					t.Fatalf("the note of %q is %q, %v", text, note, err)
+				}
+			}
+			if all, _ := io.ReadAll(encoded); !bytes.Equal(all, fresh.Encode([]byte("label"))) {
+				t.Fatal("it differs from a segment that never had the others")
+			}
+			for _, query := range rapid.SliceOfN(rapid.StringMatching(`"?([ab一丁]{1,3}[ -]){1,3}|"?[abc]{1,5}`), 20, 20).Draw(t, "queries") {
+				terms, _ := Parse(query)
+				found, err := s.Find(encoded, terms[0])
+				for i, text := range texts {
+					if err != nil || found.Has(i) != NewLine(text).Has(terms[0]) {
+						t.Fatalf("%+v in %q: %v, %v", terms[0], text, found.Has(i), err)
 					}
 				}
-			},
-		})
-		for _, id := range ids {
-			x.Remove(id)
-		}
-		if x.Size() != 0 || len(x.ids) != 0 || slices.ContainsFunc(x.words, func(w word) bool { return w.letters != "" }) {
-			t.Fatalf("an emptied index has %d bytes, and %v", x.Size(), x.ids)
+			}
 		}
 	})
+}
+
+func TestATextWithTooManyDifferentWordsIsReportedAsCut(t *testing.T) {
+	var text strings.Builder
+	for i := range maxDistinct {
+		fmt.Fprintln(&text, i)
+	}
+	var b Builder
+	if !b.Add(text.String()+" 1 2", nil) || b.Add(text.String()+" one two", nil) {
+		t.Error("it is cut at another length")
+	}
 }
 
 func FuzzSnippet(f *testing.F) {
@@ -123,13 +154,11 @@ func FuzzSnippet(f *testing.F) {
 
 func TestAHyphenAtTheEndOfALineMayBreakAWordOrJoinTwo(t *testing.T) {
 	const text = "Ms Smith\u00adJones signed for the dredg\u00ading work"
-	var x Index
-	id := x.Add(Prepare(text))
 	for query, want := range map[string]string{
 		"Smith-Jones": "[Smith-Jones]", `"Jones signed"`: "[Jones signed]", `"the dredging work"`: "[the dredg\u00ading work]", `"work Ms"`: "",
 	} {
 		terms, _ := Parse(query)
-		if found, shown := x.Find(terms[0]).Has(id), marked(text, terms); found != (want != "") || !strings.Contains(shown, want) {
+		if found, shown := has(t, text, terms[0]), marked(text, terms); found != (want != "") || !strings.Contains(shown, want) {
 			t.Errorf("%s: found is %v, and it shows %q", query, found, shown)
 		}
 	}

@@ -1,12 +1,18 @@
-// Package wordindex finds words and phrases in many texts, regardless of case, accents and punctuation. It is kept in memory only.
-package wordindex
+package main
+
+// This is the index in memory that search had up to release 0.5.0.
 
 import (
 	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
+
+	"harborline/internal/content/wordindex"
 )
+
+const maxDistinct, wordCost = 300_000, 120
 
 // TextID names a text of an index. None is zero, and none is used twice.
 type TextID uint32
@@ -73,17 +79,35 @@ func Prepare(text string) (p Prepared) {
 		}
 		p.sequence = append(p.sequence, n)
 	}
-	for i, reading := range readings(text) {
-		if i > 0 {
-			add([]byte{' '}) // No query has this word, so no phrase runs from one reading into the next.
-		}
-		for word := range words(reading) {
-			if add(word); p.Cut {
-				return p
-			}
+	for word := range bytes.FieldsSeq([]byte(wordindex.NewLine(text))) {
+		if add(word); p.Cut {
+			break
 		}
 	}
 	return p
+}
+
+// Term is one word to find, or several in a row.
+type Term struct {
+	words  []string
+	quoted bool
+}
+
+// parse takes words, or one phrase.
+func parse(query string) (terms []Term) {
+	words := strings.Fields(string(wordindex.NewLine(query)))
+	if strings.HasPrefix(query, `"`) {
+		return []Term{{words, true}}
+	}
+	for _, word := range words {
+		terms = append(terms, Term{words: []string{word}})
+	}
+	return terms
+}
+
+func (t Term) endsWith(word string) bool {
+	last := t.words[len(t.words)-1]
+	return word == last || !t.quoted && (strings.HasPrefix(word, last) || len(last) >= 3 && strings.Contains(word, last))
 }
 
 // Add takes a text in.
@@ -216,12 +240,12 @@ func (x *Index) confirm(found Found, among *word, run []byte, ends []bool) Found
 	confirmed, text := make(Found, len(found)), uint32(0)
 	for step := range varints(among.list) {
 		text += step
-		confirmed[text] = found[text] && hasRun(x.texts[text], run, ends)
+		confirmed[text] = found[text] && hasRunBefore(x.texts[text], run, ends)
 	}
 	return confirmed
 }
 
-func hasRun(sequence, run []byte, ends []bool) bool {
+func hasRunBefore(sequence, run []byte, ends []bool) bool {
 	for at := 0; ; at++ {
 		offset := bytes.Index(sequence[at:], run)
 		if offset < 0 {
