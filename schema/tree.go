@@ -17,3 +17,10 @@ func (t TreeWritten) Check(opts WriteOptions) (err error) {
 	}
 	return cmp.Or(err, opts.Explain(t.State, trouble))
 }
+
+// Selection is what to copy: a document, a folder if its path ends in a slash, or with no path all of a scope but its groups.
+type Selection struct {
+	Doc
+	// Query, if set, picks instead all that a search finds in the scope, or with no scope anywhere.
+	Query string `json:"query,omitempty"`
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"harborline/internal/content/vault"
 	"harborline/schema"
@@ -51,7 +52,10 @@ func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Conse
 
 // Gather adds what one file would disclose to what its folder would.
 func Gather(all *schema.Disclosure, path string, d schema.Disclosure) {
-	all.Anyone, all.Readers = all.Anyone || d.Anyone, d.Readers
+	known := all.Readers
+	if all.Anyone = all.Anyone || d.Anyone; !slices.Equal(known, d.Readers) { // Files from different scopes gain different readers.
+		all.Readers = slices.Concat(known, slices.DeleteFunc(slices.Clone(d.Readers), func(name string) bool { return slices.Contains(known, name) }))
+	}
 	all.Warnings, all.Removed = appendFor(path, all.Warnings, d.Warnings), appendFor(path, all.Removed, d.Removed)
 }
 

@@ -233,6 +233,11 @@ func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault
 	return passed, content.Entry.Version, err
 }
 
+// PassCopy takes all or part of a current version through the guard, on its way into a new document.
+func (c *Checker) PassCopy(ctx context.Context, of vault.Entry, content io.Reader, to vault.Scope, consent schema.Consent) (audience.Passed, error) {
+	return c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{of.Scope}, To: to, Name: of.Path, Doubts: c.Doubts(ctx, of), Consent: consent}, content)
+}
+
 // PassOnward takes an edit through the guard if its document has moved away, since to accept it is to write there.
 func (c *Checker) PassOnward(ctx context.Context, edit vault.Entry, consent schema.Consent) error {
 	moved, _ := c.Vault.Stat(edit.Scope, edit.Resource, item.ID{}) // with no current version it has not moved

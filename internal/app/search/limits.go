@@ -1,11 +1,15 @@
 package search
 
-import "time"
+import (
+	"time"
+
+	"harborline/schema"
+)
 
 const (
 	// defaultPage and maxPage are the hits of one answer.
 	defaultPage = 20
-	maxPage     = 200
+	maxPage     = schema.MaxHits
 	// maxQuery bounds a query, in bytes.
 	maxQuery = 4096
 	// maxConditions bounds its words, phrases and filters.

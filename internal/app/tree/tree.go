@@ -1,4 +1,4 @@
-// Package tree moves and deletes the folders of a scope. A folder is only the documents whose paths begin with
+// Package tree moves, copies and deletes the folders of a scope. A folder is only the documents whose paths begin with
 // its name, so each of those is moved or deleted as it would be alone, after what can be has been checked for all.
 package tree
 
@@ -31,6 +31,7 @@ type Service struct {
 	// In returns the jobs of the identity that acts in a scope.
 	In      func(scope string) (Side, error)
 	MoveOne func(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.Written, error)
+	Search  func(context.Context, schema.SearchRequest) (schema.SearchResult, error)
 }
 
 // Side is what is needed of one identity.
@@ -57,18 +58,22 @@ func (s Service) open(at schema.Doc) (f folder, err error) {
 	if err := document.CheckPath(name); err != nil {
 		return f, schema.Errorf(schema.CodeInvalid, "that cannot be a folder: %v", err)
 	}
-	if f.Side, err = s.In(at.Scope); err != nil {
-		return f, err
-	}
-	if f.scope, err = f.Names.Scope(at.Scope); err != nil {
-		return f, err
-	}
-	if err := f.Names.Require(f.scope, authority.Write); err != nil {
+	if f, err = s.writable(at.Scope); err != nil {
 		return f, err
 	}
 	f.prefix = name + "/"
 	f.docs, err = f.Documents.List(at.Scope, schema.ListOptions{Prefix: f.prefix})
 	return f, err
+}
+
+func (s Service) writable(scope string) (f folder, err error) {
+	if f.Side, err = s.In(scope); err != nil {
+		return f, err
+	}
+	if f.scope, err = f.Names.Scope(scope); err != nil {
+		return f, err
+	}
+	return f, f.Names.Require(f.scope, authority.Write)
 }
 
 // openExisting is open for a folder that must have documents. It checks opts too, before anything is written.
@@ -151,15 +156,26 @@ func (f folder) checkRoomIn(ctx context.Context, target folder) error {
 	}
 	for _, doc := range f.docs {
 		path := f.pathIn(target, doc)
-		if err := document.CheckPath(path); err != nil {
-			return schema.Errorf(schema.CodeInvalid, "nothing was moved: %v", err)
-		} else if locate.IsBlank(path) {
-			return locate.ErrBlankPath()
+		if err := checkPath("moved", path); err != nil {
+			return err
 		} else if taken[path] && !f.wasCopied(ctx, doc, target.scope, path) {
-			return schema.Errorf(schema.CodeExists, "nothing was moved: there is already a document at %q", input.Clip(path)).WithHint("remove or rename it first")
+			return errTaken("moved", path)
 		}
 	}
 	return nil
+}
+
+func checkPath(done, path string) error {
+	if err := document.CheckPath(path); err != nil {
+		return schema.Errorf(schema.CodeInvalid, "nothing was %s: %v", done, err)
+	} else if locate.IsBlank(path) {
+		return locate.ErrBlankPath()
+	}
+	return nil
+}
+
+func errTaken(done, path string) error {
+	return schema.Errorf(schema.CodeExists, "nothing was %s: there is already a document at %q", done, input.Clip(path)).WithHint("remove or rename it first")
 }
 
 // wasCopied reports whether a document's move to a path was cut short, and can be taken up.

@@ -53,6 +53,7 @@ type commands struct {
 	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document or a folder. Its history stays."`
 	Erase    eraseCmd    `cmd:"" group:"Documents" help:"Destroy a document with its history, or one version, on every peer."`
 	Erasures erasuresCmd `cmd:"" group:"Documents" help:"Show which peers have yet to carry out your erasures."`
+	Cp       cpCmd       `cmd:"" group:"Documents" help:"Copy a document, a folder or all of a scope."`
 	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document or a folder, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
 	Pin      pinCmd      `cmd:"" group:"Documents" help:"Keep a document available offline on a device with little room."`

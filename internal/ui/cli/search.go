@@ -17,12 +17,14 @@ type searchCmd struct {
 	Limit   int      `short:"n" placeholder:"N" help:"Show N results, and not 20."`
 	After   string   `placeholder:"PLACE" help:"Go on where the last page ended."`
 	Skipped bool     `help:"List the documents whose text cannot be searched, and why."`
+	CopyTo  placeArg `placeholder:"SCOPE[:FOLDER]" complete:"doc" help:"Copy all the results there, and list none."`
+	copyFlags
 }
 
 func (searchCmd) Help() string {
 	return "Case, accents and punctuation do not matter. Write `bid OR tender` for either, and `NOT draft` to leave out. " +
 		"Narrow it with folder:NAME, type:pdf, after:2024-03-01 or before:2025. " +
-		"The first search after the peer has started waits while it reads every document."
+		"The first search of a space waits while it reads every document."
 }
 
 var skipReasons = map[client.SkipReason]string{
@@ -56,6 +58,10 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if (strings.TrimSpace(strings.Join(s.Words, "")) == "") != s.Skipped {
 		return client.Errorf(client.CodeInvalid, "give either words to search for, or --skipped").WithHint("such as `harborline search harbor \"dredging bids\"`")
 	}
+	copies := s.CopyTo.Scope != ""
+	if copies && (s.Skipped || s.After != "" || s.Limit != 0) {
+		return usage("narrow the search instead", "--copy-to copies every result, so it does not go with --skipped, --after or --limit")
+	}
 	req := client.SearchRequest{Query: s.query(), Scope: s.In, Skipped: s.Skipped, After: s.After, Limit: s.Limit}
 	found, err := c.Search(ctx, req)
 	for err == nil && found.Unread > 0 {
@@ -67,6 +73,9 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	if found.Freshness != nil {
 		e.noteStale(*found.Freshness)
+	}
+	if copies {
+		return s.copy(ctx, e, c, client.Selection{Doc: client.Doc{Scope: s.In}, Query: req.Query}, client.Doc{Scope: s.CopyTo.Scope, Path: s.CopyTo.prefix()})
 	}
 	return e.result(found, func() {
 		for _, hit := range found.Hits {

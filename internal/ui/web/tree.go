@@ -32,8 +32,26 @@ func (s *Server) treeOperations() Operations {
 		"tree/delete": call(func(ctx context.Context, at client.Doc) (client.TreeWritten, error) {
 			return s.peer.RemoveTree(ctx, at, local())
 		}),
+		"tree/copy":     call(s.copy),
 		"tree/download": call(s.offerTree),
 	}
+}
+
+type copyRequest struct {
+	From client.Selection `json:"from"`
+	To   client.Doc       `json:"to"`
+	Base string           `json:"base"`
+	client.Consent
+}
+
+func (s *Server) copy(ctx context.Context, r copyRequest) (client.Imported, error) {
+	opts := consenting(r.Consent)
+	opts.Base = r.Base
+	copied, err := s.peer.Copy(ctx, r.From, r.To, opts)
+	if len(copied.LeftOut) > 0 { // The page says so.
+		err = nil
+	}
+	return copied, err
 }
 
 type treeTicket struct {

@@ -71,3 +71,29 @@ func TestAFolderIsUploadedDownloadedMovedAndDeleted(t *testing.T) {
 		t.Fatalf("left: %+v", left)
 	}
 }
+
+func TestAFolderAndTheResultsOfASearchAreCopied(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	must(n.editor.CreateGroup(t.Context(), "Courier/Investigations"))(t)
+	n.editor.Write("Courier/Investigations:leak/a.txt", "The crane.", client.Local)
+	n.editor.Write("Courier/Investigations:b.txt", "The dredger.", client.Local)
+	b := open(t, n.editor)
+	copyToCourier := func() {
+		b.set("scope", "Courier")
+		b.click("Copy")
+		b.seeIn("dialog .warnings", "Reporter")
+		b.click("Go ahead")
+		b.see("Copied 1 document")
+	}
+	b.click("Investigations")
+	b.click("leak")
+	b.click("Copy folder")
+	copyToCourier()
+	n.reporter.AwaitText("Courier:leak/a.txt", "The crane.")
+	b.do(chromedp.SendKeys(chromedp.CSS("input[type=search]"), "dredger"))
+	b.see("1 document for dredger")
+	b.click("Copy the results")
+	copyToCourier()
+	n.reporter.AwaitText("Courier:Results/b.txt", "The dredger.")
+}

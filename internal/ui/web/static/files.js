@@ -50,8 +50,8 @@ export async function downloadText(doc, text) {
 }
 
 /** The part of a form that asks where something is to go. */
-export const placeField = (scope) => field('Space or group', select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), scope),
-  'If it goes to another, its history and comments stay behind, under Deleted.');
+export const placeField = (scope, hint = 'If it goes to another, its history and comments stay behind, under Deleted.') =>
+  field('Space or group', select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), scope), hint);
 
 /** @param {AbortSignal} erased It closes the dialog, which has the document's name. */
 export async function moveDocument(doc, erased) {

@@ -1,5 +1,6 @@
 // Search through the documents on this device. The query stays out of the address, and so out of the browser's history.
 import { call } from './api.js';
+import { copyDialog } from './copy.js';
 import { banner, empty, fill, h, icon } from './dom.js';
 import { chooseHit } from './found.js';
 import { staleBanner } from './freshness.js';
@@ -93,6 +94,7 @@ export function searchPage(page, signal) {
             'Put a phrase in quotes. Write bid OR tender for either, and -draft to leave out. Narrow it with folder:court, type:pdf, after:2024-03-01 or before:2025.'),
         h('.actions.pager',
           listing && button('Back to results', () => show({ skipped: false, ends: [] })),
+          !listing && total > 0 && button('Copy the results', () => copyDialog('Copy the results', { query }, 'Results')),
           ends.length > 0 && button('Previous', () => turnTo(ends.slice(0, -1))),
           next && button('Next', () => turnTo([...ends, next]))));
     },

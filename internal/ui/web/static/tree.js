@@ -2,6 +2,7 @@
 // Downloading, moving and deleting a whole folder, and reading one that was dropped on the page.
 import { call } from './api.js';
 import { withConsent } from './consent.js';
+import { copyDialog } from './copy.js';
 import { h, named } from './dom.js';
 import { placeField, save } from './files.js';
 import { may } from './store.js';
@@ -19,6 +20,7 @@ import { baseName, count, folderHref, place, scopeHref } from './words.js';
  */
 export const folderActions = (folder, documents) => [
   button('Download folder', () => download(folder), { style: '.link' }),
+  button('Copy folder', () => copyDialog('Copy the folder', { scope: folder.scope, path: folder.path + '/' }, baseName(folder.path)), { style: '.link' }),
   may('write', folder.scope) && [button('Rename or move', () => move(folder), { style: '.link' }), button('Delete folder', () => remove(folder, documents), { style: '.link' })],
 ];
 

@@ -1,0 +1,240 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"harborline/internal/app/audience"
+	"harborline/internal/app/describe"
+	"harborline/internal/app/input"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/progress"
+	"harborline/internal/app/publication"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// original is a document, or one message of it, and the path of its copy.
+type original struct {
+	schema.Hit
+	to string
+}
+
+// copying is one request.
+type copying struct {
+	Service
+	target folder
+	opts   schema.WriteOptions
+	// sides are those of the originals, by scope.
+	sides map[string]Side
+	// made are the copies that are there already, by path.
+	made map[string]schema.Document
+}
+
+// Copy makes new documents with the current content of some others. It copies nothing if any needs consent, or if a path has another text.
+// Nothing stored ties a copy to its original, so they may belong to different identities.
+func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc, opts schema.WriteOptions) (out schema.Imported, err error) {
+	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}}
+	if _, err := progress.NewWait(opts); err != nil {
+		return out, err
+	} else if c.target, err = s.writable(to.Scope); err != nil {
+		return out, err
+	} else if c.target.scope == publication.ScopeOf(c.target.scope.Space) {
+		return out, schema.Errorf(schema.CodeInvalid, "a copy cannot be made in the public scope").WithHint("`harborline publish` makes one that goes with its original")
+	}
+	originals, err := s.choose(ctx, from, to.Path, opts)
+	if err != nil {
+		return out, err
+	} else if len(originals) == 0 {
+		return out, schema.Errorf(schema.CodeNotFound, "%q has nothing to copy", input.Clip(cmp.Or(from.Query, from.String())))
+	}
+	if err := c.check(ctx, originals, cmp.Or(from.Query, from.String())); err != nil {
+		return out, err
+	}
+	var all schema.Disclosure
+	opts.Base, opts.Consent = "", schema.Consent{Confirmed: true, KeepMetadata: true} // Each has just passed the guard.
+	out, err = c.target.Documents.Import(ctx, c.target.scope.ID.String(), func(yield func(schema.File, error) bool) {
+		for _, o := range originals {
+			if _, made := c.made[o.to]; made {
+				continue
+			}
+			passed, err := c.pass(ctx, o)
+			audience.Gather(&all, o.to, schema.Disclosure{Removed: passed.Removed})
+			if !yield(schema.File{Path: o.to, Size: passed.Size, Time: o.Time, Executable: o.Executable, Content: passed.Content}, err) {
+				return
+			}
+		}
+	}, opts)
+	if out.Removed = all.Removed; describe.Failed(err) {
+		return out, err
+	}
+	return c.withMade(ctx, out)
+}
+
+// withMade adds the copies that were there already, and waits for them too.
+func (c copying) withMade(ctx context.Context, out schema.Imported) (schema.Imported, error) {
+	batch := progress.NewBatch(c.opts)
+	for _, doc := range c.made {
+		version, err := item.ParseID(doc.Version)
+		batch.Note(err)
+		state := batch.Await(ctx, c.target.Progress, c.target.scope.Space, version)
+		out.Documents = append(out.Documents, schema.Written{Path: doc.Path, Resource: doc.Resource, Version: doc.Version, State: state})
+		out.State = progress.Weaker(out.State, state)
+	}
+	slices.SortFunc(out.Documents, func(a, b schema.Written) int { return cmp.Compare(a.Path, b.Path) })
+	out.Trouble = cmp.Or(out.Trouble, batch.Trouble)
+	return out, c.opts.Explain(out.State, out.Trouble)
+}
+
+// choose lists what a selection names.
+func (s Service) choose(ctx context.Context, from schema.Selection, to string, opts schema.WriteOptions) (originals []original, _ error) {
+	prefix := strings.TrimPrefix(strings.TrimSuffix(to, "/")+"/", "/")
+	if from.Query != "" && from.Path == "" {
+		return s.find(ctx, schema.SearchRequest{Query: from.Query, Scope: from.Scope, Limit: schema.MaxHits, Wait: schema.Duration(opts.Timeout)}, prefix)
+	} else if from.Query != "" || from.Scope == "" {
+		return nil, schema.Errorf(schema.CodeInvalid, "name either a place to copy or a query").WithHint("folder:NAME keeps a query to a folder")
+	}
+	side, err := s.In(from.Scope)
+	if err != nil {
+		return nil, err
+	} else if from.Path != "" && !strings.HasSuffix(from.Path, "/") {
+		doc, err := side.Documents.Stat(from.Doc)
+		return []original{{schema.Hit{Document: doc}, to}}, err
+	}
+	docs, err := side.Documents.List(from.Scope, schema.ListOptions{Prefix: from.Path})
+	for _, doc := range docs {
+		originals = append(originals, original{schema.Hit{Document: doc}, prefix + strings.TrimPrefix(doc.Path, from.Path)})
+	}
+	return originals, err
+}
+
+// find returns every hit of a search. They keep their paths. Their scope's name is not added, since that can be a source's.
+func (s Service) find(ctx context.Context, req schema.SearchRequest, prefix string) (originals []original, _ error) {
+	var hits []schema.Hit
+	for more := true; more; more = req.After != "" {
+		found, err := s.Search(ctx, req)
+		switch hits, req.After = append(hits, found.Hits...), found.Next; {
+		case err != nil:
+			return nil, err
+		case found.Unread > 0:
+			return nil, schema.Errorf(schema.CodeUnavailable, "nothing was copied: the search has yet to read %d documents", found.Unread).WithHint("try again once it has")
+		case len(found.LeftOut) > 0:
+			return nil, schema.Errorf(schema.CodeUnavailable, "nothing was copied: the search leaves out some of %s: %s", found.LeftOut[0].ScopePath, found.LeftOut[0].Reason).
+				WithHint("try again later, or keep to another space")
+		case found.Next == "" && len(hits) != found.Total:
+			return nil, errChanged()
+		}
+	}
+	for _, hit := range hits {
+		name := hit.Path
+		if hit.Message != nil {
+			name = fmt.Sprintf("%s message %d.mbox", strings.TrimSuffix(name, ".mbox"), hit.Message.Number)
+		}
+		hit.Snippet = nil
+		originals = append(originals, original{hit, prefix + name})
+	}
+	return originals, nil
+}
+
+func errChanged() error {
+	return schema.Errorf(schema.CodeConflict, "the documents to copy have changed meanwhile").WithHint("copy them again, to see what they are now")
+}
+
+// check looks at all the paths and takes all the files through the guard, so that the user is asked once, and confirms nothing unseen.
+func (c copying) check(ctx context.Context, originals []original, name string) error {
+	there, err := c.target.Documents.List(c.target.scope.ID.String(), schema.ListOptions{})
+	if err != nil {
+		return err
+	}
+	taken, sum := make(map[string]*schema.Document, len(there)), sha256.New()
+	for i := range there {
+		taken[there[i].Path] = &there[i]
+	}
+	for _, o := range originals {
+		fmt.Fprintf(sum, "%s%q", o.Version, o.to)
+	}
+	all, held, planned := schema.Disclosure{Version: fmt.Sprintf("%x", sum.Sum(nil))}, false, map[string]bool{}
+	if c.opts.Base != "" && c.opts.Base != all.Version {
+		return errChanged()
+	}
+	for _, o := range originals {
+		if err := cmp.Or(ctx.Err(), checkPath("copied", o.to)); err != nil {
+			return err
+		} else if planned[o.to] {
+			return schema.Errorf(schema.CodeExists, "nothing was copied: two of them would have the path %q", input.Clip(o.to)).WithHint("copy them from one space at a time")
+		}
+		if planned[o.to] = true; c.opts.Confirmed && taken[o.to] == nil {
+			continue
+		}
+		passed, err := c.pass(ctx, o)
+		if err != nil && schema.CodeOf(err) != schema.CodeHeld {
+			return err
+		} else if taken[o.to] != nil && !c.target.has(*taken[o.to], passed.Content) {
+			return errTaken("copied", o.to)
+		} else if taken[o.to] != nil {
+			c.made[o.to] = *taken[o.to]
+			continue
+		}
+		held = held || err != nil
+		audience.Gather(&all, o.to, passed.Disclosure)
+	}
+	if held {
+		return audience.Held(name, all)
+	}
+	return nil
+}
+
+// pass opens an original, and takes it through the guard.
+func (c copying) pass(ctx context.Context, o original) (passed audience.Passed, err error) {
+	side, known := c.sides[o.Scope]
+	if !known {
+		if side, err = c.In(o.Scope); err != nil {
+			return passed, err
+		}
+		c.sides[o.Scope] = side
+	}
+	content, err := side.open(o.Document)
+	if err != nil {
+		return passed, err
+	} else if content.Entry.Version.String() != o.Version {
+		return passed, errChanged()
+	}
+	size := content.Entry.Size
+	if m := o.Message; m != nil {
+		size = m.Size
+		if _, err := content.Seek(m.Offset, io.SeekStart); err != nil {
+			return passed, err
+		}
+	}
+	if passed, err = side.Disclosure.PassCopy(ctx, content.Entry, io.LimitReader(content, size), c.target.scope, c.opts.Consent); !passed.Cleaned {
+		passed.Size = size
+	}
+	return passed, err
+}
+
+func (s Side) open(doc schema.Document) (*vault.Reader, error) {
+	at, _, err := s.Finder.FindVersion(ref(doc), doc.Version)
+	if err != nil {
+		return nil, err
+	}
+	content, err := s.Documents.Vault.Open(at.Scope, at.Resource, item.ID{})
+	return content, locate.About(schema.Doc{Scope: doc.Scope, Path: doc.Path}, err)
+}
+
+// has reports whether a document is known to have some content, as it does if an earlier copy stopped part of the way.
+func (s Side) has(doc schema.Document, content io.Reader) bool {
+	there, err := s.open(doc)
+	if err != nil {
+		return false
+	}
+	a, b := sha256.New(), sha256.New()
+	_, err = io.Copy(a, there)
+	_, failure := io.Copy(b, content)
+	return cmp.Or(err, failure) == nil && slices.Equal(a.Sum(nil), b.Sum(nil))
+}
