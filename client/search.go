@@ -32,6 +32,7 @@ type (
 // The reasons for which a document's text is not searched.
 const (
 	SkippedNoText      = schema.SkippedNoText
+	SkippedScanned     = schema.SkippedScanned
 	SkippedPassword    = schema.SkippedPassword
 	SkippedUnknownType = schema.SkippedUnknownType
 	SkippedEncoding    = schema.SkippedEncoding

@@ -30,6 +30,8 @@ type SearchResult struct {
 	// Documents counts all that were looked at. Of those, Unread have yet to be read, and so could match only by name.
 	Documents int `json:"documents"`
 	Unread    int `json:"unread"`
+	// Unscanned have pictures whose words are still being recognised. No search waits for that.
+	Unscanned int `json:"unscanned"`
 	// Skipped counts, for each reason, the documents whose text was not searched, or not all of it.
 	Skipped map[SkipReason]int `json:"skipped"`
 	LeftOut []Unsearched       `json:"left_out"`
@@ -81,6 +83,7 @@ type SkipReason string
 // The reasons.
 const (
 	SkippedNoText      SkipReason = "no_text"      // a picture, a recording or a scanned page
+	SkippedScanned     SkipReason = "scanned"      // words were recognised in a picture, so some may be misread
 	SkippedPassword    SkipReason = "password"     // the file is encrypted
 	SkippedUnknownType SkipReason = "unknown_type" // no reader knows the format
 	SkippedEncoding    SkipReason = "encoding"     // text that is not UTF-8 and does not say what it is, so some letters may be misread

@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"harborline/internal/app/search/sealeddir"
+	"harborline/internal/content/filetext"
 	"harborline/internal/content/vault"
 	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
@@ -62,6 +63,10 @@ type gap struct {
 	_      struct{} `cbor:",toarray"`
 	Reason schema.SkipReason
 	Part   string
+	// ScannedBy is what has read its pictures, if it has any. tried is set if that has failed since the start.
+	HasPictures bool
+	ScannedBy   filetext.Scanner
+	tried       bool
 }
 
 // stamp is what a query needs of a message. Its number is zero unless it is in a mailbox.

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline/internal/content/filetext"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -19,6 +20,8 @@ type collection struct {
 	loaded []Library
 	// toLoad and toParse are the unread documents, and toRedo those that may give more at another try.
 	toLoad, toParse, toRedo queue
+	// scanner is empty if pictures cannot be read.
+	scanner filetext.Scanner
 }
 
 // task is a document to read.
@@ -115,11 +118,7 @@ func (c *collection) open(in vault.Scope, library Library) error {
 		return err
 	}
 	for _, b := range sh.batches {
-		for row := range b.Rows {
-			if at := (place{b, row}); at.doc().Gap != nil && at.doc().Gap.Reason == schema.SkippedTooHard && at.firstMessage() == 0 {
-				c.toRedo.push(sh, at.doc()) // The machine may only have been busy.
-			}
-		}
+		c.queueRedoing(sh, b, true)
 	}
 	order := make([]*vault.Entry, len(entries))
 	for i := range entries {

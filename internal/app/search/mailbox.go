@@ -12,7 +12,7 @@ import (
 )
 
 // parseMailbox puts each message in the index by itself, a batch at a time, so that the file may be of any size.
-func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader) {
+func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader) (whole bool) {
 	var (
 		messages []filetext.Message
 		files    [][]byte
@@ -33,8 +33,10 @@ func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader
 		kept := extractOf(text)
 		kept.Message = cmp.Or(kept.Message, new(schema.MailMessage))
 		kept.Message.Number, kept.Message.Offset, kept.Message.Size = number, m.Offset, m.Size
-		if found := gapOf(text, d.addText(text.Words, kept)); first == nil && found != nil {
+		if found := r.gapOf(text, d.addText(text.Words, kept)); first == nil && found != nil {
 			first, found.Part = found, strings.TrimSuffix(fmt.Sprintf("message %d: %s", number, found.Part), ": ")
+		} else if first != nil && text.HasPictures {
+			first.HasPictures = true
 		}
 	}
 	parse := func() (goOn bool) {
@@ -44,6 +46,9 @@ func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader
 				return false
 			}
 			for i, text := range texts {
+				if text, err = r.complete(ctx, text, files[i]); err != nil {
+					return false
+				}
 				add(messages[i], text)
 			}
 			messages, files = messages[len(texts):], files[len(texts):]
@@ -55,20 +60,21 @@ func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader
 	for m, err := range filetext.Messages(mailbox) {
 		if err != nil {
 			r.skip(t, schema.SkippedUnavailable)
-			return
+			return false
 		} else if r.full {
 			r.skip(t, schema.SkippedIndexFull)
-			return
+			return false
 		}
 		if messages, files = append(messages, m), append(files, m.Content); (len(messages) == batchFiles || m.Offset+m.Size-messages[0].Offset >= batchBytes) && !parse() {
-			return
+			return false
 		}
 	}
 	if !parse() {
-		return
+		return false
 	} else if row == nil {
 		r.add(t, filetext.Text{}, true)
 	} else {
 		row.GoesOn, row.Gap = false, first
 	}
+	return true
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"harborline/internal/content/filetext"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -20,6 +21,7 @@ type question struct {
 	scopes  []vault.Scope
 	after   *rank
 	limit   int
+	scanner filetext.Scanner
 }
 
 func parseQuestion(req schema.SearchRequest) (q question, err error) {
@@ -90,15 +92,15 @@ type tally struct {
 	found   findings
 	failure error
 
-	total   int
-	skipped map[schema.SkipReason]int
+	total, unscanned int
+	skipped          map[schema.SkipReason]int
 	// best is in order, and one more than the page.
 	best []ranked
 }
 
 // match fills in a result's counts, and returns its page. If it fails, a batch is lost and its documents are unread again.
 func (c *collection) match(q question, out *schema.SearchResult) (page []shown, failed error) {
-	out.Total, out.Documents, out.Unread, out.Next = 0, 0, 0, ""
+	out.Total, out.Documents, out.Unread, out.Unscanned, out.Next, q.scanner = 0, 0, 0, 0, "", c.scanner
 	clear(out.Skipped)
 	var tallies []*tally
 	found := map[*batch]*findings{}
@@ -119,7 +121,7 @@ func (c *collection) match(q question, out *schema.SearchResult) (page []shown, 
 	inParallel(len(tallies), func(i int) { tallies[i].count(&q, found) })
 	var best []ranked
 	for _, t := range tallies {
-		out.Total, best = out.Total+t.total, append(best, t.best...)
+		out.Total, out.Unscanned, best = out.Total+t.total, out.Unscanned+t.unscanned, append(best, t.best...)
 		for reason, count := range t.skipped {
 			out.Skipped[reason] += count
 		}
@@ -192,7 +194,9 @@ func (t *tally) count(q *question, found map[*batch]*findings) {
 		if doc.state == dropped || doc.GoesOn || q.skipped && doc.Gap == nil {
 			continue
 		} else if doc.Gap != nil {
-			t.skipped[doc.Gap.Reason]++
+			if t.skipped[doc.Gap.Reason]++; doc.Gap.awaits(q.scanner) {
+				t.unscanned++
+			}
 		}
 		allNamed, last := true, place{t.batch, row}
 		grade := func(at place, found *findings) {

@@ -23,9 +23,13 @@ func (s *Service) startReaders() {
 	for most := min(max(runtime.GOMAXPROCS(0)/4, 1), maxReaders, len(c.toLoad)); s.loaders < most; s.loaders++ {
 		s.Life.Go((&reader{Service: s, count: &s.loaders}).loadAll)
 	}
-	if s.parsers == 0 && len(c.toParse)+len(c.toRedo) > 0 { // With one, a process is left for a file that someone opens.
+	if s.parsers == 0 && len(c.toParse) > 0 { // With one, a process is left for a file that someone opens.
 		s.parsers++
 		s.Life.Go((&reader{Service: s, count: &s.parsers}).parseAll)
+	}
+	if s.loaders+s.parsers+s.redoers == 0 && len(c.toRedo) > 0 {
+		s.redoers++
+		s.Life.Go((&reader{Service: s, count: &s.redoers}).redoAll)
 	}
 }
 
@@ -38,6 +42,9 @@ type reader struct {
 	// since is when it last handed in, and full whether the collection was then.
 	since time.Time
 	full  bool
+	// One that reads documents again has the scanner, and holds its batches until a document is whole.
+	scanner filetext.Scanner
+	held    []*batch
 }
 
 // next takes a document off a queue. If there is none and the reader is idle, it counts the reader out.
@@ -64,7 +71,12 @@ func (r *reader) handIn() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for sh, b := range batches {
+		if r.held != nil {
+			r.held = append(r.held, b)
+			continue
+		}
 		sh.take(b)
+		r.collection.queueRedoing(sh, b, false)
 		r.changes.ring()
 	}
 	r.drafts, r.since, r.full = map[*shelf]*draft{}, time.Now(), r.collection.isFull()
@@ -89,14 +101,14 @@ func (r *reader) add(t task, text filetext.Text, parsed bool) {
 	if text.Words = t.asItReads(text.Words); parsed {
 		kept = extractOf(text)
 	}
-	doc.Gap = gapOf(text, d.addText(text.Words, kept))
+	doc.Gap = r.gapOf(text, d.addText(text.Words, kept))
 }
 
-func gapOf(text filetext.Text, whole bool) *gap {
+func (r *reader) gapOf(text filetext.Text, whole bool) *gap {
 	if text.Gap == "" && whole {
 		return nil
 	}
-	return &gap{Reason: cmp.Or(schema.SkipReason(text.Gap), schema.SkippedTooLarge), Part: text.Part}
+	return &gap{Reason: cmp.Or(schema.SkipReason(text.Gap), schema.SkippedTooLarge), Part: text.Part, HasPictures: text.HasPictures, ScannedBy: r.scanner}
 }
 
 func extractOf(text filetext.Text) *extract {
@@ -108,7 +120,10 @@ func extractOf(text filetext.Text) *extract {
 }
 
 func (r *reader) skip(t task, reason schema.SkipReason) {
-	if !slices.Contains([]schema.SkipReason{schema.SkippedOnlineOnly, schema.SkippedUnavailable, schema.SkippedIndexFull}, reason) {
+	if reason == isPicture {
+		r.add(t, filetext.Text{Gap: filetext.NoText, HasPictures: true}, false)
+		return
+	} else if !slices.Contains([]schema.SkipReason{schema.SkippedOnlineOnly, schema.SkippedUnavailable, schema.SkippedIndexFull}, reason) {
 		r.add(t, filetext.Text{Gap: filetext.Gap(reason)}, false)
 		return
 	}
@@ -150,12 +165,7 @@ func (r *reader) parseAll(ctx context.Context) {
 	defer r.handIn()
 	var tasks []task
 	var files [][]byte
-	pop := func() (task, bool) {
-		if t, found := r.collection.toParse.pop(unread); found || len(tasks) > 0 {
-			return t, found
-		}
-		return r.collection.toRedo.pop(read)
-	}
+	pop := func() (task, bool) { return r.collection.toParse.pop(unread) }
 	for size := 0; ctx.Err() == nil; {
 		for len(tasks) < batchFiles && size < batchBytes && ctx.Err() == nil {
 			t, found := r.next(pop, len(tasks) == 0)
@@ -196,6 +206,8 @@ func (t task) load() (file []byte, mailbox *bufio.Reader, _ schema.SkipReason) {
 	stream := bufio.NewReader(content)
 	if filetext.IsMailbox(stream) {
 		return nil, stream, ""
+	} else if content.Entry.Size <= filetext.MaxFile && startsAsPicture(stream) {
+		return nil, nil, isPicture
 	}
 	file, gap, err := filetext.Load(stream, content.Entry.Size)
 	if err != nil {

@@ -40,12 +40,13 @@ type Service struct {
 	Life      *lifetime.Lifetime
 	Libraries func() []Library
 
-	changes changes
+	changes        changes
+	findingScanner sync.Once
 	// mu guards the rest. Nothing that delivers a write waits for it.
 	mu         sync.Mutex
 	collection collection
-	// loaders and parsers count the goroutines that work on each queue.
-	loaders, parsers int
+	// loaders, parsers and redoers count the goroutines that work on each queue.
+	loaders, parsers, redoers int
 }
 
 // Search answers with a page of the documents in a scope and the groups inside it, or with the zero scope everywhere.
@@ -60,6 +61,7 @@ func (s *Service) Search(ctx context.Context, req schema.SearchRequest, within v
 	}
 	waiting, stop := s.Life.Bound(ctx, cmp.Or(time.Duration(req.Wait), defaultWait))
 	defer stop()
+	s.findScanner()
 	s.begin()
 	q.scopes, out.LeftOut = s.searchable(waiting, within)
 	for _, library := range s.Libraries() {

@@ -186,7 +186,7 @@ func (sh *shelf) move(from, to place) {
 		sh.places[keyOf(doc.Resource)] = to
 	}
 	from.drop()
-	doc.state = read
+	doc.state, doc.Gap = read, from.doc().Gap
 	to.live++
 }
 

@@ -22,12 +22,7 @@ var runtimeCalls = []string{
 
 // filterSystemCalls has the kernel cap memory and refuse all else: touching files, signalling or tracing others, raising a limit.
 func filterSystemCalls(limits Limits) error {
-	var data unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_DATA, &data); err != nil {
-		return err
-	}
-	most := min(data.Cur, limits.systemMemory())
-	if err := unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most}); err != nil || !seccomp.Supported() {
+	if err := capMemory(limits); err != nil || !seccomp.Supported() {
 		return err
 	}
 	runtime.LockOSThread() // the filter must be loaded by the thread that gave up new privileges
@@ -36,14 +31,21 @@ func filterSystemCalls(limits Limits) error {
 		Name:       "tgkill",
 		Conditions: []seccomp.Condition{{Argument: 0, Operation: seccomp.Equal, Value: uint64(os.Getpid())}},
 	}
-	return seccomp.LoadFilter(seccomp.Filter{
-		NoNewPrivs: true,
-		Flag:       seccomp.FilterFlagTSync,
-		Policy: seccomp.Policy{
-			DefaultAction: seccomp.ActionErrno,
-			Syscalls: []seccomp.SyscallGroup{
-				{Action: seccomp.ActionAllow, Names: runtimeCalls, NamesWithCondtions: []seccomp.NameWithConditions{signalItself}},
-			},
-		},
-	})
+	return seccomp.LoadFilter(seccomp.Filter{NoNewPrivs: true, Flag: seccomp.FilterFlagTSync, Policy: allowing(runtimeCalls, signalItself)})
+}
+
+func allowing(always []string, sometimes ...seccomp.NameWithConditions) seccomp.Policy {
+	return seccomp.Policy{
+		DefaultAction: seccomp.ActionErrno,
+		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionAllow, Names: always, NamesWithCondtions: sometimes}},
+	}
+}
+
+func capMemory(limits Limits) error {
+	var data unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_DATA, &data); err != nil {
+		return err
+	}
+	most := min(data.Cur, limits.systemMemory())
+	return unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: most, Max: most})
 }

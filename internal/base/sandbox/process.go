@@ -20,7 +20,7 @@ func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %w", ErrCrashed, err)
 	}
 	in, out := &feed{r: input}, &cappedBuffer{room: j.limits.Output}
-	cmd := exec.CommandContext(ctx, program, marker, j.name)
+	cmd := exec.CommandContext(ctx, program, append([]string{marker, j.name}, j.args...)...)
 	cmd.Env, cmd.Dir, cmd.Stdout = []string{}, string(os.PathSeparator), out
 	cmd.WaitDelay = j.limits.Time // for a process that forked, and left its output open
 	release, err := enclose(cmd)

@@ -27,6 +27,8 @@ type Job struct {
 	name    string
 	limits  Limits
 	running chan struct{}
+	// args are the path and arguments of a [Program].
+	args []string
 }
 
 // NewJob declares a job, and belongs in an init function. In a process that was
@@ -37,7 +39,7 @@ func NewJob(name string, limits Limits, work func(input []byte, output io.Writer
 	if runtime.GOOS != "js" && len(os.Args) == 3 && os.Args[1] == marker && os.Args[2] == name {
 		syscall.Exit(serve(limits, work)) // os.Exit would sleep for a second under the race detector
 	}
-	return Job{name, limits, make(chan struct{}, maxProcesses)}
+	return Job{name: name, limits: limits, running: make(chan struct{}, maxProcesses)}
 }
 
 // Run does the job on all of the input and returns its output, which deserves no

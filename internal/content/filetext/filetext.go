@@ -23,6 +23,7 @@ type Gap string
 // The gaps.
 const (
 	NoText      Gap = "no_text"      // a picture, a recording or a scanned page
+	Scanned     Gap = "scanned"      // such a picture, in which a [Scanner] has found words
 	Password    Gap = "password"     // it is encrypted
 	UnknownType Gap = "unknown_type" // no reader knows the format
 	Encoding    Gap = "encoding"     // text that is not UTF-8, and does not say what it is
@@ -44,6 +45,8 @@ type Text struct {
 	Part string
 	// Mail is set if the file is a message.
 	Mail *Envelope
+	// HasPictures is set if a [Scanner] may find more.
+	HasPictures bool
 }
 
 // Envelope is what a list shows of a message. Date is zero if it has none.
@@ -146,12 +149,15 @@ type extraction struct {
 	part  string
 	mail  *Envelope
 	// within names the members that are being read, the outermost first.
-	within   []string
-	unpacked int64
+	within      []string
+	unpacked    int64
+	hasPictures bool
+	// wanted, if set, collects the pictures.
+	wanted *pictures
 }
 
 func (e *extraction) result() Text {
-	return Text{e.words.String(), e.gap, clip(e.part, maxPartName), e.mail}
+	return Text{e.words.String(), e.gap, clip(e.part, maxPartName), e.mail, e.hasPictures}
 }
 
 func clip(text string, size int) string {
@@ -178,7 +184,9 @@ func (e *extraction) note(part string, err error) {
 
 func (e *extraction) read(file []byte) error {
 	read, gap := readerFor(file)
-	if gap != "" {
+	if gap == NoText && IsPicture(file) {
+		return e.picture(func() []byte { return file })
+	} else if gap != "" {
 		return gapError(gap)
 	}
 	return read(e, file)

@@ -21,6 +21,12 @@ const (
 	// A process begins no further file after batchTime, or once it has batchText to answer with.
 	batchTime = 10 * time.Second
 	batchText = 16 << 20
+	// batchPictures is the bytes of pictures after which a process adds no more, and maxPictures how many are read of one file.
+	batchPictures, maxPictures = 48 << 20, 10_000
+	// maxScanTime bounds the reading of one picture, which may be a TIFF file of many pages.
+	maxScanTime = 20 * time.Minute
+	// maxLanguages is how many are tried unasked. Each takes about as long as the first.
+	maxLanguages = 4
 	// maxStamp is the most characters on a scan that are taken for a stamp, and not for all its words.
 	maxStamp = 400
 	// maxFileTime bounds the reading of one file, and maxMemory the process.

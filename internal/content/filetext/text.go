@@ -52,16 +52,17 @@ func (e *extraction) readPDF(content []byte) error {
 	}
 	defer file.Close()
 	for i := range file.Pages {
+		scan := func() []byte { return file.Scan(i) }
 		text, err := file.Text(i)
 		if strings.TrimSpace(text) != "" {
 			if err := e.write(text + "\n\n"); err != nil {
 				return err
 			}
 			if utf8.RuneCountInString(text) <= maxStamp && file.IsMostlyPicture(i) {
-				err = gapError(NoText)
+				err = e.picture(scan)
 			}
 		} else if err == nil && !file.IsBlank(i) {
-			err = gapError(NoText)
+			err = e.picture(scan)
 		}
 		e.note(fmt.Sprint("page ", i+1), err)
 		notes, err := file.Notes(i, text)

@@ -67,22 +67,25 @@ func draw(input []byte, out io.Writer) error {
 	drawing, began := Drawing{file.Pages, []Page{}}, time.Now()
 	for i := int(binary.BigEndian.Uint32(input)); i < file.Pages && len(drawing.Pages) < pagesAtOnce; i++ {
 		text, _ := file.Text(i) // the picture may do without
-		if drawing.Pages = append(drawing.Pages, Page{file.picture(i), text}); time.Since(began) > drawTime {
+		if drawing.Pages = append(drawing.Pages, Page{file.picture(i, pageWidth, pageHeight), text}); time.Since(began) > drawTime {
 			break
 		}
 	}
 	return json.NewEncoder(out).Encode(drawAnswer{Drawing: drawing})
 }
 
-func (f *File) render(index int) (*responses.RenderPageInPixels, error) {
+func (f *File) render(index, width, height int) (*responses.RenderPageInPixels, error) {
 	return f.engine.RenderPageInPixels(&requests.RenderPageInPixels{
-		Page: f.page(index), Width: pageWidth, Height: pageHeight,
+		Page: f.page(index), Width: width, Height: height,
 		RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT, RenderForm: true, Document: &f.document,
 	})
 }
 
-func (f *File) picture(index int) []byte {
-	drawn, err := f.render(index)
+// Scan draws a page as a JPEG file that is fine enough to recognise its words in, or returns nil.
+func (f *File) Scan(index int) []byte { return f.picture(index, scanSize, scanSize) }
+
+func (f *File) picture(index, width, height int) []byte {
+	drawn, err := f.render(index, width, height)
 	if err != nil {
 		return nil
 	}

@@ -59,7 +59,7 @@ func (f *File) unseen(index int) (string, error) {
 	if err != nil || len(text.Chars) == 0 {
 		return "", err
 	}
-	drawn, err := f.render(index)
+	drawn, err := f.render(index, pageWidth, pageHeight)
 	if err != nil {
 		return "", err
 	}

@@ -29,6 +29,7 @@ func (searchCmd) Help() string {
 
 var skipReasons = map[client.SkipReason]string{
 	client.SkippedNoText:      "a picture, scan or recording",
+	client.SkippedScanned:     "a scan, which may be misread",
 	client.SkippedPassword:    "locked with a password",
 	client.SkippedUnknownType: "a type that is not read",
 	client.SkippedEncoding:    "in an unknown encoding",
@@ -70,6 +71,9 @@ func (s searchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	if err != nil {
 		return err
+	}
+	if found.Unscanned > 0 {
+		e.note("The pictures of %s are still being read, so more may be found later.", count(found.Unscanned, "document"))
 	}
 	if found.Freshness != nil {
 		e.noteStale(*found.Freshness)

@@ -29,6 +29,7 @@ export const leftOut = (scopes) => [...Map.groupBy(scopes, (s) => s.reason)].map
 
 export const reasons = {
   no_text: 'pictures, scans or recordings',
+  scanned: 'scans, which may be misread',
   password: 'locked with a password',
   unknown_type: 'of a type that is not read',
   encoding: 'in an unknown encoding',
@@ -41,7 +42,8 @@ export const reasons = {
 };
 
 function hitRow(hit, withSnippet) {
-  const why = hit.skipped && h('small', 'Not searched: ', hit.skipped_part && [h('bdi', hit.skipped_part), ', '], hit.skipped === 'no_text' ? 'a picture, scan or recording' : reasons[hit.skipped]);
+  const why = hit.skipped === 'scanned' ? h('small', 'A scan, which may be misread')
+    : hit.skipped && h('small', 'Not searched: ', hit.skipped_part && [h('bdi', hit.skipped_part), ', '], hit.skipped === 'no_text' ? 'a picture, scan or recording' : reasons[hit.skipped]);
   const snippet = withSnippet && h('span.snippet', { dir: 'auto' }, hit.snippet.map(({ text, match }) => (match ? h('mark', text) : text)));
   const message = hit.message && h('small', `Message ${hit.message.number}, from `, h('bdi', hit.message.from), ': ', h('bdi', hit.message.subject));
   const row = documentRow(hit, { detail: place(hit.scope), extra: [message, snippet, why] });
@@ -75,10 +77,11 @@ export function searchPage(page, signal) {
       const found = await call('search', { query, skipped: listing, after: ends.at(-1), wait: '100ms' }, signal);
       clearTimeout(again);
       if (found.unread > 0 || found.left_out.length > 0) again = setTimeout(reload, 700);
+      else if (found.unscanned > 0) again = setTimeout(reload, 5000);
       return { query, listing, ends, ...found, freshness: undefined };
     },
     failed: (error) => fill(body, banner('bad', explain(error))),
-    draw: ({ query, listing, ends, hits, total, next, documents, unread, skipped, left_out }) => {
+    draw: ({ query, listing, ends, hits, total, next, documents, unread, unscanned, skipped, left_out }) => {
       const which = listing ? 'not searched inside, or only in part' : `for ${query}`;
       summary.textContent = query || listing ? `${count(total, 'document')} ${which}${ends.length || next ? `, page ${ends.length + 1}` : ''}` : '';
       // Where a page ends says nothing of the words that were typed since.
@@ -86,6 +89,7 @@ export function searchPage(page, signal) {
       const nothing = unread > 0 ? 'Nothing found yet' : left_out.length ? 'Nothing found elsewhere' : 'Nothing found';
       fill(body,
         unread > 0 && banner('warn', `Still reading ${unread.toLocaleString('en')} of ${count(documents, 'document')}. More may be found.`),
+        unscanned > 0 && banner('note', `The pictures of ${count(unscanned, 'document')} are still being read. More may be found.`),
         leftOut(left_out),
         !listing && skippedBanner(skipped, () => show({ skipped: true, ends: [] })),
         hits.length

@@ -1,0 +1,122 @@
+package search
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os"
+
+	"harborline/internal/content/filetext"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Some documents are read a second time, when there is nothing else to read and with no search waiting:
+// those with pictures, and those that were too hard, since the machine may only have been busy.
+
+// scannerVariable names the languages of scans, or is "off".
+const scannerVariable = "HARBORLINE_OCR"
+
+func (s *Service) findScanner() {
+	s.findingScanner.Do(func() {
+		if wanted := os.Getenv(scannerVariable); wanted != "off" {
+			scanner, err := filetext.FindScanner(s.Life.Ctx, wanted)
+			s.Life.LogFailure("looking for Tesseract", err)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.collection.scanner = scanner
+		}
+	})
+}
+
+// awaits reports whether a document has pictures that a scanner has yet to read. The gap may be nil.
+func (g *gap) awaits(scanner filetext.Scanner) bool {
+	return g != nil && g.HasPictures && scanner != "" && g.ScannedBy != scanner && !g.tried
+}
+
+// queueRedoing takes the rows of a batch that may give more.
+func (c *collection) queueRedoing(sh *shelf, b *batch, tooHard bool) {
+	for row := range b.Rows {
+		if doc := &b.Rows[row]; doc.Gap.awaits(c.scanner) || tooHard && doc.Gap != nil && doc.Gap.Reason == schema.SkippedTooHard {
+			c.toRedo.push(sh, doc)
+		}
+	}
+}
+
+func (r *reader) redoAll(ctx context.Context) {
+	for ctx.Err() == nil {
+		t, found := r.next(func() (task, bool) {
+			if r.scanner = r.collection.scanner; r.loaders+r.parsers > 0 {
+				return task{}, false
+			}
+			return r.collection.toRedo.pop(read)
+		}, true)
+		if !found {
+			return
+		}
+		r.held = []*batch{}
+		whole := r.redo(ctx, t)
+		r.handIn()
+		r.mu.Lock()
+		if whole && t.shelf.wants(&t.document) {
+			t.shelf.replace(t.Resource, r.held)
+			r.changes.ring()
+		} else if at, found := t.shelf.find(t.Resource); found && at.doc().Gap != nil {
+			at.doc().Gap.tried = true
+		}
+		r.mu.Unlock()
+	}
+}
+
+// replace gives a document other rows, of which each has a batch to itself.
+func (sh *shelf) replace(resource item.ResourceID, batches []*batch) {
+	sh.drop(resource)
+	for _, b := range batches {
+		sh.admit(place{b, 0})
+	}
+	sh.batches = append(sh.batches, batches...)
+}
+
+// redo reports whether it has read all of a document.
+func (r *reader) redo(ctx context.Context, t task) (whole bool) {
+	file, mailbox, skipped := r.load(t)
+	text := filetext.Text{Gap: filetext.NoText, HasPictures: true}
+	switch {
+	case mailbox != nil:
+		return r.parseMailbox(ctx, t, mailbox)
+	case skipped == isPicture:
+		content, err := t.shelf.library.Vault.Open(t.shelf.scope, t.Resource, t.Version)
+		if err != nil {
+			return false
+		} else if file, err = io.ReadAll(content); err != nil {
+			return false
+		}
+	case skipped != "":
+		return false
+	default:
+		texts, err := filetext.Extract(ctx, file)
+		if err != nil {
+			return false
+		}
+		text = texts[0]
+	}
+	text, err := r.complete(ctx, text, file)
+	r.add(t, text, true)
+	return err == nil
+}
+
+// complete adds the words of pictures, in a reader that has a scanner.
+func (r *reader) complete(ctx context.Context, text filetext.Text, file []byte) (filetext.Text, error) {
+	if r.scanner == "" || !text.HasPictures {
+		return text, nil
+	}
+	return r.scanner.Complete(ctx, text, file)
+}
+
+// isPicture is how [task.load] tells a picture from other files with no text.
+const isPicture schema.SkipReason = "picture"
+
+func startsAsPicture(stream *bufio.Reader) bool {
+	head, _ := stream.Peek(stream.Size()) // A failure comes again with the next read.
+	return filetext.IsPicture(head)
+}

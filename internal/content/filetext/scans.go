@@ -1,0 +1,125 @@
+package filetext
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"harborline/internal/base/sandbox"
+)
+
+var (
+	tesseract   sandbox.Program
+	picturesJob sandbox.Job
+)
+
+func init() {
+	tesseract = sandbox.NewProgram("tesseract", sandbox.Limits{Time: maxScanTime, Memory: maxMemory, Output: maxText}, "share/tessdata", "share/tesseract", "share/tesseract-ocr")
+	picturesJob = sandbox.NewJob("scans", sandbox.Limits{Time: batchTime + maxFileTime, Memory: maxMemory, Output: batchPictures + maxUnpacked + 1<<20}, listPictures)
+}
+
+// Scanner reads the words in pictures with Tesseract. It is the languages to expect, joined by "+".
+type Scanner string
+
+// FindScanner returns "" unless Tesseract is installed and can be confined. With no languages wanted, it takes all if there are few, and else English.
+func FindScanner(ctx context.Context, wanted string) (Scanner, error) {
+	out, err := tesseract.Run(ctx, strings.NewReader(""), "--list-langs")
+	_, list, _ := strings.Cut(string(out), "\n")
+	installed := slices.DeleteFunc(strings.Fields(list), func(name string) bool { return name == "osd" })
+	if wanted == "" && len(installed) <= maxLanguages {
+		return Scanner(strings.Join(installed, "+")), nil
+	} else if wanted == "" {
+		wanted = "eng"
+	}
+	for language := range strings.SplitSeq(wanted, "+") {
+		if !slices.Contains(installed, language) {
+			return "", errors.Join(fmt.Errorf("scans are not read, for want of Tesseract with the language %q", language), err)
+		}
+	}
+	return Scanner(wanted), nil
+}
+
+// IsPicture reports whether a file starts as one does.
+func IsPicture(file []byte) bool { return kindOf(file) == stillPicture }
+
+// Complete adds to a file's text the words of its pictures and scanned pages. It fails if another try may find more.
+func (s Scanner) Complete(ctx context.Context, text Text, file []byte) (Text, error) {
+	var e extraction
+	full, found := e.write(text.Words), false
+	for first, more := 0, true; more && full == nil; {
+		var some pictures
+		out, err := picturesJob.Run(ctx, io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32(nil, uint32(first))), bytes.NewReader(file)))
+		if mayPass(ctx, err) {
+			return text, err
+		} else if err != nil || cbor.Unmarshal(out, &some) != nil {
+			break
+		}
+		for _, picture := range some.Files {
+			words, err := tesseract.Run(ctx, bytes.NewReader(picture), "stdin", "stdout", "-l", string(s))
+			if mayPass(ctx, err) {
+				return text, err
+			} else if len(bytes.TrimSpace(words)) > 0 {
+				full, found = e.write("\n\n"+string(words)), true
+			}
+		}
+		if first, more = first+len(some.Files), some.More && len(some.Files) > 0; more && first >= maxPictures {
+			full = gapError(TooLarge)
+		}
+	}
+	if text.Words = e.words.String(); full != nil {
+		text.Gap, text.Part = TooLarge, ""
+	} else if found && text.Gap == NoText {
+		text.Gap = Scanned
+	}
+	return text, nil
+}
+
+func mayPass(ctx context.Context, err error) bool {
+	return err != nil && ctx.Err() != nil || errors.Is(err, sandbox.ErrTime)
+}
+
+// pictures are some of a file's, in order.
+type pictures struct {
+	Files [][]byte
+	More  bool
+
+	// skip is how many are still to be passed over.
+	skip, size int
+	began      time.Time
+}
+
+func listPictures(input []byte, out io.Writer) error {
+	e := extraction{wanted: &pictures{skip: int(binary.BigEndian.Uint32(input))}}
+	_ = e.read(input[4:]) // Extract has reported any gap.
+	return cbor.NewEncoder(out).Encode(e.wanted)
+}
+
+// picture is the reader of whatever only a [Scanner] finds words in.
+func (e *extraction) picture(encode func() []byte) error {
+	switch e.hasPictures = true; {
+	case e.wanted == nil:
+	case e.wanted.skip > 0:
+		e.wanted.skip--
+	default:
+		e.wanted.add(encode)
+	}
+	return gapError(NoText)
+}
+
+func (p *pictures) add(encode func() []byte) {
+	if len(p.Files) == 0 {
+		p.began = time.Now()
+	} else if p.More = p.size >= batchPictures || len(p.Files) >= maxPictures || time.Since(p.began) > batchTime; p.More {
+		return
+	}
+	p.Files = append(p.Files, encode())
+	p.size += len(p.Files[len(p.Files)-1])
+}
