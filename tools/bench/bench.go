@@ -21,7 +21,7 @@ type Options struct {
 	Binary string   `type:"existingfile" help:"The build of harborline to drive (default: build this source tree)."`
 	Dir    string   `type:"existingdir" help:"A folder on the disk to measure (default: the temporary folder)."`
 	Seed   uint64   `default:"1" help:"Fixes all content and the schedule."`
-	Parts  []string `default:"load,pair" enum:"load,pair,folder,rsync,import,host,relay,reconnect,ops,growth" help:"load: many writers with revocations flowing. pair: cold sync, edits, reconnect and memory of one reader. folder: cold sync and saves of a synced folder. rsync: the same blobs as files. import: edits beside a large import and a reader that never reads. host: memory and restart of a full host. relay: one core of a host. reconnect: bytes and round trips with nothing missing. ops: each operation through each interface. growth: each operation in a space of one age and of ten times it."`
+	Parts  []string `default:"load,pair" enum:"load,pair,folder,rsync,import,host,relay,reconnect,ops,commands,growth" help:"load: many writers with revocations flowing. pair: cold sync, edits, reconnect and memory of one reader. folder: cold sync and saves of a synced folder. rsync: the same blobs as files. import: edits beside a large import and a reader that never reads. host: memory and restart of a full host. relay: one core of a host. reconnect: bytes and round trips with nothing missing. ops: each operation through each interface. commands: everyday commands in a small space and a large one, beside a busy one. growth: each operation in a space of one age and of ten times it."`
 
 	Duration  time.Duration `default:"10s" group:"load" help:"How long to write."`
 	Rate      float64       `default:"500" group:"load" help:"Writes a second."`
@@ -47,7 +47,7 @@ type Options struct {
 	EditorSpaces int `default:"500" group:"reconnect" help:"Spaces of the busy editor."`
 
 	LargeMB   int `default:"1000" name:"large-mb" group:"ops" help:"The size of the largest document."`
-	Documents int `default:"20000" group:"ops" help:"Documents in the large scope."`
+	Documents int `default:"20000" group:"ops" help:"Documents in the large scope, here and in commands."`
 	Versions  int `default:"10000" group:"ops" help:"Versions in the long history."`
 
 	Age int `default:"50000" group:"growth" help:"Past versions in the older space, which has also had a fiftieth as many removals."`
@@ -124,7 +124,7 @@ func Run(ctx context.Context, opts Options, step func(string)) (report Report, e
 // listedParts are those whose result is a list of figures. Each works in a folder of its name.
 func listedParts() map[string]func(run, context.Context, *Part) error {
 	return map[string]func(run, context.Context, *Part) error{
-		"rsync": run.rsync, "import": run.largeImport, "host": run.fullHost, "relay": run.relay, "reconnect": run.reconnects, "ops": run.ops, "growth": run.growth,
+		"rsync": run.rsync, "import": run.largeImport, "host": run.fullHost, "relay": run.relay, "reconnect": run.reconnects, "ops": run.ops, "commands": run.commands, "growth": run.growth,
 	}
 }
 
