@@ -87,14 +87,16 @@ func BenchmarkSearch(b *testing.B) {
 	for _, q := range prose.Queries {
 		b.Run(q.Name, func(b *testing.B) {
 			var found client.SearchResult
-			var slowest time.Duration
+			var took []time.Duration
 			for b.Loop() {
 				began := time.Now()
 				found = ask(b, p, client.SearchRequest{Query: q.Text})
-				slowest = max(slowest, time.Since(began))
+				took = append(took, time.Since(began))
 			}
 			b.ReportMetric(float64(found.Total), "hits")
-			b.ReportMetric(float64(slowest.Milliseconds()), "ms-slowest")
+			slices.Sort(took)
+			b.ReportMetric(float64(took[(len(took)-1)*99/100].Milliseconds()), "ms-p99")
+			b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "ms-slowest")
 		})
 	}
 }

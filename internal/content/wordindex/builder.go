@@ -82,7 +82,7 @@ func (b *Builder) endText(note []byte) {
 
 // AddFrom takes in those texts of a segment that are marked, in order. After a failure the builder is of no use.
 func (b *Builder) AddFrom(s *Segment, encoded io.ReaderAt, keep Found) error {
-	blocks, lists, where := s.window(encoded), s.window(encoded), s.locator()
+	blocks, lists, where := s.window(encoded), s.window(encoded), s.locator(nil)
 	shifts := make([]uint32, s.texts())
 	for text := range shifts {
 		if keep.Has(text) {

@@ -25,7 +25,13 @@ type finder struct {
 	*Segment
 	*window
 	err error
+	// near and lists are kept for their memory.
+	near  []int32
+	lists []span
 }
+
+// finders keep a search from making garbage, since a collection of a large peer's heap takes longer than the search.
+var finders = sync.Pool{New: func() any { return &finder{window: new(window)} }}
 
 func (f *finder) bytesAt(at span) (read []byte) {
 	if f.err == nil {
@@ -36,8 +42,11 @@ func (f *finder) bytesAt(at span) (read []byte) {
 
 // Find returns the texts that have a term.
 func (s *Segment) Find(encoded io.ReaderAt, t Term) (Found, error) {
-	f := finder{Segment: s, window: s.window(encoded)}
+	f, _ := finders.Get().(*finder)
+	defer finders.Put(f)
+	f.Segment, *f.window, f.err = s, window{encoded: encoded, size: s.size, held: f.held[:0]}, nil
 	found := f.find(t)
+	f.Segment, f.encoded = nil, nil
 	return found, f.err
 }
 
@@ -71,7 +80,8 @@ type marker struct {
 
 func (m *marker) mark(lists []span) {
 	if len(lists) > 0 && m.found == nil {
-		m.found, m.where = make(Found, m.texts()), m.locator()
+		m.found, m.where = make(Found, m.texts()), m.locator(m.near)
+		m.near = m.where.near
 	}
 	for i := 0; i < len(lists) && m.left > 0; i++ {
 		var next uint32 // where the text after the last one marked begins
@@ -124,7 +134,9 @@ func (f *finder) after(run []string) (follows *bitset) {
 }
 
 // beginning returns the lists of the words that begin with some letters. With a separator after those, that is one word.
+// They are valid until the next such call.
 func (f *finder) beginning(letters string) (lists []span) {
+	lists = f.lists[:0]
 	prefix := bytes.TrimSuffix([]byte(letters), []byte(separator))
 	first, exact := slices.BinarySearchFunc(f.dir.Firsts, prefix, bytes.Compare)
 	if !exact {
@@ -138,6 +150,7 @@ func (f *finder) beginning(letters string) (lists []span) {
 
 // inside returns the lists of the words that have some letters after their first.
 func (f *finder) inside(letters string) (lists []span) {
+	lists = f.lists[:0]
 	blocks := len(f.dir.Firsts)
 	size := sliceSize(blocks)
 	likely := bytes.Repeat([]byte{0xff}, int(size))
@@ -166,6 +179,7 @@ func (f *finder) scan(lists []span, block int, pattern []byte) []span {
 	for from := 0; ; {
 		at := bytes.Index(letters[from:], pattern)
 		if at < 0 {
+			f.lists = lists
 			return lists
 		}
 		at += from

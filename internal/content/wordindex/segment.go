@@ -126,8 +126,8 @@ type locator struct {
 	near []int32
 }
 
-func (s *Segment) locator() locator {
-	l := locator{s.dir.Starts, make([]int32, 0, s.dir.Starts[s.texts()]/locatorStep+1)}
+func (s *Segment) locator(room []int32) locator {
+	l := locator{s.dir.Starts, room[:0]}
 	for text, end := range l.starts[1:] {
 		for len(l.near)*locatorStep < int(end) {
 			l.near = append(l.near, int32(text))
