@@ -26,7 +26,7 @@ Each first read rewrote a small file, and every 128th a large one, after reading
 | **Three files of falling size, one write for all who wait, and 32 reads at once** | 1,000 files: 7.6, 7.7 and 7.8 s before, and 0.9, 0.8 and 0.6 s after, in turn |
 
 The three parts were not timed apart. Exporting 20,000 files took 14.1 s, and 25.6 s beside other work. Encoding each file once, and not three times, showed no gain: 18.9 and 18.7 s.
-So the target of 8 s is missed. The likely cause is the two syncs of each write, which has not been checked. A log would need one.
+So the target of 8 s is missed. The likely cause is the two syncs of each write, which has not been checked. A log would need one, and [has replaced the files](handouts.md).
 
 ## Indexes of paths
 

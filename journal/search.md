@@ -1,4 +1,6 @@
-# Search: an index in memory, and PDFium in the sandbox
+# Search: first an index in memory, and PDFium in the sandbox
+
+The index has since [moved to the disk](search-on-disk.md).
 
 ## The problem
 

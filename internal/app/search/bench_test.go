@@ -77,8 +77,8 @@ func BenchmarkSearch(b *testing.B) {
 		ask(b, p, client.SearchRequest{Query: prose.Queries[0].Text})
 		b.Logf("starting again took %v, and the first search %v", started.Sub(began), time.Since(started))
 		stored := must(indexOf(b, p).Names())(b)
-		began = time.Now()
 		must(p.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("archive:1/story 1.md")}))(b)
+		began = time.Now()
 		for slices.Equal(slices.DeleteFunc(must(indexOf(b, p).Names())(b), func(name string) bool { return !slices.Contains(stored, name) }), stored) {
 			time.Sleep(10 * time.Millisecond)
 		}
