@@ -35,7 +35,7 @@ var everyday = [][2]string{
 	{"grant $WHO $S --level read", `"grant"`}, {"can $WHO read $S", `"allowed":true`}, {"who $S", `"read"`}, {"grants $S", `"read"`}, {"revoke $WHO $S --yes", `"lost":\["`},
 	{"access-log $S", `"kind":"grant"`}, {"invite $S --level read", `"link"`}, {"invite list", `^\[\{`}, {"late list $S", `^\[\]`}, {"set-aside list $S", `^\[\]`},
 	{"group create $S/g$N", `"scope"`}, {"group list $S", `g$N`},
-	{"cp $S:d0 $S/g$N --yes", `"d0/0.md"`}, {"get $S:d0/ -o $S-$N", `"documents":30`}, {"mv $S/g$N:d0 $S:back-$N --yes", `"back-$N/0.md"`}, {"rm $S:back-$N/", `"back-$N/0.md"`},
+	{"cp $S:d0 $S/g$N --yes", `"d0/0.md"`}, {"get $S:d0/ -o $S-$N", `"documents":30`}, {"mv $S/g$N:d0 $S:back-$N --yes", `"back-$N/0.md"`}, {"rm -r $S:back-$N/", `"back-$N/0.md"`},
 	{"mv $D $D.txt", `draft-$N.txt`}, {"erase $D.txt --yes", `"documents":1`}, {"erasures $S", `^\[\{`}, {"group delete $S/g$N --yes", `"confirmed":true`},
 }
 

@@ -71,7 +71,8 @@ func (r *reader) parseMailbox(ctx context.Context, t task, mailbox *bufio.Reader
 	}
 	if !parse() {
 		return false
-	} else if row == nil {
+	}
+	if row == nil {
 		r.add(t, filetext.Text{}, true)
 	} else {
 		row.GoesOn, row.Gap = false, first

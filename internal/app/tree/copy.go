@@ -175,7 +175,8 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 		passed, err := c.pass(ctx, o)
 		if err != nil && schema.CodeOf(err) != schema.CodeHeld {
 			return err
-		} else if taken[o.to] != nil && !c.target.has(*taken[o.to], passed.Content) {
+		}
+		if taken[o.to] != nil && !c.target.has(*taken[o.to], passed.Content) {
 			return errTaken("copied", o.to)
 		} else if taken[o.to] != nil {
 			c.made[o.to] = *taken[o.to]

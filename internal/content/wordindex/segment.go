@@ -86,7 +86,8 @@ func (w *window) read(start, end uint32) ([]byte, error) {
 		return nil, nil
 	} else if from > to || to > w.size {
 		return nil, io.ErrUnexpectedEOF
-	} else if from < w.at || to > w.at+int64(len(w.held)) {
+	}
+	if from < w.at || to > w.at+int64(len(w.held)) {
 		w.at = from / PageSize * PageSize
 		size := int(min((to+PageSize-1)/PageSize*PageSize, w.size) - w.at)
 		w.held = slices.Grow(w.held[:0], size)[:size]
