@@ -64,6 +64,7 @@ func become(command []string, limits Limits, data []string) error {
 		Name:       "openat",
 		Conditions: []seccomp.Condition{{Argument: 2, Operation: seccomp.BitsNotSet, Value: unix.O_ACCMODE | unix.O_CREAT | unix.O_TRUNC}},
 	}
+	onlyFlags := seccomp.NameWithConditions{Name: "fcntl", Conditions: []seccomp.Condition{{Argument: 1, Operation: seccomp.LessOrEqual, Value: unix.F_GETFL}}}
 	if err := errors.Join(
 		closeInherited(),
 		unix.Setpriority(unix.PRIO_PROCESS, 0, lowestPriority),
@@ -74,7 +75,7 @@ func become(command []string, limits Limits, data []string) error {
 		readOnly(readable),
 		seccomp.LoadFilter(seccomp.Filter{NoNewPrivs: true, Policy: allowing(slices.DeleteFunc(calls, func(call string) bool {
 			return call == "clone" || call == "clone3"
-		}), onlyToRead)}),
+		}), onlyToRead, onlyFlags)}),
 	); err != nil {
 		return err
 	}

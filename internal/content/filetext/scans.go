@@ -32,6 +32,9 @@ type Scanner string
 // FindScanner returns "" unless Tesseract is installed and can be confined. With no languages wanted, it takes all if there are few, and else English.
 func FindScanner(ctx context.Context, wanted string) (Scanner, error) {
 	out, err := tesseract.Run(ctx, strings.NewReader(""), "--list-langs")
+	if errors.Is(err, sandbox.ErrCrashed) {
+		return "", errors.New("scans are not read: Tesseract is installed, but does not run confined, which takes a kernel with Landlock")
+	}
 	_, list, _ := strings.Cut(string(out), "\n")
 	installed := slices.DeleteFunc(strings.Fields(list), func(name string) bool { return name == "osd" })
 	if wanted == "" && len(installed) <= maxLanguages {
