@@ -115,7 +115,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The peer joins typing as an editor does](joining-in-the-peer.md) | A stalled page costs time and garbles nothing, for a small reader of Yjs updates |
 | [Plain text, with Yjs updates beside it](web-editor.md) | People type together and lose nothing, and other programs still read a plain file |
 | [Comments are a second resource](comments.md) | They are sealed, can be erased, and are in no copy |
-| [The search index is in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |
+| [The first search index, in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |
 | [A leak is taken apart outside the browser](reading-a-leak.md) | Only text, cells and lists of parts reach the page |
 | [Three costs of a large space](a-large-leak.md) | Imports remember histories, reads share the guard's write, and a large index stays |
 | [A file is an edit of the version that it came from](folders.md) | One form of conflict, and one conflict copy for all peers |
@@ -156,6 +156,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Putting the new delivery together](rebuild.md) | In the simulation a burst is delivered in 0.1 s and not in 8 to 12. Parts that passed alone failed together |
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |
+| [The search index is sealed batches on the disk](search-on-disk.md) | A start reads no document again, and an erasure rewrites only the batches that need it. Tesseract runs under Landlock |
 
 ## Bugs
 
