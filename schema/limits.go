@@ -30,3 +30,6 @@ func CheckRecordsSize(size int64) error {
 	return Errorf(CodeTooLarge, "the file is larger than %d MiB", MaxRecordsBytes>>20).
 		WithHint("nothing was imported; split it at the ends of lines, and import the pieces in order")
 }
+
+// MaxHits is the most that a page of a search's results can have.
+const MaxHits = 200

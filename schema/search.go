@@ -2,9 +2,6 @@ package schema
 
 import "time"
 
-// MaxHits is the most that a page of results can have.
-const MaxHits = 200
-
 // SearchRequest asks for one page of the documents that match a query by their name or text.
 type SearchRequest struct {
 	// Query is words and "quoted phrases". Case, accents and punctuation do not matter.

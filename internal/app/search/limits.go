@@ -1,15 +1,10 @@
 package search
 
-import (
-	"time"
-
-	"harborline/schema"
-)
+import "time"
 
 const (
-	// defaultPage and maxPage are the hits of one answer.
+	// defaultPage is the hits of one answer.
 	defaultPage = 20
-	maxPage     = schema.MaxHits
 	// maxQuery bounds a query, in bytes.
 	maxQuery = 4096
 	// maxConditions bounds its words, phrases and filters.

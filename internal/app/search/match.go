@@ -29,8 +29,8 @@ func parseQuestion(req schema.SearchRequest) (q question, err error) {
 	switch {
 	case len(req.Query) > maxQuery:
 		return q, schema.Errorf(schema.CodeTooLarge, "a query has at most %d bytes", maxQuery)
-	case q.limit < 0 || q.limit > maxPage:
-		return q, schema.Errorf(schema.CodeInvalid, "a page has 1 to %d hits", maxPage)
+	case q.limit < 0 || q.limit > schema.MaxHits:
+		return q, schema.Errorf(schema.CodeInvalid, "a page has 1 to %d hits", schema.MaxHits)
 	case req.After != "":
 		var resource []byte
 		q.after = new(rank)
