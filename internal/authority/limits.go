@@ -42,6 +42,8 @@ const (
 	badgeScopes = 8
 	// maxRecentHeads is the longest list of heads whose past is remembered.
 	maxRecentHeads = 16
+	// maxSuspectGrants is the most grants that MaySilence looks at.
+	maxSuspectGrants = 512
 	// MaxRoutes is the most routes, or ended grants, in one explanation.
 	MaxRoutes = 16
 )

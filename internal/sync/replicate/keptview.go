@@ -17,9 +17,10 @@ type keptViews struct {
 
 // keepViews goes before the storing of new cuts, so that no crash leaves a cut without its marks. A mark without its cut changes nothing.
 func (s *space) keepViews(revoker bool) {
+	suspect := s.recounts.suspects()
 	for _, sc := range s.scopes {
 		if !sc.recountsAtOnce(revoker) {
-			sc.keepView(slices.DeleteFunc(slices.Clone(sc.signers), func(sg *signer) bool { return !sg.live || sc.counts(sg) }))
+			sc.keepView(sc.silenced(suspect))
 		}
 	}
 }

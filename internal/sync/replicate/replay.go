@@ -345,7 +345,7 @@ func (ld *loader) resume() {
 	}
 	for _, sc := range s.scopes {
 		sc.held = len(sc.entries) > 0 || sc.past != nil || stranded[sc.id] // So that a hand-over that was cut short starts again.
-		sc.retireSigners()
+		sc.retireSigners(s.recounts.suspects())
 		for _, sg := range sc.signers {
 			if !sg.live && ld.lacksRecordsOf(sg) {
 				ld.ungrounded = append(ld.ungrounded, sg)

@@ -295,12 +295,21 @@ func (sc *scope) vouchLevel() authority.Level {
 	return authority.None
 }
 
-// retireSigners notes the signers that are no longer live, and returns them.
-func (sc *scope) retireSigners() (retired []*signer) {
+// silenced returns the signers, among those of some devices, that are noted as live and no longer are.
+func (sc *scope) silenced(suspect func(identity.DeviceID) bool) (list []*signer) {
 	for _, sg := range sc.signers {
-		if sg.live && !sc.counts(sg) {
-			sg.live, retired = false, append(retired, sg)
+		if sg.live && suspect(sg.device) && !sc.counts(sg) {
+			list = append(list, sg)
 		}
+	}
+	return list
+}
+
+// retireSigners notes that, and returns them.
+func (sc *scope) retireSigners(suspect func(identity.DeviceID) bool) []*signer {
+	retired := sc.silenced(suspect)
+	for _, sg := range retired {
+		sg.live = false
 	}
 	return retired
 }
@@ -338,9 +347,10 @@ func (sc *scope) addSupport() {
 // counted until then, as remover.go says, and a host vouches for what was in time. Any other device keeps its view until those vouches
 // can have arrived, and then a writer vouches for what it saved in time.
 func (s *space) afterCut(revoker bool) {
-	some := false
+	some, suspect := false, s.recounts.suspects()
+	s.recounts.checked, s.recounts.checkedTo = s.graph, s.graph.Len()
 	for _, sc := range s.scopes {
-		switch retired := sc.retireSigners(); {
+		switch retired := sc.retireSigners(suspect); {
 		case len(retired) == 0 && !sc.heldOver:
 			continue
 		case sc.recountsAtOnce(revoker):
@@ -409,6 +419,17 @@ type recounts struct {
 	// confirmed is set if one of this device's own cuts has just been.
 	confirmed bool
 	kept      keptViews
+	// Every live signer counted by the first checkedTo records of the graph checked.
+	checked   *authority.Graph
+	checkedTo int
+}
+
+// suspects returns a test of the devices whose signers have to be checked again.
+func (rc *recounts) suspects() func(identity.DeviceID) bool {
+	if g := rc.space.graph; g != rc.checked { // Other records are void in it.
+		return g.MaySilence(0)
+	}
+	return rc.checked.MaySilence(rc.checkedTo)
 }
 
 func (rc *recounts) tick() {
