@@ -186,6 +186,27 @@ func (g *Graph) EverGranted(id identity.PersonID, on ScopeID) bool {
 	return p != nil && slices.ContainsFunc(p.grants, func(x *grant) bool { return x.scope.id == on })
 }
 
+// CitesLiveGrant reports whether a live grant to a person is among some heads or in their past.
+func (g *Graph) CitesLiveGrant(heads []RecordID, id identity.PersonID) bool {
+	p := g.people[id]
+	past, _ := g.viewOf(heads)
+	return p != nil && slices.ContainsFunc(p.grants, func(x *grant) bool { return x.live() && past.has(x.at) })
+}
+
+// Invitees returns the people who may read by a live grant that a person made, in order.
+func (g *Graph) Invitees(id identity.PersonID) (people []identity.PersonID) {
+	if p := g.people[id]; p != nil {
+		for _, e := range p.devices {
+			for _, x := range e.issued {
+				if x.live() && x.level >= Read && x.to != nil {
+					people = append(people, x.to.id)
+				}
+			}
+		}
+	}
+	return slices.Compact(codec.SortIDs(people))
+}
+
 // LiveGrantsTo returns those of an audience's grants that are live.
 func (g *Graph) LiveGrantsTo(who Audience) []Grant {
 	return g.describeAll(slices.DeleteFunc(g.grantsTo(who), func(x *grant) bool { return !x.live() }))

@@ -30,6 +30,7 @@ type Graph struct {
 	devices      map[identity.DeviceID]deviceEntry
 	enrolments   []*enrolment
 	confined     bool // a record names a confined device
+	dated        bool // a grant has an end date
 	commenters   bool // a grant is of comment
 	cuts         []*cut
 	settings     []*setting     // the latest
@@ -332,6 +333,7 @@ func (g *Graph) addGrant(x *grant) {
 	} else {
 		x.tally = x.scope.ensureFeeder(g.scopeByID[ScopeID(x.record.Target())])
 	}
+	g.dated = g.dated || x.record.Until() != 0
 	x.tally.grants = append(x.tally.grants, x)
 	x.tally.levels[ignoringCuts] |= 1 << x.level
 	g.count(x, +1)

@@ -191,6 +191,7 @@ type cut struct {
 // tally sums up the grants to one audience on one scope, so that a check costs
 // the same however many there are.
 type tally struct {
+	sorts   *sorts // nil until asked for
 	levels  [lenses]levelSet
 	holding int32 // its index in the audience's holdings, if that is a person
 	counts  [Admin + 1]int32

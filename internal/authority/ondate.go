@@ -3,6 +3,10 @@ package authority
 // On calls ask while the grants whose last day has come by a date give nothing, whether or not anyone has revoked
 // them yet, and leaves the graph as it was. The answers that ask gets are for showing, never for deciding.
 func (g *Graph) On(date EndDate, ask func()) {
+	if !g.dated {
+		ask()
+		return
+	}
 	var due []*grant
 	note := func(grants []*grant) {
 		for _, x := range grants {

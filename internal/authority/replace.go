@@ -66,12 +66,49 @@ func (x *grant) alike(y *grant) bool {
 
 // current returns the grant that states x's terms now: its latest live renewal, or x itself.
 func (g *Graph) current(x *grant) *grant {
-	if x.live() {
-		if y := g.latest(x.tally, func(y *grant) bool { return y.live() && g.renews(y, x) }); y != nil {
-			return g.current(y)
+	if !x.live() || len(x.tally.grants) == 1 {
+		return x
+	}
+	latest := x // A renewal has seen x, and so is younger.
+	for _, sort := range g.sortsOf(x.tally) {
+		if sort[0].alike(x) || !sort[0].ownTerms().Covers(x.ownTerms()) {
+			continue
+		}
+		for _, y := range slices.Backward(sort) {
+			if g.compareAge(y.at, latest.at) <= 0 {
+				break
+			} else if y.live() && g.renews(y, x) {
+				latest = y
+			}
 		}
 	}
-	return x
+	if latest == x {
+		return x
+	}
+	return g.current(latest)
+}
+
+// sorts has the first so many of a tally's grants in lists of those that are alike, each oldest first.
+type sorts struct {
+	lists [][]*grant
+	filed int
+}
+
+func (g *Graph) sortsOf(t *tally) [][]*grant {
+	if t.sorts == nil {
+		t.sorts = &sorts{}
+	}
+	s := t.sorts
+	for _, x := range t.grants[s.filed:] {
+		if i := slices.IndexFunc(s.lists, func(list []*grant) bool { return list[0].alike(x) }); i < 0 {
+			s.lists = append(s.lists, []*grant{x})
+		} else {
+			at, _ := slices.BinarySearchFunc(s.lists[i], x, func(a, b *grant) int { return g.compareAge(a.at, b.at) })
+			s.lists[i] = slices.Insert(s.lists[i], at, x)
+		}
+	}
+	s.filed = len(t.grants)
+	return s.lists
 }
 
 // heir returns the grant whose end date holds for x and what is below it. For a dead grant

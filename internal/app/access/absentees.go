@@ -55,16 +55,20 @@ func (a *Absentees) Seek(ctx context.Context) {
 }
 
 func (s *Service) absenteesOf(space authority.SpaceID) (list []absentee) {
-	introduced, seen := s.Catalog.MembersOf(space), map[identity.PersonID]bool{s.Device.Person(): true, {}: true}
+	var invitees []identity.PersonID
 	_ = s.Node.Graph(space, func(g *authority.Graph) {
-		if g.Membership(s.Device.ID()) != authority.Member {
-			return
+		if g.Membership(s.Device.ID()) == authority.Member {
+			invitees = g.Invitees(s.Device.Person())
 		}
-		for _, grant := range g.Grants() {
-			if person := grant.To.Person; grant.By == s.Device.Person() && grant.EndedBy == nil && grant.Level >= authority.Read && !seen[person] {
-				if seen[person] = true; !catalog.HasCome(g, introduced, person) {
-					list = append(list, absentee{space, person})
-				}
+	})
+	if len(invitees) == 0 {
+		return nil
+	}
+	introduced := s.Catalog.MembersOf(space)
+	_ = s.Node.Graph(space, func(g *authority.Graph) {
+		for _, person := range invitees {
+			if person != s.Device.Person() && !catalog.HasCome(g, introduced, person) {
+				list = append(list, absentee{space, person})
 			}
 		}
 	})

@@ -79,7 +79,5 @@ func (v View) withdrawnBefore(to identity.DeviceID, it *item.Item) bool {
 // cameBefore reports whether an item's author knew of a live grant to a device's person.
 func (v View) cameBefore(to identity.DeviceID, it *item.Item) bool {
 	person, _ := v.Graph.PersonOf(to)
-	return slices.ContainsFunc(v.Graph.LiveGrantsTo(authority.Audience{Person: person}), func(grant authority.Grant) bool {
-		return v.Graph.Covers(it.Heads, grant.ID)
-	})
+	return v.Graph.CitesLiveGrant(it.Heads, person)
 }
