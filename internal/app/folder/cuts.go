@@ -42,7 +42,7 @@ func (f *folder) askOfCuts(u *upload, file *revival.File, edit revival.Edit, own
 	if !own && len(all.Runs) > all.Erased && f.hasGap(edit.Resource) {
 		gone, reason = all.Runs, revival.Unreadable
 	}
-	if len(gone) == 0 || !all.Dropped && !file.HasAgain(f.ctx, gone, f.shapeOf(u.was)) || scope.AskErased(f.ctx, file, edit) == nil {
+	if len(gone) == 0 || !all.Dropped && !file.HasAgain(f.ctx, gone, f.shapeOf(u.was)()) || scope.AskErased(f.ctx, file, edit) == nil {
 		return nil
 	}
 	return &revival.Question{Reason: reason, Resource: edit.Resource}

@@ -22,7 +22,7 @@ type download struct {
 	was  *record
 	over stamp
 	// parting is that file's.
-	parting revival.Parting
+	parting func() revival.Parting
 	// temp is the name that it is written under, and staged is set once it is there.
 	temp   string
 	staged bool
@@ -41,10 +41,15 @@ type download struct {
 func (f *folder) commit(batch []*download) (err error) {
 	staged, intended := unsynced{}, set[*download]{}
 	for _, d := range batch {
+		var parting revival.Parting
+		if d.parting != nil {
+			parting = d.parting()
+			d.err = cmp.Or(d.err, f.ctx.Err()) // A stop may have cut the reading short.
+		}
 		if d.staged && d.err == nil {
 			staged[path.Join(path.Dir(d.name), d.temp)] = d.name
 			if f.intendToPlace(d); d.was != nil {
-				f.keepOutline(d.was.Resource, d.parting)
+				f.keepOutline(d.was.Resource, parting)
 			}
 			intended.add(d)
 		}
@@ -116,11 +121,11 @@ func (f *folder) stage(d *download, in dir, base string) error {
 		if d.over, err = in.untouched(base, d.was); err != nil {
 			return err
 		}
-		shape, err := in.shape(base, d.over, false)
+		old, err := in.sample(base, d.over, false)
 		if err != nil {
 			return err
 		}
-		d.parting = shape.GivingWayTo(f.shapeOf(&record{Resource: d.doc.resource, Version: d.doc.version}))
+		d.parting = f.shapes.Parting(f.ctx, old, f.sampleOf(&record{Resource: d.doc.resource, Version: d.doc.version}))
 	} else if database, beside := databaseOf(base); beside && in.isDatabase(database) {
 		return errSideFile
 	}

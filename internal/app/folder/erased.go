@@ -118,14 +118,19 @@ func (f *folder) scrub() error {
 			f.index.forget(r)
 		}
 	}
+	firsts := map[item.ResourceID]func() revival.Parting{}
 	f.index.dropHashes(func(r *record) []vault.Revision {
 		log, _ := f.vault().Log(f.scope, r.Resource) // what is gone has no lengths
-		if len(log) > 1 {                            // Those releases noted no sorts either.
-			first := f.shapeOf(&record{Resource: r.Resource, Version: log[0].Version})
-			f.keepSorts(r.Resource, first.GivingWayTo(f.shapeOf(f.index.byResource[r.Resource])).Lost)
+		if len(log) > 1 {                            // Those releases noted no sorts either, and no outlines of PDFs.
+			firsts[r.Resource] = f.partingOf(&record{Resource: r.Resource, Version: log[0].Version})
 		}
 		return log
 	})
+	for resource, parting := range firsts {
+		first := parting()
+		first.Cut = nil
+		f.keepOutline(resource, first)
+	}
 	err := f.flush(nil)
 	if err == nil {
 		err = f.index.compact()

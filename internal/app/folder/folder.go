@@ -63,6 +63,7 @@ type folder struct {
 	erased   []erasedText
 	// toOutline are the records of files that went in this pass, before their outlines could be taken.
 	toOutline []*record
+	shapes    revival.Reader
 	// copied are the documents that another folder has just made copies of.
 	copied []item.ResourceID
 	// scrubbed is set while the index is known to have no name or sum of an erased document.

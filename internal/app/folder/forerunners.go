@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/base/await"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -61,14 +62,32 @@ func (f *folder) traceOutlines(batch []*upload) {
 		indexes[former] = vault.Scope{}
 	}
 	under := f.forerunnersIn(indexes)
+	var mu sync.Mutex
+	var read []*upload
+	var shapes []func() revival.Matcher
 	each(f.disk, batch, false, func(u *upload, in dir, base string) error {
 		if !slices.ContainsFunc(keys(indexes), func(x *index) bool { return x.outlinesOtherThan(u.target().Resource) }) {
 			return nil
 		}
-		shape, err := u.readShape(in, base)
-		u.shape = shape.Matcher()
-		u.tooMany = !f.pickForerunners(u, under, maxComparisons/len(batch))
+		file, err := u.sample(in, base)
+		shape := f.shapes.Matcher(f.ctx, file)
+		mu.Lock()
+		defer mu.Unlock()
+		read, shapes = append(read, u), append(shapes, shape)
 		return err
+	})
+	before := make([]func() revival.Matcher, len(read))
+	await.Range(len(read), workers, func(i int) {
+		u := read[i]
+		if u.shape = shapes[i](); u.shape.HasSorts() { // These will all be needed, so they can share a parser.
+			before[i] = f.shapeOf(u.was)
+		} else {
+			before[i] = sync.OnceValue(func() revival.Matcher { return f.shapeOf(u.was)() })
+		}
+	})
+	await.Range(len(read), workers, func(i int) {
+		read[i].tooMany = !read[i].pickForerunners(before[i], under, maxComparisons/len(batch))
+		read[i].err = cmp.Or(read[i].err, f.ctx.Err())
 	})
 }
 
@@ -99,8 +118,7 @@ func (f *folder) forerunnersIn(indexes map[*index]vault.Scope) func(revival.Run)
 }
 
 // pickForerunners reports false if a text has more than most. What an edit's own document was like already is no news.
-func (f *folder) pickForerunners(u *upload, under func(revival.Run) []*forerunner, most int) bool {
-	before := sync.OnceValue(func() revival.Matcher { return f.shapeOf(u.was).Matcher() })
+func (u *upload) pickForerunners(before func() revival.Matcher, under func(revival.Run) []*forerunner, most int) bool {
 	u.pickUncompared(u.shape.SortKeys(before), under)
 	seen := set[*forerunner]{}
 	for _, key := range u.shape.Keys() {

@@ -40,8 +40,8 @@ const (
 	headSize = 64 << 10
 	// maxLengths is how many of a file's earlier lengths are kept.
 	maxLengths = 64
-	// maxOutlines is how many unlike texts of one document are told from other files.
-	maxOutlines = 128
+	// maxOutlines is how many are kept of one document. Each unlike text takes one to three.
+	maxOutlines = 256
 	// maxCuts is how many runs of sentences that lost words are kept for one document.
 	maxCuts = 2048
 	// spareRoom is what a large download leaves free on its drive, for the store and the user's saves.

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"slices"
 	"time"
@@ -104,72 +103,80 @@ func (o outlines) standFor(sort revival.Sort) bool {
 // keepOutline notes a file that is going. One outline too many stands for every text.
 func (f *folder) keepOutline(resource item.ResourceID, file revival.Parting) {
 	f.keepSorts(resource, file.Lost)
-	kept, outline := f.index.outlinesOf(resource), file.Outline()
+	kept, fresh := f.index.outlinesOf(resource), file.Outlines()
 	known := slices.ContainsFunc(kept.All, file.IsCloseTo)
 	if !file.HasWords() || known && len(file.Cut) == 0 {
 		return
 	} else if !known && len(kept.All) >= maxOutlines {
-		outline, kept.At = revival.Outline{Kind: outline.Kind}, time.Now().Unix()
-		known = kept.standFor(outline.Kind)
+		fresh, kept.At = []revival.Outline{{Kind: fresh[0].Kind}}, time.Now().Unix()
+		known = kept.standFor(fresh[0].Kind)
 	}
 	if kept.Cuts = kept.Cuts.with(file.Cut, f.revival().Erasures(resource)); !known {
-		kept.All = append(slices.Clip(kept.All), outline)
+		kept.All = append(slices.Clip(kept.All), fresh...)
 	}
 	f.index.put(record{Kind: outlined, Resource: resource, Outlines: &kept})
 }
 
-// readShape returns that of some content. An empty file has none.
-func readShape(ctx context.Context, content io.Reader, size int64) (revival.Shape, error) {
+// readSample takes one of some content.
+func readSample(content io.Reader, size int64) (revival.Sample, error) {
 	whole := size <= revival.MaxCompared
 	if !whole {
 		content = io.LimitReader(content, diskBlock)
 	}
 	data, err := io.ReadAll(content)
-	if err != nil || size == 0 {
-		return revival.Shape{}, err
+	if err != nil {
+		return revival.Sample{}, err
 	}
-	return revival.ShapeOf(ctx, data, whole), ctx.Err()
+	return revival.Sample{Content: data, Whole: whole}, nil
 }
 
-func (in dir) shape(base string, at stamp, growing bool) (shape revival.Shape, err error) {
+func (in dir) sample(base string, at stamp, growing bool) (sample revival.Sample, err error) {
 	err = in.stream(base, at, growing, func(content io.Reader) (err error) {
-		shape, err = readShape(in.disk.ctx, content, at.Size)
+		sample, err = readSample(content, at.Size)
 		return err
 	})
-	return shape, err
+	return sample, err
 }
 
-// readShape goes to the disk only for what the snapshot lacks, so that a large file delays no save.
-func (u *upload) readShape(in dir, base string) (revival.Shape, error) {
+// sample goes to the disk only for what the snapshot lacks, so that a large file delays no save.
+func (u *upload) sample(in dir, base string) (revival.Sample, error) {
 	switch {
 	case u.data != nil:
-		return readShape(in.disk.ctx, bytes.NewReader(u.data), u.stamp.Size)
+		return readSample(bytes.NewReader(u.data), u.stamp.Size)
 	case u.stamp.Size > revival.MaxCompared:
-		return readShape(in.disk.ctx, bytes.NewReader(u.first), u.stamp.Size)
+		return readSample(bytes.NewReader(u.first), u.stamp.Size)
 	}
-	return in.shape(base, u.stamp, u.growing)
+	return in.sample(base, u.stamp, u.growing)
 }
 
-// shapeOf returns that of a record's version, or none if there is none that can be read.
-func (f *folder) shapeOf(r *record) (shape revival.Shape) {
+// sampleOf returns that of a record's version, or none if there is none that can be read.
+func (f *folder) sampleOf(r *record) (sample revival.Sample) {
 	if r == nil {
-		return shape
+		return sample
 	} else if content, err := f.vault().Open(f.scope, r.Resource, r.Version); err == nil {
-		shape, _ = readShape(f.ctx, content, content.Entry.Size)
+		sample, _ = readSample(content, content.Entry.Size)
 	}
-	return shape
+	return sample
+}
+
+// shapeOf returns a function that gives that of a record's version.
+func (f *folder) shapeOf(r *record) func() revival.Matcher {
+	return f.shapes.Matcher(f.ctx, f.sampleOf(r))
+}
+
+// partingOf returns a function that gives the parting of a record's version, whose successor is the document's present file.
+func (f *folder) partingOf(r *record) func() revival.Parting {
+	return f.shapes.Parting(f.ctx, f.sampleOf(r), f.sampleOf(f.index.byResource[r.Resource]))
 }
 
 // outlineVersions keeps the outlines of files that are no longer on the disk.
 func (f *folder) outlineVersions() {
 	gone := f.toOutline
 	f.toOutline = nil
-	files := make([]revival.Parting, len(gone))
-	await.Range(len(gone), workers, func(i int) {
-		files[i] = f.shapeOf(gone[i]).GivingWayTo(f.shapeOf(f.index.byResource[gone[i].Resource]))
-	})
+	files := make([]func() revival.Parting, len(gone))
+	await.Range(len(gone), workers, func(i int) { files[i] = f.partingOf(gone[i]) })
 	for i, r := range gone {
-		f.keepOutline(r.Resource, files[i])
+		f.keepOutline(r.Resource, files[i]())
 	}
 }
 

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"path"
 	"slices"
 
@@ -14,7 +15,7 @@ type removal struct {
 	to  string
 	// moved is set if it has the new name, with this stamp.
 	moved   *stamp
-	parting revival.Parting
+	parting func() revival.Parting
 }
 
 // move renames a file to a free name, and returns its new stamp.
@@ -60,20 +61,25 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 	}
 	each(f.disk, slices.DeleteFunc(slices.Clone(batch), func(j *removal) bool { return j.to != "" }), false, func(j *removal, in dir, base string) error {
 		if info, err := in.stat(base); err == nil {
-			shape, _ := in.shape(base, stampOf(info), false) // A file that cannot be read is not removed either.
-			j.parting = shape.GivingWayTo(revival.Shape{})
+			old, _ := in.sample(base, stampOf(info), false) // A file that cannot be read is not removed either.
+			j.parting = f.shapes.Parting(f.ctx, old, revival.Sample{})
 		}
 		return nil
 	})
 	// If a crash comes before the records are dropped, the absences must not be read as the user's.
 	for _, j := range batch {
+		var parting revival.Parting
+		if j.parting != nil {
+			parting = j.parting()
+			j.err = cmp.Or(j.err, f.ctx.Err()) // A stop may have cut the reading short.
+		}
 		if j.err != nil && !absent(j.err) {
 			continue
 		} else if k := f.Naming.key(j.to); j.to != "" && (f.index.at(k) != nil || f.changes[k] != nil) {
 			j.to = ""
 		}
 		f.intendToRemove(j)
-		f.keepOutline(j.was.Resource, j.parting)
+		f.keepOutline(j.was.Resource, parting)
 	}
 	if err := f.flush(nil); err != nil {
 		return err
@@ -112,7 +118,7 @@ func (f *folder) takeAway(batch []*removal, force bool) error {
 		case force:
 			f.index.forget(j.was)
 		default:
-			if !j.parting.HasWords() && j.parting.Lost == nil { // It was to be renamed.
+			if j.parting == nil || len(j.parting().Lost) == 0 { // It was to be renamed.
 				f.toOutline = append(f.toOutline, j.was)
 			}
 			f.departRemoved(j.was)

@@ -104,6 +104,16 @@ func readerFor(file []byte) (reader, Gap) {
 	}
 }
 
+// IsMarkup reports whether a file's format may be all text, and yet shows other words than its source has.
+func IsMarkup(file []byte) bool {
+	return slices.Contains([]kind{webPage, mailbox, richText, pdfFile}, kindOf(file))
+}
+
+// IsDocument reports whether a file that starts so is a PDF or an old or encrypted office file.
+func IsDocument(file []byte) bool {
+	return slices.Contains([]kind{pdfFile, compoundFile}, kindOf(file))
+}
+
 // Medium is something that a file can carry.
 type Medium string
 

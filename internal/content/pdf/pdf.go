@@ -3,6 +3,7 @@
 package pdf
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -48,6 +49,9 @@ type File struct {
 
 // Open parses a file in this process, so it is only for the work of a sandbox job.
 func Open(content []byte) (*File, error) {
+	if !bytes.Contains(content, []byte("obj")) { // It has no objects, and the engine takes seconds to start.
+		return nil, ErrDamaged
+	}
 	pool, err := engines()
 	if err != nil {
 		return nil, err

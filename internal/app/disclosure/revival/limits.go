@@ -9,6 +9,8 @@ const (
 	maxReadBytes = 256 << 20
 	// Versions are read up to batchVersions or batchBytes at a time, so that they share a parser.
 	batchVersions, batchBytes = 64, 8 << 20
+	// maxWaitingBytes is how much a [Reader] gathers for one parser.
+	maxWaitingBytes = 32 << 20
 	// maxRemembered is how many words and phrases a [Memory] counts, besides those of its latest document. Each takes about 12 bytes.
 	maxRemembered = 1 << 23
 	// maxNoted is the largest text that it takes in as it is written. Past that, counting the words costs more than reading it again.

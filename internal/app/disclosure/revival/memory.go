@@ -133,12 +133,12 @@ func (s Scope) isAllIn(known *summary, resource item.ResourceID) bool {
 
 // Wrote spares reading a version of a text again, if it has just been written over another.
 func (s Scope) Wrote(version vault.Entry, content []byte) {
-	if len(version.Parents) == 0 || int64(len(content)) != version.Size || len(content) > maxNoted || bytes.IndexByte(content, 0) >= 0 {
+	if len(version.Parents) == 0 || int64(len(content)) != version.Size || len(content) > maxNoted || bytes.IndexByte(content, 0) >= 0 || needsParser(content) {
 		return
 	}
 	known := s.Memory.borrow(version.Resource)
 	defer s.Memory.giveBack(version.Resource, known)
-	known.add(version.Version, split(string(content)))
+	known.add(version.Version, splitSource(content))
 	known.most[hashOfBytes(content)] = 1
 	if told := s.Memory.story(version.Resource); slices.Equal(version.Parents, []item.ID{told.newest}) {
 		last := vault.Revision{Version: version.Version, Path: version.Path, Author: version.Author, Action: version.Action, Written: version.Written}

@@ -19,6 +19,8 @@ const (
 	writing = Sort(filetext.Writing)
 	// bulky is an office file or a long text. It has an outline, but one edit can turn it into writing, or back.
 	bulky Sort = "bulky"
+	// prose is what any text has lost with a cut, and closed is a PDF or an old office file that cannot be read, and may be an export of it.
+	prose, closed Sort = "prose", "closed"
 	// sentences is the sort of a text's outline.
 	sentences Sort = "words"
 )
@@ -38,8 +40,8 @@ func sortsOf(start []byte) (sorts []Sort) {
 func (t text) sorts(isBulky bool) (sorts []Sort) {
 	if t.partial {
 		sorts = []Sort{picture, sound}
-	} else if len(t.pictures) > 0 {
-		sorts = []Sort{picture}
+	} else {
+		sorts = slices.Clip(t.carries)
 	}
 	if isBulky && !t.blank {
 		sorts = append(sorts, bulky)
@@ -53,17 +55,22 @@ func (s Shape) sortsBeyond(other Shape, sameText bool) []Sort {
 	return slices.DeleteFunc(slices.Clone(s.sorts), func(sort Sort) bool { return sort == bulky && sameText || sort == picture && samePictures })
 }
 
+// HasSorts reports whether the file has something that its sentences do not account for.
+func (s Shape) HasSorts() bool { return len(s.sorts) > 0 }
+
 // SortKeys are what to look under for the files that this one cannot be shown unrelated to. What it keeps of the file that it replaces does not count.
 func (m Matcher) SortKeys(replaced func() Matcher) (keys []Run) {
-	if len(m.sorts) == 0 {
+	if !m.HasSorts() {
 		return nil
 	}
-	for _, sort := range m.sortsBeyond(replaced().Shape, replaced().HasWords() && m.MayComeFrom(replaced().Outline())) {
+	for _, sort := range m.sortsBeyond(replaced().Shape, replaced().HasWords() && m.MayComeFrom(replaced().sentences.outline())) {
 		switch sort {
 		case writing:
 			keys = append(keys, writing.key(), bulky.key())
 		case bulky:
 			keys = append(keys, writing.key())
+		case closed:
+			keys = append(keys, prose.key())
 		default:
 			keys = append(keys, sort.key())
 		}

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -23,13 +25,17 @@ type text struct {
 	known, partial bool
 	// blank is set if it was read whole and has none, like a new Word file or a drawing.
 	blank bool
-	words []string
+	// scanned is set if what could not be read is a picture.
+	scanned bool
+	words   []string
 	// names are the words that have a capital within a sentence, and the long numbers.
 	names map[string]bool
-	// sentences has the length of each sentence or line: its words in six bits, and their bytes in ten.
-	sentences []uint16
-	// pictures are those of its words that stand for one.
+	// shown are those of its words that a reader sees, if it has markup. The others are those of its source.
+	shown []string
+	layout
+	// pictures are those of its words that stand for one, or for another file inside it, and carries has their sorts.
 	pictures []string
+	carries  []Sort
 }
 
 func textOf(ctx context.Context, content []byte) text { return textsOf(ctx, [][]byte{content})[0] }
@@ -40,11 +46,10 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 	var toParse [][]byte
 	var into []*text
 	for i, content := range files {
-		if content == nil {
-			continue
-		} else if bytes.IndexByte(content, 0) < 0 {
-			texts[i] = split(string(content))
-		} else if _, gap, err := filetext.Load(bytes.NewReader(content), int64(len(content))); gap == "" && err == nil {
+		if content != nil && bytes.IndexByte(content, 0) < 0 {
+			texts[i] = splitSource(content)
+		}
+		if needsParser(content) {
 			toParse, into = append(toParse, content), append(into, &texts[i])
 		}
 	}
@@ -55,13 +60,61 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 		}
 		for i, one := range read {
 			t := split(one.Words)
+			if into[i].known {
+				into[i].addShown(t)
+				continue
+			}
 			t.known, t.partial, t.blank = one.Words != "", one.Gap != "", one.Words == "" && one.Gap == ""
+			t.scanned = one.Gap == filetext.NoText
 			t.addPictures(toParse[i])
 			*into[i] = t
 		}
 		toParse, into = toParse[len(read):], into[len(read):]
 	}
 	return texts
+}
+
+func needsParser(content []byte) bool {
+	if bytes.IndexByte(content, 0) < 0 {
+		return filetext.IsMarkup(content)
+	}
+	_, gap, err := filetext.Load(bytes.NewReader(content), int64(len(content)))
+	return gap == "" && err == nil
+}
+
+// splitSource returns the text of a file as it is written, with one name for each file that is embedded in it.
+func splitSource(content []byte) text {
+	var outside strings.Builder
+	embedded, at := filetext.EmbeddedIn(content), 0
+	for _, e := range embedded {
+		outside.Write(content[at:e.Start])
+		at = e.End
+	}
+	outside.Write(content[at:])
+	t := split(outside.String())
+	for _, e := range embedded {
+		t.addFile(crc32.ChecksumIEEE(content[e.Start:e.End]), e.Media...)
+	}
+	return t
+}
+
+// addShown adds to the text of a file's source what a reader of it sees.
+func (t *text) addShown(shown text) {
+	if len(shown.words) > 0 {
+		t.words, t.shown = append(t.words, shown.words...), shown.words
+		t.layout = layout{shown.sentences, shown.unwrapped, t.sentences}
+		maps.Copy(t.names, shown.names)
+	}
+}
+
+func (t *text) addFile(checksum uint32, media ...filetext.Medium) {
+	name := fmt.Sprintf("(picture %08x)", checksum)
+	t.words, t.pictures, t.names[name] = append(t.words, name), append(t.pictures, name), true
+	for _, medium := range media {
+		if medium != filetext.Writing && !slices.Contains(t.carries, Sort(medium)) {
+			t.carries = append(t.carries, Sort(medium))
+		}
+	}
 }
 
 // addPictures counts each picture of an office file as a name. Office programs save a picture's bytes as they found them.
@@ -72,8 +125,7 @@ func (t *text) addPictures(file []byte) {
 	}
 	for _, member := range archive.File {
 		if folder := path.Base(path.Dir(member.Name)); member.UncompressedSize64 > 0 && (folder == "media" || folder == "Pictures") {
-			name := fmt.Sprintf("(picture %08x)", member.CRC32)
-			t.words, t.pictures, t.names[name] = append(t.words, name), append(t.pictures, name), true
+			t.addFile(member.CRC32, filetext.Picture)
 		}
 	}
 }
@@ -85,22 +137,18 @@ func standsAlone(r rune) bool {
 
 func split(s string) text {
 	t := text{known: true, names: map[string]bool{}}
-	start, within, letters := -1, 0, 0
-	stop := func() {
-		if within > 0 {
-			t.sentences = append(t.sentences, uint16(within<<10|letters%(1<<10)))
-		}
-		within, letters = 0, 0
-	}
+	start, line, sentence := -1, measure{}, measure{}
 	end := func(at int) {
 		if start < 0 {
 			return
 		}
 		word := s[start:at]
-		if first, size := utf8.DecodeRuneInString(word); within > 0 && size < len(word) && unicode.IsUpper(first) || unicode.IsDigit(first) && len(word) >= minNumber {
+		if first, size := utf8.DecodeRuneInString(word); line.words > 0 && size < len(word) && unicode.IsUpper(first) || unicode.IsDigit(first) && len(word) >= minNumber {
 			t.names[word] = true
 		}
-		t.words, start, within, letters = append(t.words, word), -1, within+1, letters+len(word)
+		t.words, start = append(t.words, word), -1
+		line.add(word)
+		sentence.add(word)
 	}
 	for at, r := range s {
 		switch {
@@ -109,16 +157,37 @@ func split(s string) text {
 			start = at
 			end(at + utf8.RuneLen(r))
 		case !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r):
-			if end(at); strings.ContainsRune(".!?\n。！？", r) {
-				stop()
+			if end(at); r == '\n' {
+				line.stop()
+			} else if strings.ContainsRune(".!?。！？", r) {
+				line.stop()
+				sentence.stop()
 			}
 		case start < 0:
 			start = at
 		}
 	}
 	end(len(s))
-	stop()
+	line.stop()
+	sentence.stop()
+	if t.sentences = line.all; len(sentence.all) < len(line.all) {
+		t.unwrapped = sentence.all
+	}
 	return t
+}
+
+// measure takes the lengths of sentences.
+type measure struct {
+	words, letters int
+	all            lengths
+}
+
+func (m *measure) add(word string) { m.words, m.letters = m.words+1, m.letters+len(word) }
+
+func (m *measure) stop() {
+	if m.words > 0 {
+		*m = measure{all: append(m.all, uint16(m.words<<10|m.letters%(1<<10)))}
+	}
 }
 
 // phrase is three words in a row. Beyond the ends of a text they are empty.
@@ -190,9 +259,11 @@ func (t text) inserted(other text) map[string]bool {
 
 func (t text) exceeds(other text) bool { return len(t.surplus(other)) > 0 }
 
-// hasMostOf reports whether a text has three quarters of another's pairs of words.
+// hasMostOf reports whether a text has three quarters of another's pairs of words, or of those that it shows.
 func (t text) hasMostOf(other text) bool {
-	if len(other.words) < 2 {
+	if len(other.shown) > 0 && t.hasMostOf(text{words: other.shown}) {
+		return true
+	} else if len(other.words) < 2 {
 		return slices.Equal(t.words, other.words)
 	}
 	pairs, shared := map[[2]string]bool{}, 0
