@@ -94,6 +94,21 @@ The price is that where a colleague has ever removed a picture or a PDF, every l
 Two more holes showed on the way. Deleting the blurred picture made the last change the user's own, which cleared the one before it. And a text could cross 8 MiB in either direction, so long texts and office files are a sort too.
 Releases up to 0.5.0 noted no sorts. An upgrade takes them from the first version that is left of each document whose file had changed.
 
+## Other formats
+
+A model tester had LibreOffice export a stale Word file, and saved the exports under new names after a restart. Of 72 pairs of an old format and a new one, 55 were sent.
+There were three causes. A PDF had no outline. An outline ended a sentence at each line break, and counted markup as words. And a picture inside a text was taken for words.
+
+| Option | Outcome |
+|---|---|
+| Hold every PDF once any text has been cut | Not built: every export would ask. Chosen only for files whose words cannot be read |
+| Compare each new file with every history | Not built: its cost grows with the whole space |
+| End sentences only at marks | Not built: a list or a table would be one sentence, and stored outlines would stop matching |
+| **Keep an outline for each way to divide a text: by lines, by marks alone, and its source** | Chosen. Unwrapped prose still has one. With embedded files counted by their sorts, all 72 are held, and 33 innocent files are sent |
+
+The price is that a folder reads each PDF as it goes, and each new one once any file has gone. The parser took 5 s to start on three busy cores, so a batch shares one.
+A comparison with a PDF's history starts it again for each file that is like it: holding eleven copies took 71 to 112 s.
+
 ## Erased files
 
 A device that knows an erased file again can test guesses at it. With a redacted version in hand, a 4-byte hash confirms a guessed name.

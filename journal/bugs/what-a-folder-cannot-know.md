@@ -4,7 +4,7 @@
 
 ## A copy of something erased that has lost its outline
 
-An erased text is sent unasked if it comes back with many of its sentences changed or its lines wrapped anew, or into a live folder of a device whose folders never had it.
+An erased text is sent unasked if it comes back with many of its sentences changed, or into a live folder of a device whose folders never had it.
 
 Take two histories that differ only in the letters of the erased file, or in its pixels. Erasing promises that a device keeps nothing by which a guess at those can be tested, so afterwards the device is the same in both.
 Now one file is put into the folder. In the first history it is made from the erased one, and in the second it is new work. The device must do the same in both.
@@ -36,3 +36,4 @@ The folder must do the same with both, so [it asks](../bringing-back.md#asking-b
 
 The user allows a picture, and then pastes the removed one into it, or types out what that showed. Either save is sent.
 The first can have the same bytes as more retouching, and the second as a new note. To hold them the folder would have to hold every save, and would no longer sync.
+The same goes for a text that is copied out of a removed scan, an encrypted PDF or another file whose words the folder cannot read.
