@@ -30,6 +30,8 @@ type peer struct {
 	recovery  *identity.Recovery
 	id        identity.DeviceID
 	community bool
+	// rentedFrom is its provider, or zero.
+	rentedFrom int
 	// hosted, if set, is its home's list of the spaces that it has taken on, which outlives its disk.
 	hosted func(authority.SpaceID) bool
 	// hidden devices cannot be dialled.
@@ -169,6 +171,9 @@ func (p *peer) start() {
 	p.slept = 0 // A start reads the wall clock, which ran on.
 	now := p.clock
 	p.node, err = replicate.Open(replicate.Config{AnswerPublic: public.Answer, Device: p.device, Store: log, Community: p.community, Quota: p.quota, Capacity: p.capacity,
+		FailTogether: func(a, b identity.DeviceID) bool {
+			return w.byID[a].rentedFrom != 0 && w.byID[a].rentedFrom == w.byID[b].rentedFrom
+		},
 		Hosted: p.hosted, Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})

@@ -69,3 +69,20 @@ func TestHostsThatAreWrittenOffAreReplacedAtOnceAndElsewhere(t *testing.T) {
 		t.Errorf("the hosts are %v", d.hosts())
 	}
 }
+
+func TestAReadersPrimaryAndStandbyDoNotFailTogether(t *testing.T) {
+	for first := range 5 {
+		for second := range first {
+			w := newWorld(t, 1)
+			hosts := []*peer{w.host("h0"), w.host("h1"), w.host("h2"), w.host("h3"), w.host("h4")}
+			hosts[first].rentedFrom, hosts[second].rentedFrom = 1, 1
+			owner, reader := w.person("owner"), w.person("reader")
+			s := w.space(owner, hosts...)
+			s.staff(reader)
+			s.save(owner, s.root, "first")
+			w.run(time.Minute)
+			w.net.split(hosts[first], hosts[second])
+			w.within(2*time.Second, "a write is saved and delivered", s.write(owner, s.root, "next").savedAndReaches(reader))
+		}
+	}
+}

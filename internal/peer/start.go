@@ -181,6 +181,9 @@ func (p *Peer) openStore() (err error) {
 		Dial:         p.reach.Dial,
 		Admit:        func(owners []identity.PersonID) bool { return operator.TakesOn(p.home.Settings.Get(), owners) },
 		Hosted:       func(space authority.SpaceID) bool { return slices.Contains(p.home.Settings.Get().Hosted, space) },
+		FailTogether: func(a, b identity.DeviceID) bool {
+			return p.mesh != nil && p.mesh.ProviderOf(a).Shares(p.mesh.ProviderOf(b))
+		},
 		Budget:       p.home.Settings.Get().Budget,
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,

@@ -67,6 +67,8 @@ type Config struct {
 	Admit func(owners []identity.PersonID) bool
 	// Hosted says whether it took a space on before its store was lost. It takes that back whatever Admit says. It may be nil.
 	Hosted func(authority.SpaceID) bool
+	// FailTogether, if set, reports whether two community peers have the same provider. It is called under the node's lock.
+	FailTogether func(a, b identity.DeviceID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
 	// Overhead, if set, replaces maxOverheadBytes. It is for tests.

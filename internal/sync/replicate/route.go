@@ -227,6 +227,11 @@ func (rt *routes) candidates() []identity.DeviceID {
 		}
 		slices.SortStableFunc(list, func(a, b identity.DeviceID) int { return unlinked(a) - unlinked(b) })
 	}
+	if together := n.cfg.FailTogether; together != nil { // The standby must outlive the primary.
+		if i := slices.IndexFunc(list, func(d identity.DeviceID) bool { return d != list[0] && !together(list[0], d) }); i > 1 {
+			list[1], list[i] = list[i], list[1]
+		}
+	}
 	// The hosts that are known may all have been replaced.
 	for _, seed := range rt.ranked(rt.seeds) {
 		if !slices.Contains(list, seed) && (s.membership != authority.Member || s.graph.Membership(seed) == authority.Stranger) {
