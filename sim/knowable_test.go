@@ -52,8 +52,16 @@ type history struct {
 	witness bool
 	// watches has what its present process has seen of each host's clock, in that host's latest run.
 	watches map[*peer]*clockWatch
+	// heardSince has its watchedSince as of each verdict that it has given as a host.
+	heardSince map[testimony]time.Time
 	// renewedBefore says, for each cut, when each host had last answered it before that came.
 	renewedBefore map[authority.RecordID]map[identity.DeviceID]time.Time
+}
+
+// testimony is one peer's word for one version.
+type testimony struct {
+	holder  identity.DeviceID
+	version item.ID
 }
 
 // clockWatch is one process's comparisons with one run of a host.
@@ -65,7 +73,8 @@ type clockWatch struct {
 }
 
 func newHistory() history {
-	return history{took: map[item.ID]saver{}, runs: map[identity.DeviceID]clocks.Run{}, renewedBefore: map[authority.RecordID]map[identity.DeviceID]time.Time{}}
+	return history{took: map[item.ID]saver{}, runs: map[identity.DeviceID]clocks.Run{}, heardSince: map[testimony]time.Time{},
+		renewedBefore: map[authority.RecordID]map[identity.DeviceID]time.Time{}}
 }
 
 func (p *peer) noteCompared(with *peer, m *protocol.Renewed) {
@@ -112,6 +121,12 @@ func (p *peer) noteHistory(a replicate.Audit) {
 	case p.w.onSend == nil || g == nil: // No schedule is watching.
 	case a.Kind == replicate.AuditRecord && a.Record.IsCut() && !p.everHeld[a.Record.ID()]:
 		p.past.renewedBefore[a.Record.ID()] = maps.Clone(p.compared)
+	case a.Kind == replicate.AuditItem && a.Item != nil && a.Item.Kind == item.Verdict && a.Item.Author == p.id && g.IsHost(p.id):
+		finding, _ := item.ParseFinding(a.Item.Sealed) // It has just been signed.
+		for _, version := range a.Item.Needs {
+			word := testimony{finding.Holder, version}
+			p.past.heardSince[word] = earliest(p.past.heardSince[word], p.watchedSince(g))
+		}
 	case a.Kind == replicate.AuditItem:
 		compared := maps.Clone(p.compared)
 		maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
@@ -161,7 +176,7 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 			return true
 		}
 		reset, told := r.resetClockAmong(wr, s, hosts)
-		return told && r.dateSurvives(wr, s, first, hosts) && r.enoughHostsRemember(cut, s, reset) && s.at.Add(r.margin(s, hosts, made)).Before(made)
+		return told && r.dateSurvives(wr, s, first, hosts) && r.enoughHostsRemember(cut, s, reset) && s.at.Add(r.margin(s, hosts, r.unwatched(wr, s, made))).Before(made)
 	})
 }
 
@@ -240,7 +255,7 @@ func (r *schedule) clockSeen(host *peer, cut authority.RecordID, s saver) bool {
 
 // margin is how near to a removal a write may be and still be disputed: a round trip with a lost
 // packet, what the clocks can have drifted unseen, and the doubt about those that were compared only later.
-func (r *schedule) margin(s saver, hosts []identity.DeviceID, made time.Time) time.Duration {
+func (r *schedule) margin(s saver, hosts []identity.DeviceID, unwatched time.Duration) time.Duration {
 	var fastest, slowest float64
 	var ahead, behind time.Duration
 	for _, p := range r.w.peers {
@@ -265,7 +280,7 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID, made time.Time) ti
 		margin += later / 15
 	}
 	if !s.comparedAll(hosts) {
-		disagreement += r.unwatched(made) / 15
+		disagreement += unwatched / 15
 	}
 	if gone { // Its clock can no longer be compared.
 		return margin + disagreement
@@ -273,24 +288,30 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID, made time.Time) ti
 	return margin + min(disagreement, later/15+drift(later))
 }
 
-// unwatched returns how long it took, from some moment, until a host had compared its clock with all the others'.
-// Clocks that agreed all that while look just like clocks that drifted together, as package clocks has a test to show.
-func (r *schedule) unwatched(from time.Time) time.Duration {
-	hosts, shortest := r.owner.graphs[r.id].Hosts(), r.w.now.Sub(from)
-	for _, judge := range hosts {
-		var waits []time.Duration
-		for _, host := range hosts {
-			switch other := r.w.byID[host]; {
-			case host == judge:
-			case r.w.byID[judge].past.watches[other] == nil:
-				waits = append(waits, r.w.now.Sub(from))
-			default:
-				waits = append(waits, earliest(r.w.now, r.w.byID[judge].past.watches[other].since).Sub(from))
-			}
-		}
-		if len(waits) > 0 {
-			shortest = min(shortest, slices.Max(waits))
+// watchedSince returns since when this process has compared its clock with the present runs of all the other hosts. It is zero if it has not, or there are none.
+func (p *peer) watchedSince(g *authority.Graph) (since time.Time) {
+	for _, id := range g.Hosts() {
+		host := p.w.byID[id]
+		switch watch := p.past.watches[host]; {
+		case host == p:
+		case watch == nil || watch.since.IsZero() || watch.run != host.past.run:
+			return time.Time{}
+		case watch.since.After(since):
+			since = watch.since
 		}
 	}
-	return max(0, shortest)
+	return since
+}
+
+// unwatched returns for how long after some moment the clocks went uncompared, as far as any judge of a saver's word for a write could know.
+// Clocks that agreed all that while look just like clocks that drifted together, as package clocks has a test to show.
+// A start forgets all comparisons, so the judges are the processes that gave a verdict, and those that are running now.
+func (r *schedule) unwatched(wr *write, s saver, from time.Time) time.Duration {
+	truth, since := r.owner.graphs[r.id], r.w.now
+	for _, p := range r.w.peers {
+		if since = earliest(since, p.past.heardSince[testimony{s.id, wr.entry.Version}]); truth.IsHost(p.id) {
+			since = earliest(since, p.watchedSince(truth))
+		}
+	}
+	return max(0, since.Sub(from))
 }

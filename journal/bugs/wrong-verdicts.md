@@ -57,6 +57,7 @@ In one history its clock is right, and it saves 1.08 s before the removal. In th
 
 The simulation's check was wrong here, as 220 and 1036 showed. It worked out its margin from the clocks' true drift, which no peer knows.
 For a saver that had not compared all the clocks, it now adds a fifteenth of the time until some host had, by the frames.
+That host is one that gave a verdict on the write, as it stood then, or one that is running at the end. So a restart after a verdict excuses nothing.
 Of 880 writes in 160 schedules that it required to count, it now lets 7 be disputed, and none of those is.
 
 A clock that drifts away and back between two comparisons leaves no trace in them.
