@@ -11,6 +11,8 @@ type (
 	PinRequest = schema.PinRequest
 	// Light describes a device whose spaces do not fit its budget or its disk.
 	Light = schema.Light
+	// Neighbours is what a device has exchanged with colleagues' devices.
+	Neighbours = schema.Neighbours
 )
 
 // Pin keeps a document on this device whatever its budget, with its history, or stops doing so.

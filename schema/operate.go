@@ -38,12 +38,23 @@ type Status struct {
 	StoreBytes int64 `json:"store_bytes"`
 	// Light is set if this device holds only some of its documents.
 	Light *Light `json:"light,omitempty"`
+	// Neighbours is set if this device exchanges backlogs with colleagues' devices.
+	Neighbours *Neighbours `json:"neighbours,omitempty"`
 	// Notices counts the grants that wait for consent.
 	Notices int `json:"notices"`
 	// LacksBBR is set on a community peer whose Linux does not offer it the congestion control BBR.
 	LacksBBR bool `json:"lacks_bbr,omitempty"`
 	// Problems are conditions that need a person's attention, in words.
 	Problems []string `json:"problems,omitempty"`
+}
+
+// Neighbours is what a device has exchanged with colleagues' devices since it started, to help with catching up.
+type Neighbours struct {
+	BytesServed  uint64 `json:"bytes_served"`
+	BytesFetched uint64 `json:"bytes_fetched"`
+	// Rate is the most bytes a second that it serves now. It is 0 on a Metered connection.
+	Rate    int64 `json:"rate"`
+	Metered bool  `json:"metered,omitempty"`
 }
 
 // SpaceStatus describes one space.
@@ -140,6 +151,10 @@ type Settings struct {
 	FollowStrangers bool `json:"follow_strangers"`
 	// Budget is the bytes that a device may store before it keeps only pinned and recent documents; 0 means as many as fit.
 	Budget int64 `json:"budget"`
+	// NoNeighbours keeps a device from exchanging backlogs with colleagues' devices while it has a host.
+	NoNeighbours bool `json:"no_neighbours,omitempty"`
+	// NeighbourRate is the most bytes a second that it serves them; 0 means 2 MB.
+	NeighbourRate int64 `json:"neighbour_rate,omitempty"`
 	// PhoneApp is where the cooperative serves the phone app, such as https://app.example.org. Invitations then come with a link that opens it.
 	PhoneApp string `json:"phone_app,omitempty"`
 	// Policy applies to a community peer.

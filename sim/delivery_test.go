@@ -21,6 +21,7 @@ var (
 	trialLatest = flag.Bool("latest", false, "have its writes keep the chunks of the latest version")
 	trialPool   = flag.Bool("pool", false, "give it a full pool, of a relay for every six readers")
 	trialHosts  = flag.Float64("hosts-uplink", 1, "multiplies the uplinks of its hosts")
+	trialBorrow = flag.Bool("neighbours", false, "have its devices borrow backlogs from each other")
 	trialMixed  = flag.Bool("mixed", false, "give its relays uplinks of 0.2, 1 and 1.8 times the usual")
 )
 
@@ -48,6 +49,7 @@ var scenarios = []scenario{
 	{name: "wave", hosts: 3, relays: 5, readers: 100, away: 0.2, community: 100, deviceUp: 10, deviceDown: 50, rate: 10, blobs: 4, blobBytes: 6700, play: playWave},
 	{name: "heal", hosts: 3, relays: 5, readers: 80, community: 100, deviceUp: 10, deviceDown: 50, rate: 10, blobs: 4, blobBytes: 6700, play: playHeal},
 	{name: "wide", hosts: 5, relays: 7, readers: 300, away: 0.2, community: 100, deviceUp: 10, deviceDown: 50, rate: 10, blobs: 2, blobBytes: 1200, latest: true, play: playWideSpace},
+	{name: "join", hosts: 5, readers: 80, away: 0.625, community: 100, deviceUp: 10, deviceDown: 50, rate: 2, blobs: 4, blobBytes: 6700, play: playJoin},
 	{name: "grants", hosts: 3, relays: 9, readers: 24, community: 40, deviceUp: 10, deviceDown: 50, rate: 2, blobs: 2, blobBytes: 1200, play: playGrants},
 }
 
@@ -64,6 +66,9 @@ func TestDelivery(t *testing.T) {
 			}
 			sc.rate, sc.latest = sc.rate**trialRate, sc.latest || *trialLatest
 			tr := newTrial(newWorld(t, *trialSeed), sc)
+			if *trialBorrow {
+				tr.announceAddresses()
+			}
 			sc.play(tr)
 			tr.drain()
 			tr.report()
@@ -109,6 +114,31 @@ func (tr *trial) reconnect() {
 		}
 	}
 	tr.timeCatchUp()
+}
+
+// playJoin brings in fifty devices that lack a whole archive.
+func playJoin(tr *trial) {
+	tr.begin("import")
+	tr.owner.uplink.rate = 0
+	archive := tr.importPhotos(tr.owner, scaled(20))
+	hasArchive := func(d *trialDevice) bool { return wholeOn(archive, d.peer)() }
+	tr.await(tr.everyone(hasArchive))
+	tr.warmUp(5 * time.Second)
+	tr.reconnect()
+	have := tr.time("everyone has the archive", tr.everyone(hasArchive))
+	tr.phase("join", 10*time.Second)
+	tr.await(func() bool { return have.done })
+}
+
+// announceAddresses lets every device call the 32 that would announce themselves. Half of those cannot be reached.
+func (tr *trial) announceAddresses() {
+	var book []identity.DeviceID
+	for n, i := range tr.w.rand.Perm(tr.readers)[:min(32, tr.readers)] {
+		tr.devices[i].hidden, book = n%2 == 0, append(book, tr.devices[i].id)
+	}
+	for _, d := range tr.devices {
+		d.lend(2e6, book...)
+	}
 }
 
 func playHeal(tr *trial) {

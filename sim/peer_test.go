@@ -53,6 +53,9 @@ type peer struct {
 	mustRestart, mayRestart bool
 	// capacity is what it takes its uplink to be, from its next start, if that is set.
 	capacity float64
+	// lendRate is what it may send its neighbours, from its next start, and addressBook has those that it may call.
+	lendRate    int64
+	addressBook []identity.DeviceID
 	// previews makes it preview every catch-up, from its next start.
 	previews bool
 	// invitations are what its home peers would keep for it.
@@ -176,13 +179,20 @@ func (p *peer) start() {
 		},
 		Hosted: p.hosted, Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
-		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: func(e replicate.Event) { p.vault.Handle(e) }})
+		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: p.observe})
 	w.must(err)
+	p.node.SetLending(p.lendRate)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, NeverWait: true, ExportDir: filepath.Join(w.exports, fmt.Sprint(p.name, "-", p.life)), Observe: p.checkAnnounced})
 	for _, in := range p.invitations {
 		w.must(p.node.Join(in.space, in.hosts))
 	}
 	p.settle()
+}
+
+func (p *peer) observe(e replicate.Event) {
+	if p.vault.Handle(e); e.Kind == replicate.NeighboursWanted {
+		p.node.SetNeighbours(e.Space, p.addressBook)
+	}
 }
 
 // crash cuts the power: unsynced writes may be lost, and no connection is closed.

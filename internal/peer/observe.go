@@ -41,6 +41,8 @@ func (p *Peer) observeNode(e replicate.Event) {
 		p.hostedChanged.Ring()
 		p.catalog.Forget(e.Space)
 		p.watchers.Publish(events.Happening{Kind: schema.EventScopeLost, Scope: scope})
+	case replicate.NeighboursWanted:
+		p.life.Go(func(context.Context) { p.neighbours.Offer(e.Space) })
 	case replicate.StateChanged:
 		p.watchers.Publish(events.Happening{Kind: schema.EventState, Scope: scope, Resource: e.Resource})
 	case replicate.BecameCurrent:

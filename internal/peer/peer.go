@@ -17,6 +17,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/moves"
+	"harborline/internal/app/neighbours"
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
@@ -114,6 +115,7 @@ type Peer struct {
 	node       *replicate.Node
 	vault      *vault.Vault
 	mesh       *mesh.Mesh
+	neighbours *neighbours.Service
 	folders    *folder.Manager
 	settling   *settle.Watcher
 	departures moves.Departures

@@ -119,6 +119,7 @@ func (p *Peer) open() error {
 		return err
 	}
 	p.wireParts(kept)
+	p.wireNeighbours()
 	return nil
 }
 
@@ -179,6 +180,7 @@ func (p *Peer) openStore() (err error) {
 		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,
 		Dial:         p.reach.Dial,
+		DialDirectly: p.reach.DialDirectly,
 		Admit:        func(owners []identity.PersonID) bool { return operator.TakesOn(p.home.Settings.Get(), owners) },
 		Hosted:       func(space authority.SpaceID) bool { return slices.Contains(p.home.Settings.Get().Hosted, space) },
 		FailTogether: func(a, b identity.DeviceID) bool {

@@ -17,6 +17,7 @@ import (
 // runUpkeep does a device's background work: after each change, and at intervals.
 func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
+	p.life.Go(p.neighbours.Update)
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
 	p.watchTrails(p.erased, "noting erased documents' histories", func(ctx context.Context, space authority.SpaceID) ([]vault.Trail, error) {
@@ -50,6 +51,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 			absentees.Seek(ctx)
 			p.life.LogFailure("closing invitations", p.Invitations.CloseExpiredInvitations())
 			p.Devices.ReportRecoveryFile()
+			p.neighbours.Update(ctx) // before it listens on another network
 			if p.hasMoved() {
 				p.Spaces.ForgetIntroductions()
 			}

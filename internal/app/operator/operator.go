@@ -12,6 +12,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/links"
+	"harborline/internal/app/neighbours"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/codec"
@@ -28,9 +29,10 @@ type Service struct {
 	Upkeep *upkeep.Queue
 	Budget *budget.Keeper
 
-	Life     *lifetime.Lifetime
-	Contacts *contacts.Book
-	Reach    *reach.Service
+	Life       *lifetime.Lifetime
+	Contacts   *contacts.Book
+	Reach      *reach.Service
+	Neighbours *neighbours.Service
 }
 
 // Settings returns the choices that can change while the peer runs.
@@ -42,7 +44,7 @@ func (s *Service) Settings() schema.Settings {
 }
 
 // SetSettings replaces them. A policy governs new spaces and new writes. Only hosting for nobody moves spaces away.
-func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (schema.Settings, error) {
+func (s *Service) SetSettings(ctx context.Context, settings schema.Settings) (schema.Settings, error) {
 	var err error
 	if settings.PhoneApp, err = links.ParsePhoneApp(settings.PhoneApp); err != nil {
 		return schema.Settings{}, err
@@ -54,6 +56,9 @@ func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (sche
 	}
 	if policy.Provider = string(provider); policy.Quota < 0 || policy.SpaceQuota < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a quota cannot be negative").WithHint("use 0 for no quota")
+	}
+	if settings.NeighbourRate < 0 {
+		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a rate cannot be negative").WithHint("use 0 for the default")
 	}
 	if settings.Budget < 0 {
 		return schema.Settings{}, schema.Errorf(schema.CodeInvalid, "a budget cannot be negative").WithHint("use 0 for no budget")
@@ -84,6 +89,7 @@ func (s *Service) SetSettings(_ context.Context, settings schema.Settings) (sche
 	stored := s.Settings()
 	s.Node.SetQuota(stored.Policy.Quota, stored.Policy.SpaceQuota)
 	s.Budget.Update()
+	s.Neighbours.Update(ctx)
 	s.Upkeep.Ring() // waiting notices may need no consent now
 	return stored, nil
 }

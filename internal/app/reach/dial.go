@@ -57,7 +57,14 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 	if s.Role != mesh.RoleDevice || s.Self.IsAlias || !known {
 		return nil, mesh.ErrNoAddress
 	}
-	return s.dialMember(ctx, person, device, addresses)
+	return s.dialMember(ctx, person, device, addresses, s.Mesh.Status().Attached) // or else home peers are out of reach, or overloaded
+}
+
+// DialDirectly connects to a member at the addresses that it announced.
+func (s *Service) DialDirectly(ctx context.Context, space authority.SpaceID, device identity.DeviceID) (*gate.Port, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Mesh.DialPatience())
+	defer cancel()
+	return s.dialMember(ctx, identity.PersonID{}, device, s.Catalog.MembersOf(space)[device].Addresses, false)
 }
 
 // NoteAnswer remembers how the last attempt to reach a community peer went.
@@ -70,7 +77,7 @@ func (s *Service) NoteAnswer(device identity.DeviceID, err error) {
 }
 
 // dialMember tries all of a device's addresses at once, and a splice soon after.
-func (s *Service) dialMember(ctx context.Context, person identity.PersonID, device identity.DeviceID, addresses []string) (*gate.Port, error) {
+func (s *Service) dialMember(ctx context.Context, person identity.PersonID, device identity.DeviceID, addresses []string, canSplice bool) (*gate.Port, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -95,7 +102,6 @@ func (s *Service) dialMember(ctx context.Context, person identity.PersonID, devi
 		knock, address := links.SplitKnock(address, device)
 		try(func() (*gate.Port, error) { return s.Dialer.Direct(ctx, address, knock, device) })
 	}
-	canSplice := s.Mesh.Status().Attached // or else home peers are out of reach, or overloaded
 	splice := func() {
 		if canSplice {
 			canSplice = false

@@ -22,6 +22,7 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/metrics"
 	"harborline/internal/app/naming"
+	"harborline/internal/app/neighbours"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/self"
 	"harborline/internal/app/settle"
@@ -49,16 +50,17 @@ type Reporter struct {
 	Store    *store.Store
 	Vault    *vault.Vault
 
-	Life    *lifetime.Lifetime
-	Self    *self.Self
-	Catalog *catalog.Catalog
-	Reach   *reach.Service
-	Arrival *arrival.Waiter
-	Joining *joining.Service
-	Names   *naming.Resolver
-	Access  *access.Service
-	Devices *devices.Service
-	Monitor *health.Monitor
+	Life       *lifetime.Lifetime
+	Self       *self.Self
+	Catalog    *catalog.Catalog
+	Reach      *reach.Service
+	Neighbours *neighbours.Service
+	Arrival    *arrival.Waiter
+	Joining    *joining.Service
+	Names      *naming.Resolver
+	Access     *access.Service
+	Devices    *devices.Service
+	Monitor    *health.Monitor
 
 	Invitations *invitations.Service
 
@@ -78,6 +80,7 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		Community: r.Role == mesh.RoleCommunity, Address: r.Self.Address(), Directory: network.Peers, Bridged: network.Bridged, Attached: network.Attached && r.Self.Registered.Load(),
 		Outbox: network.Outbox, PID: os.Getpid(), StoreBytes: r.Store.Size(), Notices: r.Joining.CountNotices(),
 	}
+	out.Neighbours = r.Neighbours.Status()
 	out.LacksBBR = out.Community && wire.LacksBBR()
 	for _, status := range r.Node.Status() {
 		if !r.Arrival.IsCancelled(status.Space) {

@@ -82,6 +82,9 @@ const (
 	Waiting
 	// Excusing means that it is Waiting, and has all that the other had.
 	Excusing
+	// Borrows means that it is a device that uses the channel only for the blobs of a backlog, and Lends that it would send some.
+	Borrows
+	Lends
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/uplink"
@@ -26,7 +27,10 @@ type asking struct {
 	// starved is set from when every host is slow and more is waiting, until all has come.
 	starved bool
 	// unread counts the times that a reader's blobs were given up.
-	unread uint64
+	unread     uint64
+	neighbours neighbours
+	// lendAt is when to see whether neighbours can be sent more, or zero.
+	lendAt time.Time
 }
 
 // The tiers of the sources of blobs. A reader's other hosts have no relay to send by, and where each has a crowd of its own, no uplink to spare.
@@ -39,6 +43,8 @@ const (
 // tick sends the requests that are due.
 func (a *asking) tick() {
 	s := a.space
+	a.resumeLending()
+	defer a.neighbours.watch(s)
 	if !s.due(a.table.Next()) {
 		return
 	}
@@ -47,6 +53,11 @@ func (a *asking) tick() {
 	a.sendForItems(ready.Items)
 	for _, r := range ready.Blobs {
 		a.sendForBlobs(r)
+	}
+	for _, r := range ready.Recalled {
+		for _, e := range s.entries(r.IDs) {
+			r.To.skip(e.scope, []item.ID{e.id})
+		}
 	}
 	for _, c := range ready.Silent {
 		c.link.liveness.suspect()
@@ -151,6 +162,14 @@ func (a *asking) describe(c *channel) wants.Source[*channel] {
 		Delayed: c.theirs&protocol.Lagging != 0 || slices.ContainsFunc(s.sets, s.isPromised)}
 	switch {
 	case !c.suppliesBlobs():
+	case c.neighbourly():
+		if src.Neighbour = true; c.theirs&protocol.Lends != 0 && s.joinsIn() && s.takesPart(c.link.peer) {
+			src.Tier = tierDevice
+		}
+		// It has not named these items, so their IDs are content. It might have to withhold a public one.
+		src.Holds = func(id authority.ScopeID) bool {
+			return id != s.id.Public() && c.shares(s.byScope[id].main) && c.view().Content(c.link.peer, id) == gate.Send
+		}
 	case c == s.routes.primary && c.feed.usesRelay():
 		src.Tier, src.Relay = tierPrimary, s.routes.liveSource()
 		src.Received += src.Relay.link.port.Received()

@@ -2,9 +2,11 @@ package replicate
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/wants"
@@ -122,6 +124,9 @@ func (sb *spaceBlobs) came(e *entry, from *channel) {
 	if e.bare() {
 		return
 	}
+	if from != nil && from.neighbourly() {
+		s.n.stats.BytesBorrowed += uint64(e.size)
+	}
 	urgency, asked := s.asking.table.Came(s.n.now, e.id)
 	if asked != nil && (from == nil || asked != from && asked != from.feed.supplier()) {
 		asked.skip(e.scope, []item.ID{e.id})
@@ -193,10 +198,27 @@ func (sb *spaceBlobs) missing() (blobs []wants.Blobs, more bool) {
 	slices.SortFunc(list, func(a, b *entry) int {
 		return cmp.Or(a.lateness()-b.lateness(), cmp.Compare(a.age(), b.age()), bySeq(a, b))
 	})
+	if len(sb.space.asking.neighbours.called) > 0 {
+		scatter(list, sb.space.n.self)
+	}
 	for _, e := range list {
 		blobs = append(blobs, e.wanted())
 	}
 	return blobs, more
+}
+
+// scatter gives a device its own order of the documents, within stretches of a backlog that grow fourfold.
+// Neighbours that lack the same then fetch different things, and have something for each other.
+func scatter(list []*entry, self identity.DeviceID) {
+	const inOrder = 16
+	place := func(e *entry) uint64 {
+		return (binary.BigEndian.Uint64(e.doc.id[:]) ^ binary.BigEndian.Uint64(self[:])) * (binary.BigEndian.Uint64(self[8:]) | 1)
+	}
+	for from := inOrder; from < len(list); from *= 4 {
+		slices.SortStableFunc(list[from:min(4*from, len(list))], func(a, b *entry) int {
+			return cmp.Or(a.lateness()-b.lateness(), cmp.Compare(place(a), place(b)))
+		})
+	}
 }
 
 // age counts the items that the scope has gained since a write, by its author's word. A part is as old as its version.

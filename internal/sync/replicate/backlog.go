@@ -76,6 +76,9 @@ func (f *shortfall) add(sc *scope, found digest.Lacks) bool {
 
 // noteSent follows the sending of a bulk item. If it went behind this node's probe, the answer will call it lacking.
 func (b *backlog) noteSent(e *entry) {
+	if b.channel.neighbourly() {
+		b.channel.noteLent(e)
+	}
 	if sets, slot := b.channel.compare.sets, e.set().slot; slot < len(sets) && sets[slot].probed {
 		put(&sets[slot].lacks.underWay, e, true)
 	}
@@ -241,6 +244,8 @@ func (b *backlog) refill() {
 	case len(b.shortfalls) > 0:
 		b.queueItems(b.mostUrgent())
 		c.markReady()
+	case len(b.owed) > 0 && c.neighbourly():
+		b.lend()
 	case len(b.owed) > 0:
 		b.queueBlobs()
 		c.markReady()
@@ -328,15 +333,16 @@ func (b *backlog) queuePage(f *shortfall, page []*entry, history bool) {
 	}
 }
 
-// queueBlobs queues one write's worth, so that whatever comes next does not wait long.
-func (b *backlog) queueBlobs() {
-	for size := 0; len(b.blobs) > 0 && size < batchBytes; b.blobs = b.blobs[1:] {
+// queueBlobs queues one write's worth, so that whatever comes next does not wait long. It returns the bytes.
+func (b *backlog) queueBlobs() (size int) {
+	for ; len(b.blobs) > 0 && size < batchBytes; b.blobs = b.blobs[1:] {
 		if e := b.blobs[0]; b.owed[e] {
 			delete(b.owed, e)
 			size += int(e.size)
 			b.channel.queue.add(bulkLane, blobsOf(e))
 		}
 	}
+	return size
 }
 
 func blobsOf(e *entry) *outgoing {
@@ -351,6 +357,9 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	c := b.channel
 	var refused, forwarded []item.ID
 	relay := c.feed.relay()
+	if c.neighbourly() {
+		m.Priority = protocol.Later
+	}
 	for _, id := range c.queue.unqueued(m.IDs, m.Priority) {
 		switch e := c.space.item(id); {
 		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !e.carried()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:

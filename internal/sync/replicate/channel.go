@@ -255,7 +255,7 @@ const unwilling = protocol.NoRoom | protocol.Declined | protocol.Removed
 // usable reports whether the other end can be relied on to save a write.
 func (c *channel) usable() bool {
 	return c != nil && !c.closed && c.link.well() && c.records.heard && c.membership == authority.Member &&
-		c.takesContent() && c.theirs&unwilling == 0 && (c.theirs != 0 || !c.host)
+		c.takesContent() && c.theirs&unwilling == 0 && (c.theirs != 0 || !c.host) && !c.neighbourly()
 }
 
 // serves reports whether the other end is usable, and would send this node content too.

@@ -14,6 +14,8 @@ import (
 type Dial struct {
 	Space authority.SpaceID
 	Peer  identity.DeviceID
+	// Direct is set if it must not go through a community peer.
+	Direct bool
 }
 
 // dialer keeps the connections that a node's spaces want.
@@ -30,6 +32,8 @@ type dialer struct {
 type remote struct {
 	link    *Link
 	dialing bool
+	// direct is set if the last attempt was for a neighbour.
+	direct bool
 	// overtaken counts the attempts under way that a later one has replaced.
 	overtaken int
 	// failures counts the attempts since a connection last lasted.
@@ -78,7 +82,7 @@ func (dl *dialer) retryAll() {
 		r := dl.remotes[peer]
 		if r.dialing && r.unreached && r.overtaken == 0 && dl.node.now.Sub(r.at) >= grace+dl.node.slack() && len(r.waiting) > 0 {
 			r.overtaken++
-			dl.dial(r, Dial{r.waiting[0].id, peer})
+			dl.dial(r, Dial{Space: r.waiting[0].id, Peer: peer, Direct: r.direct})
 		}
 		if !r.probeAt.IsZero() || r.longUnreached() {
 			r.probeAt, r.spread = r.at, 0
@@ -92,7 +96,7 @@ func (dl *dialer) retryAll() {
 
 func (dl *dialer) dial(r *remote, d Dial) {
 	n := dl.node
-	r.dialing, r.at = true, n.now
+	r.dialing, r.direct, r.at = true, d.Direct, n.now
 	dl.wanted = append(dl.wanted, d)
 	n.wakeAt(n.now)
 }
@@ -113,6 +117,10 @@ func (n *Node) DialFailed(peer identity.DeviceID) {
 	r := n.dialer.remote(peer)
 	if r.overtaken > 0 {
 		r.overtaken--
+		return
+	}
+	if r.direct { // There may be another way to it.
+		n.dialer.settle(r, nil)
 		return
 	}
 	r.unreached, r.timedOut = true, n.now.Sub(r.at) >= hostBackoff

@@ -48,6 +48,8 @@ const (
 	// WarningOwed asks for the notes that must go ahead of this node's unsaved versions.
 	// If the observer calls [Event.Fail], those go on waiting and it is asked again.
 	WarningOwed
+	// NeighboursWanted reports that there is much to fetch. The observer may answer with [Node.SetNeighbours].
+	NeighboursWanted
 )
 
 // Event is something that the layers above may act on. What it points to is immutable.

@@ -257,3 +257,12 @@ const (
 	// readAheadItems is how many items of a previewed document a reader asks for at a time.
 	readAheadItems = 64
 )
+
+// Neighbours.
+const (
+	// A device calls up to maxNeighbours once it has borrowAbove bytes to fetch.
+	maxNeighbours = 4
+	borrowAbove   = 1 << 20
+	// maxBorrowers is how many callers it lends to in one space.
+	maxBorrowers = 8
+)

@@ -62,6 +62,8 @@ type Config struct {
 	HostsOnly bool
 	// Dial connects to a peer of a space. It fails at once if no address is known.
 	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
+	// DialDirectly is Dial for a neighbour. It goes through no community peer.
+	DialDirectly func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
 	// Admit says whether a community peer hosts for these owners. Nil admits all.
 	// It is called under the node's lock.
 	Admit func(owners []identity.PersonID) bool
@@ -140,6 +142,7 @@ type Node struct {
 	links    []*Link
 	watch    linkWatch
 	dialer   dialer
+	lending  lending
 	offers   map[authority.SpaceID]*offer
 	declined declinedOffers
 	offered  int // bytes of records of spaces not yet adopted

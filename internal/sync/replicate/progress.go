@@ -106,7 +106,7 @@ func (p channelProgress) claims(current bool) (st protocol.Standing) {
 	if c.lag.reasons&lagRecords != 0 {
 		st |= protocol.RecordsLate
 	}
-	return st
+	return st | c.neighbourClaims()
 }
 
 // promised reports whether the other end is a host that is sending a backlog of a scope.

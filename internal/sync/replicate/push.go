@@ -82,6 +82,9 @@ func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
 	if from != nil && (from.feed.fromCarrier() || from == s.routes.liveSource()) {
 		s.routes.fedAt = s.n.now
 	}
+	if from == nil && m.Item.Kind == item.Version {
+		s.n.lending.wroteAt = s.n.now
+	}
 	relayed := &protocol.Item{Flags: m.Flags &^ (protocol.WantReceipt | protocol.Copy), Item: m.Item, Payload: m.Payload}
 	if kind := m.Item.Kind; from == nil && (kind == item.Version || kind == item.Note && len(s.graph.Hosts()) == 0) {
 		relayed.Flags |= protocol.WantReceipt

@@ -122,6 +122,7 @@ func (rt *routes) choose() {
 	for _, guest := range rt.guests {
 		rt.reach(guest, protocol.Quiet, hostBackoff)
 	}
+	s.asking.neighbours.call(s)
 	for _, c := range slices.Clone(s.channels) {
 		if c.opener && !c.wanted {
 			c.close()
@@ -428,7 +429,7 @@ func (rt *routes) connect(peer identity.DeviceID, ceiling time.Duration) *remote
 		rt.chooseAt(retryAt)
 		return r
 	}
-	n.dialer.dial(r, Dial{s.id, peer})
+	n.dialer.dial(r, Dial{Space: s.id, Peer: peer})
 	return r
 }
 

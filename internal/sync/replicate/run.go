@@ -74,11 +74,15 @@ func (n *Node) Run(ctx context.Context) {
 }
 
 func (n *Node) runDial(ctx context.Context, d Dial) {
-	if n.cfg.Dial == nil {
+	dial := n.cfg.Dial
+	if d.Direct {
+		dial = n.cfg.DialDirectly
+	}
+	if dial == nil {
 		n.DialFailed(d.Peer)
 		return
 	}
-	port, err := n.cfg.Dial(ctx, d.Space, d.Peer)
+	port, err := dial(ctx, d.Space, d.Peer)
 	if err != nil {
 		n.DialFailed(d.Peer)
 		return

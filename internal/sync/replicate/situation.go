@@ -88,10 +88,10 @@ func (sg *standing) others(sc *scope) (count int) {
 }
 
 // matters reports whether the other end's word could change the space's freshness.
-// A host that has all its own does not depend on any of its many devices, and nobody depends on a relay.
+// A host that has all its own does not depend on any of its many devices, and nobody depends on a relay or a neighbour.
 func (c *channel) matters() bool {
 	s := c.space
-	if c.withRelay() {
+	if c.withRelay() || c.neighbourly() {
 		return false
 	}
 	return c.host || c.opener || c.membership == authority.Member && (!s.host || s.fresh.Phase() <= freshness.Gathering || !s.fresh.Proven() && c.withAdmin()) ||

@@ -340,6 +340,8 @@ type Stats struct {
 	// The rest count from the start. Refused items were not stored, and a failover
 	// is a device leaving a host that failed it.
 	ItemsSent, ItemsReceived, BlobsSent, BlobsReceived, Refused, Failovers uint64
+	// BytesLent have gone to neighbours, and BytesBorrowed have come from them.
+	BytesLent, BytesBorrowed uint64
 	// HostChanges are the motions of this host's that were carried.
 	HostChanges uint64
 }

@@ -222,3 +222,16 @@ const maxArrearsWait = time.Second
 
 // archiveRetry is the pause after old versions could not be archived.
 const archiveRetry = 10 * time.Second
+
+// Neighbours.
+const (
+	// A device calls them once it has had much to fetch for borrowAfter, and hangs up once it has fetched nothing for as long.
+	borrowAfter = time.Second
+	// Meanwhile it asks for the candidates every askForNeighboursEvery, and tries each once in retryNeighbourAfter.
+	askForNeighboursEvery = 2 * time.Second
+	retryNeighbourAfter   = 30 * time.Second
+	// restAfterWriting is how long it lends nothing after its user has written, who may be about to again.
+	restAfterWriting = 3 * time.Second
+	// lendingTurn is the longest that one borrower keeps the others waiting.
+	lendingTurn = 500 * time.Millisecond
+)

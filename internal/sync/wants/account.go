@@ -24,6 +24,8 @@ type account[P comparable] struct {
 	// lacks are what it has refused since refusedAt. One that let a request lapse is left alone until restUntil.
 	lacks                map[item.ID]bool
 	refusedAt, restUntil time.Time
+	// refusals counts those since it last brought blobs.
+	refusals int
 }
 
 func (a *account[P]) owed() int { return a.load(Backlog) }

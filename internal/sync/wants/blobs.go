@@ -57,6 +57,8 @@ type blobRow[P comparable] struct {
 	askedAt, remindedAt time.Time
 	// remindAt is when a reminder is due, or zero.
 	remindAt time.Time
+	// recalled is set once it has been taken back from a neighbour. No other is asked.
+	recalled bool
 	// listed is set while it is among the asked.
 	listed bool
 	// keptUntil is how long it keeps its place with nobody to ask, once its source has gone.
@@ -148,7 +150,7 @@ func (t *Table[P]) Came(now time.Time, id item.ID) (urgency Urgency, asked P) {
 		return Backlog, asked
 	}
 	if a := row.of; a != nil {
-		asked, a.since, b.cameAt = a.Peer, now, now
+		asked, a.since, a.refusals, b.cameAt = a.Peer, now, 0, now
 		a.pace(now, row)
 		if b.close(row); 4*a.load(row.askedAs) <= 3*a.window {
 			t.askBy(now)
@@ -167,6 +169,7 @@ func (t *Table[P]) Refused(now time.Time, from P, ids []item.ID) {
 				row.of.refusedAt = now
 			}
 			put(&row.of.lacks, id, true)
+			row.of.noteRefusal(now)
 			back = append(back, row)
 			t.askBy(now)
 		}
@@ -221,8 +224,14 @@ func (t *Table[P]) askBlobs(now time.Time, sources []Source[P], connecting bool,
 		b.lookAt = now.Add(LookEvery)
 		b.inspect(now, r)
 	}
+	b.recall(now, r)
 	for _, urgency := range [...]Urgency{Read, Live, Current, Backlog} {
 		b.fill(now, urgency, connecting, r)
+	}
+	for _, a := range b.accounts {
+		if a.Neighbour {
+			b.borrow(now, a, r)
+		}
 	}
 	t.askBy(b.lookAt)
 }
@@ -273,7 +282,7 @@ func (row *blobRow[P]) rests(now time.Time) bool {
 func (b *blobRows[P]) choose(now time.Time, row *blobRow[P]) (best *account[P], offered bool) {
 	tier := 0
 	for _, a := range b.accounts {
-		if offered && a.Tier > tier || !a.offers(now, row) {
+		if a.Neighbour || offered && a.Tier > tier || !a.offers(now, row) {
 			continue
 		}
 		offered, tier = true, a.Tier

@@ -48,3 +48,9 @@ const (
 	asideWindowTime  = 100 * time.Millisecond
 	asideFirstWindow = 96 << 10
 )
+
+// A neighbour is asked for blobs among the first borrowAhead of the backlog, until it has made refusalsInARow.
+const (
+	borrowAhead    = 256
+	refusalsInARow = 8
+)

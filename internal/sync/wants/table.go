@@ -33,6 +33,8 @@ type Source[P comparable] struct {
 	Tier int
 	// Usual is set if live writes come from it.
 	Usual bool
+	// Neighbour is set for a device that only helps with the backlog, whatever its tier.
+	Neighbour bool
 	// Holds reports whether it may hold a scope.
 	Holds func(authority.ScopeID) bool
 	// Received counts the bytes that have come from it, and from its relay.
@@ -62,6 +64,8 @@ type Request[P comparable] struct {
 // Ready is what follows from an Ask.
 type Ready[P comparable] struct {
 	Items, Blobs []Request[P]
+	// Recalled are blobs that a neighbour need no longer send.
+	Recalled []Request[P]
 	// Missed has, for each peer, the time of its latest hint at an item that has just failed to come by the usual way.
 	Missed map[P]time.Time
 	// Silent are peers that have let a reader wait in vain.

@@ -17,6 +17,8 @@ import (
 type settingsCmd struct {
 	FollowStrangers *bool    `negatable:"" help:"Join a space as soon as anyone grants access, without asking."`
 	Budget          *sizeArg `placeholder:"SIZE" help:"The most for this device to store, such as 500MB; past it, it keeps only pinned and recent documents. 0 for as much as fits."`
+	Neighbours      *bool    `negatable:"" help:"Exchange backlogs with colleagues' devices, so that everyone catches up sooner. It is on by default."`
+	NeighbourRate   *sizeArg `placeholder:"SIZE" help:"The most to send them in a second; 0 for the default of 2MB."`
 	PhoneApp        *string  `placeholder:"URL" help:"Where your cooperative serves the phone app, so that invitations can open it; or \"\"."`
 	Provider        *string  `placeholder:"NAME" help:"On a community peer: whom its machine is rented from, so that no space depends on one provider; or \"\" for its address's network."`
 	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
@@ -60,6 +62,8 @@ func (s settingsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		table(e, [][]string{
 			{"follow-strangers", strconv.FormatBool(settings.FollowStrangers)},
 			{"budget", cmp.Or(when(settings.Budget > 0, size(settings.Budget)), "none")},
+			{"neighbours", strconv.FormatBool(!settings.NoNeighbours)},
+			{"neighbour-rate", cmp.Or(when(settings.NeighbourRate > 0, size(settings.NeighbourRate)), "default")},
 			{"phone-app", cmp.Or(settings.PhoneApp, "none")},
 			{"provider", cmp.Or(policy.Provider, "not named")},
 			{"host-for", hostFor},
@@ -91,6 +95,12 @@ func (s settingsCmd) apply(to *client.Settings) (changed bool) {
 	}
 	if len(s.Refuse) > 0 {
 		to.Policy.Refuse, changed = listed(s.Refuse), true
+	}
+	if s.Neighbours != nil {
+		to.NoNeighbours, changed = !*s.Neighbours, true
+	}
+	if s.NeighbourRate != nil {
+		to.NeighbourRate, changed = int64(*s.NeighbourRate), true
 	}
 	if s.Budget != nil {
 		to.Budget, changed = int64(*s.Budget), true

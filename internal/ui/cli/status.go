@@ -27,6 +27,10 @@ func (statusCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		if status.Bridged {
 			e.say("This device reaches community peers through a bridge, since it cannot dial them here.")
 		}
+		if n := status.Neighbours; n != nil && n.BytesServed+n.BytesFetched > 0 {
+			e.say("To catch up, colleagues' devices have had %s from this one, and it has had %s from them.%s",
+				size(int64(n.BytesServed)), size(int64(n.BytesFetched)), when(n.Metered, " It serves none on this metered connection."))
+		}
 		if light := status.Light; light != nil {
 			e.say("This is a light device: its spaces take %s, and it has room for %s. It keeps pinned and recent documents, and `harborline ls` marks the others as online only.",
 				size(light.Whole), size(light.Budget))

@@ -34,8 +34,9 @@ func (s *Server) deviceOperations() Operations {
 			return c.RemoveFolder(ctx, r.Dir)
 		}),
 
-		"storage": Query(s.storage),
-		"budget":  command(s.setBudget),
+		"storage":    Query(s.storage),
+		"budget":     command(s.setBudget),
+		"neighbours": command(s.setNeighbours),
 
 		"unsaved/download": call(func(ctx context.Context, r client.UnsavedRequest) (ticket, error) {
 			return s.offer(ctx, offer{path.Base(r.Name), func(ctx context.Context) (*client.Content, error) { return c.GetUnsaved(ctx, r.Name) }})
@@ -87,11 +88,14 @@ func (s *Server) setPassphrase(ctx context.Context, req client.PassphraseRequest
 
 // storage is how much room the peer takes, and what it keeps whatever the budget.
 type storage struct {
-	Used       int64             `json:"used"`
-	Budget     int64             `json:"budget"`
-	Light      *client.Light     `json:"light"`
-	OnlineOnly int               `json:"online_only"`
-	Pinned     []client.Document `json:"pinned"`
+	Used          int64              `json:"used"`
+	Budget        int64              `json:"budget"`
+	Light         *client.Light      `json:"light"`
+	NoNeighbours  bool               `json:"no_neighbours"`
+	NeighbourRate int64              `json:"neighbour_rate"`
+	Neighbours    *client.Neighbours `json:"neighbours"`
+	OnlineOnly    int                `json:"online_only"`
+	Pinned        []client.Document  `json:"pinned"`
 }
 
 func (s *Server) storage(ctx context.Context) (storage, error) {
@@ -104,7 +108,8 @@ func (s *Server) storage(ctx context.Context) (storage, error) {
 		return storage{}, err
 	}
 	all, err := s.everyDocument(ctx)
-	out := storage{Used: status.StoreBytes, Budget: settings.Budget, Light: status.Light}
+	out := storage{Used: status.StoreBytes, Budget: settings.Budget, Light: status.Light,
+		NoNeighbours: settings.NoNeighbours, NeighbourRate: settings.NeighbourRate, Neighbours: status.Neighbours}
 	for _, doc := range all.Documents {
 		if doc.OnlineOnly {
 			out.OnlineOnly++
@@ -112,6 +117,20 @@ func (s *Server) storage(ctx context.Context) (storage, error) {
 	}
 	out.Pinned = slices.DeleteFunc(all.Documents, func(doc client.Document) bool { return !doc.Pinned })
 	return out, err
+}
+
+type neighboursRequest struct {
+	On   bool  `json:"on"`
+	Rate int64 `json:"rate"`
+}
+
+func (s *Server) setNeighbours(ctx context.Context, req neighboursRequest) error {
+	settings, err := s.peer.Settings(ctx)
+	if err == nil {
+		settings.NoNeighbours, settings.NeighbourRate = !req.On, req.Rate
+		_, err = s.peer.SetSettings(ctx, settings)
+	}
+	return err
 }
 
 type budgetRequest struct {

@@ -39,6 +39,22 @@ func TestAFolderIsSyncedFromTheApp(t *testing.T) {
 	must(os.Stat(filepath.Join(desk, "dredging.md")))(t)
 }
 
+func TestHelpingColleaguesCanBeLimitedAndTurnedOff(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t)
+	b := open(t, n.reporter)
+	b.click("Settings")
+	b.click("Storage")
+	b.click("Change how it helps")
+	b.set("rate", "0.5")
+	b.click("Exchange with colleagues’ devices")
+	b.submit("Save")
+	b.see("catches up from its hosts alone")
+	if got := must(n.reporter.Settings(t.Context()))(t); !got.NoNeighbours || got.NeighbourRate != 500_000 {
+		t.Errorf("the settings are %+v", got)
+	}
+}
+
 func TestStorageHasALimitAndPins(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)

@@ -4,12 +4,13 @@ import { call, ref } from './api.js';
 import { banner, fill, h, link, named } from './dom.js';
 import { settingsTabs } from './registry.js';
 import { aboutScope, changed, live } from './store.js';
-import { button, dialog, field, input, paged, select } from './ui.js';
+import { button, checkbox, dialog, field, input, paged, select } from './ui.js';
 import { count, docHref, explain, place, size } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path: string, size: number, online_only?: boolean}} Doc
- * @typedef {{used: number, budget: number, light?: {whole: number}, online_only: number, pinned: Doc[]}} Storage
+ * @typedef {{used: number, budget: number, light?: {whole: number}, online_only: number, pinned: Doc[]} & Neighbours} Storage
+ * @typedef {{no_neighbours: boolean, neighbour_rate: number, neighbours?: {bytes_served: number, bytes_fetched: number, metered?: boolean}}} Neighbours
  */
 
 settingsTabs.push({
@@ -17,18 +18,34 @@ settingsTabs.push({
   label: 'Storage',
   view(el, signal) {
     const paging = {};
-    const draw = (/** @type {Storage} */ { used, budget, light, online_only, pinned }) => fill(el,
+    const draw = (/** @type {Storage} */ { used, budget, light, online_only, pinned, ...sharing }) => fill(el,
       h('section.card', h('h2', `${size(used)} used${budget ? `, with a limit of ${size(budget)}` : ''}`),
         budget > 0 && h('progress', { max: budget, value: used, 'aria-label': 'Share of the limit in use' }),
         h('p', light
           ? `Everything would take ${size(light.whole)}, so this device keeps recent documents and those that you keep offline. ${count(online_only, 'document needs', 'documents need')} a connection to open.`
           : 'This device keeps all your documents. Past a limit, or on a full disk, it keeps the recent ones and fetches the others when you open them.'),
         button(budget ? 'Change the limit' : 'Set a limit', () => setBudget(budget))),
+      (sharing.neighbours || sharing.no_neighbours) && neighboursCard(sharing),
       h('h2.section', 'Kept offline'),
       pinned.length ? paged(h('ul.rows'), pinned, pinnedRow, paging) : h('p.muted', 'With a limit, “Keep offline” on a document’s page keeps it here whatever its age.'));
     live({ signal, when: aboutScope(), gap: 1000, load: () => call('storage'), draw, failed: (/** @type {Error} */ error) => fill(el, banner('bad', explain(error))) });
   },
 });
+
+/** @param {Neighbours} sharing */
+const neighboursCard = ({ no_neighbours, neighbour_rate, neighbours }) => h('section.card', h('h2', 'Catching up together'),
+  h('p', no_neighbours ? 'This device catches up from its hosts alone.' : 'This device and your colleagues’ send each other what they have missed.',
+    neighbours && ` Since it started, it has sent them ${size(neighbours.bytes_served)} and had ${size(neighbours.bytes_fetched)}.`,
+    neighbours?.metered && ' It sends nothing on this metered connection.'),
+  button('Change how it helps', () => dialog({
+    title: 'Catching up together',
+    action: 'Save',
+    body: [
+      checkbox('Exchange with colleagues’ devices', { name: 'on', checked: !no_neighbours }),
+      field('Send at most, in MB a second', input('rate', { type: 'number', min: 0, max: 1e6, step: 'any', required: false, value: neighbour_rate / 1e6 || null }), 'Leave it empty for 2 MB.'),
+    ],
+    submit: ({ on, rate }) => call('neighbours', { on: Boolean(on), rate: Math.round(rate * 1e6) }),
+  })));
 
 /** @param {Doc} doc */
 const pinnedRow = (doc) => h('li.row',

@@ -1,0 +1,36 @@
+# Backlogs from colleagues' devices
+
+A crowd that catches up is bound by its hosts' uplinks, while the devices' own lie idle.
+
+## The design
+
+A neighbour is one more source in the receiver's table of missing blobs. The device already has each signed item from a host, so a neighbour can only send the right bytes or lose the connection.
+It counts for nothing in freshness, leases, receipts or keys, and is asked for nothing that anyone waits for.
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Whom to call | The 32 or so devices that already announce an address in the space | A host could introduce all of them, but would then hand out addresses that their owners never gave |
+| Who has what | Ask, and be refused. That costs 32 bytes and a round trip | Lists of holdings need upkeep |
+| Devices that cannot be dialled | They lend to those whom they have called | Mapping ports and punching holes were not built |
+| Light devices | They take no part | What they hold and fetch shows what their user reads |
+
+A call shows the caller's address to a colleague. Before, that happened only with no host in reach.
+
+## Figures
+
+These are [the simulation's benchmarks](delivery-benchmarks.md) with `-pool`, without and with `-neighbours`. Of 80 devices, 16 can be called. Each has an uplink of 10 Mbit/s. In `join`, 50 of them lack 20 MB, on five hosts.
+**Nothing was measured on real TCP.**
+
+| | Until all have the backlog, s | p99 delivered meanwhile, ms | p99 saved, ms |
+|---|---|---|---|
+| `join`, seeds 51 to 53, without | 17.4, 19.1, 28.6 | 209, 200, 227 | 114, 102, 182 |
+| With | 14.9, 15.8, 14.4 | 277, 242, 296 | 211, 180, 165 |
+| `heal`, seeds 41 to 43, without | 10.4, 12.3, 8.4 | 517, 498, 358 | 116, 176, 174 |
+| With | 9.6, 11.7, 9.1 | 517, 511, 358 | 390, 460, 267 |
+
+After those runs, a lender was made to rest for 3 s whenever its user writes. On seeds 41 and 42 of `heal`, p99 saved fell to 251 and 268, p99 delivered was 893 and 339, and the backlog took 11.0 and 11.8 s. Seed 51 of `join` took 15.3 s.
+
+The aim for `join` was half the time, which one seed met. Relays already multiply the hosts' uplinks, and neighbours sent about a fifth of the bytes. A heal with a full pool gains nothing.
+
+At first a lender served all its callers at once. Their windows together filled its router: p99 delivered was 472 in `join` and 769 and 474 in `heal`. With one at a time it was 277, 517 and 358, and the backlog came no later.
+Each borrower fetches documents in an order of its own, so that newcomers have something for each other. That was not measured by itself.
