@@ -154,7 +154,7 @@ linters:
         # What holds a raw connection, or answers strangers, has no way to content but through the gate.
         connect:
           files: ["**/internal/sync/connect/**", "!$test"]
-          allow: [$gostd, harborline/internal/identity, harborline/internal/net, harborline/internal/sync/gate]
+          allow: [$gostd, harborline/internal/identity, harborline/internal/net, harborline/internal/sync/bundle, harborline/internal/sync/gate]
         outsiders:
           files: ["**/internal/ui/gateway/**", "**/internal/content/public/**", "!$test"]
           deny:
@@ -198,7 +198,7 @@ linters:
         path: '^internal/ui/'
         text: open sockets
       - linters: [forbidigo]
-        path: '^internal/sync/replicate/link\.go$'
+        path: '^internal/sync/replicate/(link|bundle)\.go$'
         text: its facts
       - linters: [forbidigo]
         path: '^internal/content/merge/'

@@ -89,6 +89,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [One feed, and no work for lateness](feed.md) | It replaced rounds and shedding. On slow links p99 fell from 5-16 s to 1.1-1.7 s in the simulation |
 | [Live writes while the hosts catch up](heal.md) | The slowest write after a partition fell from 2-3 s to 0.5 s, but not where writes keep the latest chunks |
 | [Backlogs from colleagues' devices](neighbours.md) | Fifty newcomers catch up 15 to 50% sooner in the simulation. A heal gains nothing |
+| [A space in a file](bundles.md) | It is one side of the usual conversation, written through the gate |
 | [Stable paths](stable-paths.md) | A reader keeps its source until that fails or refuses. It replaced steering by the second |
 | [Messages that carry no document](upkeep.md) | Five hosts send 56 messages for a write. A patch brings that to 46, but fails three tests of relays |
 | [Devices pull what a full host cannot push](healing.md) | p99 delivered in a heal fell from 6.7 and 9.7 s to 1.6 and 2.7 |

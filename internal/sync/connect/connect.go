@@ -9,6 +9,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
+	"harborline/internal/sync/bundle"
 	"harborline/internal/sync/gate"
 )
 
@@ -56,6 +57,12 @@ func (d Dialer) AsOutsider(ctx context.Context, address string, host identity.De
 func Accept(serve func(*gate.Port)) func(*wire.Conn) {
 	return func(conn *wire.Conn) { serve(gate.NewPort(conn)) }
 }
+
+// ToBundle returns the port through which a section of a bundle is written.
+func ToBundle(w *bundle.Writer) *gate.Port { return gate.NewPort(w) }
+
+// FromBundle returns the port from which one is read.
+func FromBundle(r *bundle.Reader) *gate.Port { return gate.NewPort(r) }
 
 func gated(conn *wire.Conn, err error) (*gate.Port, error) {
 	if err != nil {

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -43,3 +44,20 @@ func (f facts) OfPublic(version *item.Item) gate.View {
 	}
 	return gate.View{}
 }
+
+// bundleFacts is facts for a file. Its receiver announces no records, and all of this node's go first.
+type bundleFacts struct {
+	space *space
+	to    identity.DeviceID
+}
+
+func (f bundleFacts) OfChannel(protocol.Channel) gate.View {
+	s := f.space
+	return gate.View{Graph: s.graph, Agreed: true, Paused: s.fresh.Paused(), Lease: f, Editions: editions{s}}
+}
+
+func (f bundleFacts) Held() bool { return lease{f.space}.Held() && !f.space.expiries.bars(f.to) }
+
+func (f bundleFacts) Rejudged(gate.View) gate.View      { return f.OfChannel(0) }
+func (bundleFacts) OfSpace(authority.SpaceID) gate.View { return gate.View{} }
+func (bundleFacts) OfPublic(*item.Item) gate.View       { return gate.View{} }

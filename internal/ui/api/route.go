@@ -40,6 +40,7 @@ func allRoutes() []route {
 		publishingRoutes(),
 		folderRoutes(),
 		unsavedRoutes(),
+		bundleRoutes(),
 		eventRoutes(),
 		operatorRoutes(),
 		monitorRoutes(),

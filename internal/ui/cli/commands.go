@@ -46,6 +46,7 @@ type commands struct {
 	Put      putCmd      `cmd:"" group:"Documents" help:"Write a file, or import a folder."`
 	Get      getCmd      `cmd:"" group:"Documents" help:"Read a document, or export a folder."`
 	Export   exportCmd   `cmd:"" group:"Documents" help:"Write a scope to a directory, with its groups, history and access log if you ask."`
+	Bundle   bundleCmd   `cmd:"" group:"Documents" help:"Carry a space to one colleague in a file, when there is no network."`
 	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
 	Search   searchCmd   `cmd:"" group:"Documents" help:"Find documents by the words in them, or in their names."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`

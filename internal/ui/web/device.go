@@ -37,6 +37,7 @@ func (s *Server) deviceOperations() Operations {
 		"storage":    Query(s.storage),
 		"budget":     command(s.setBudget),
 		"neighbours": command(s.setNeighbours),
+		"bundle":     call(s.offerBundle),
 
 		"unsaved/download": call(func(ctx context.Context, r client.UnsavedRequest) (ticket, error) {
 			return s.offer(ctx, offer{path.Base(r.Name), func(ctx context.Context) (*client.Content, error) { return c.GetUnsaved(ctx, r.Name) }})

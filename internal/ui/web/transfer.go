@@ -11,8 +11,13 @@ import (
 	"harborline/client"
 )
 
-// upload streams the request's body into a document. It replaces one only if asked to.
+// upload streams the request's body into a document, or imports it as a bundle. It replaces a document only if asked to.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has("bundle") {
+		got, err := s.peer.ImportBundle(r.Context(), r.Body)
+		reply(w, got, err)
+		return
+	}
 	if err := client.CheckDocumentSize(r.ContentLength); err != nil {
 		reply(w, client.Written{}, err)
 		return
@@ -41,6 +46,14 @@ type offer struct {
 func (s *Server) offerVersion(ctx context.Context, req versionRequest) (ticket, error) {
 	return s.offer(ctx, offer{path.Base(req.Path), func(ctx context.Context) (*client.Content, error) {
 		return s.peer.Get(ctx, client.Doc{Scope: req.Scope, Resource: req.Resource}, req.Version)
+	}})
+}
+
+// offerBundle issues the ticket for a bundle. Its name says nothing of the space or the person.
+func (s *Server) offerBundle(ctx context.Context, req client.BundleRequest) (ticket, error) {
+	return s.offer(ctx, offer{"harborline.bundle", func(ctx context.Context) (*client.Content, error) {
+		made, err := s.peer.ExportBundle(ctx, req)
+		return &client.Content{ReadCloser: made, Size: unknownSize}, err
 	}})
 }
 

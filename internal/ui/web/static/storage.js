@@ -1,9 +1,10 @@
 // @ts-check
 // How much room Harborline takes, its limit, and the documents that are kept whatever the limit.
-import { call, ref } from './api.js';
+import { call, downloadAddress, ref, upload } from './api.js';
 import { banner, fill, h, link, named } from './dom.js';
+import { save } from './files.js';
 import { settingsTabs } from './registry.js';
-import { aboutScope, changed, live } from './store.js';
+import { aboutScope, changed, live, store } from './store.js';
 import { button, checkbox, dialog, field, input, paged, select } from './ui.js';
 import { count, docHref, explain, place, size } from './words.js';
 
@@ -17,7 +18,7 @@ settingsTabs.push({
   key: 'storage',
   label: 'Storage',
   view(el, signal) {
-    const paging = {};
+    const [paging, bundlesCard] = [{}, bundles()];
     const draw = (/** @type {Storage} */ { used, budget, light, online_only, pinned, ...sharing }) => fill(el,
       h('section.card', h('h2', `${size(used)} used${budget ? `, with a limit of ${size(budget)}` : ''}`),
         budget > 0 && h('progress', { max: budget, value: used, 'aria-label': 'Share of the limit in use' }),
@@ -26,6 +27,7 @@ settingsTabs.push({
           : 'This device keeps all your documents. Past a limit, or on a full disk, it keeps the recent ones and fetches the others when you open them.'),
         button(budget ? 'Change the limit' : 'Set a limit', () => setBudget(budget))),
       (sharing.neighbours || sharing.no_neighbours) && neighboursCard(sharing),
+      bundlesCard,
       h('h2.section', 'Kept offline'),
       pinned.length ? paged(h('ul.rows'), pinned, pinnedRow, paging) : h('p.muted', 'With a limit, “Keep offline” on a document’s page keeps it here whatever its age.'));
     live({ signal, when: aboutScope(), gap: 1000, load: () => call('storage'), draw, failed: (/** @type {Error} */ error) => fill(el, banner('bad', explain(error))) });
@@ -46,6 +48,35 @@ const neighboursCard = ({ no_neighbours, neighbour_rate, neighbours }) => h('sec
     ],
     submit: ({ on, rate }) => call('neighbours', { on: Boolean(on), rate: Math.round(rate * 1e6) }),
   })));
+
+function bundles() {
+  const outcome = h('', { role: 'status' });
+  const picker = h('input', { type: 'file', hidden: true, onchange: takeIn });
+  async function takeIn() {
+    const [file] = picker.files ?? [];
+    if (!file) return;
+    try {
+      const { versions, left_out } = await upload({ bundle: '1' }, file, () => {});
+      fill(outcome, h('p', `Added ${count(versions, 'version', 'versions')}.`, left_out > 0 && ` ${count(left_out, 'other', 'others')} could not be stored.`));
+    } catch (error) {
+      fill(outcome, banner('bad', explain(/** @type {Error} */ (error))));
+    }
+    picker.value = '';
+  }
+  return h('section.card', h('h2', 'With no network at all'),
+    h('p', 'A bundle carries a space to one colleague in a file. Only their devices can open it.'), outcome,
+    h('.actions', picker, button('Make a bundle', makeBundle), button('Open a bundle', () => picker.click())));
+}
+
+const makeBundle = () => dialog({
+  title: 'Make a bundle',
+  action: 'Download',
+  body: [
+    field('Space', select('space', store.spaces.map((/** @type {{space: string, name: string}} */ { space, name }) => [space, name]))),
+    field('For', input('who'), 'The name of someone in that space. They get all that they may read there, with its history.'),
+  ],
+  submit: async ({ space, who }) => save(await downloadAddress('bundle', { space, who }), 'harborline.bundle'),
+});
 
 /** @param {Doc} doc */
 const pinnedRow = (doc) => h('li.row',

@@ -1,0 +1,8 @@
+package peer
+
+import "harborline/internal/app/bundles"
+
+// Bundles returns what carries spaces in files.
+func (p *Peer) Bundles() bundles.Service {
+	return bundles.Service{Node: p.node, Self: p.Self, Names: p.Names}
+}

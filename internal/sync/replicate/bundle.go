@@ -1,0 +1,234 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/votes"
+)
+
+// A bundle is this node's half of a conversation with a device that has nothing and says nothing, kept in a file.
+
+// Why no bundle can be made or taken.
+var (
+	ErrNotServing    = errors.New("this device cannot be sure who has access now, so it passes nothing on")
+	ErrUnknownSender = errors.New("the bundle is of a space that this device has not joined, or from someone who is not in it")
+)
+
+const bundleChannel protocol.Channel = 1
+
+// Bundled counts what a bundle has, or has brought.
+type Bundled struct {
+	Space             authority.SpaceID
+	Records, Versions int
+	// LeftOut are versions that could not be stored.
+	LeftOut int
+}
+
+// packer writes one bundle.
+type packer struct {
+	space *space
+	port  *gate.Port
+	// records is how many the space had at the start, and void how many of those were.
+	records, void int
+	// drain is called, outside the lock, after each message.
+	drain func() error
+}
+
+// Pack sends through a port, which must never block, all of a space that its peer may hold.
+// It fails with ErrStale if the records change meanwhile, and with ErrNotHere if this node lacks some of the blobs.
+func (n *Node) Pack(space authority.SpaceID, port *gate.Port, drain func() error) error {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(space)
+	if err != nil {
+		return err
+	}
+	port.Consult(bundleFacts{s, port.Peer()})
+	scopes := slices.DeleteFunc(slices.Clone(s.scopes), func(sc *scope) bool { return !sc.held || !s.holds(port.Peer(), sc) })
+	if len(scopes) == 0 || s.graph.IsHost(port.Peer()) {
+		return ErrForbidden
+	}
+	for _, sc := range scopes {
+		if (bundleFacts{s, port.Peer()}).OfChannel(bundleChannel).Content(port.Peer(), sc.id) != gate.Send {
+			return ErrNotServing
+		} else if slices.ContainsFunc(sc.documents, func(d *document) bool { return d.blobs.absent > 0 }) {
+			return ErrNotHere
+		}
+	}
+	p := packer{s, port, s.recordCount(), len(s.graph.Void()), drain}
+	for _, m := range p.opening() {
+		if err := p.send(m); err != nil {
+			return err
+		}
+	}
+	for _, sc := range scopes {
+		if err := p.sendItems(sc); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// opening returns what goes ahead of the items. The votes go before the records, so that a void one never takes effect, and again once their voters are known.
+func (p *packer) opening() []protocol.Message {
+	s := p.space
+	var verdicts []protocol.Message
+	for _, voter := range s.voting.book.Voters() {
+		if s.voting.decides(voter) {
+			verdicts = append(verdicts, &protocol.Votes{List: []*votes.Vote{s.voting.book.Latest(voter)}})
+		}
+	}
+	for ids := range slices.Chunk(slices.Clone(s.graph.Void()), protocol.MaxRecords) {
+		verdicts = append(verdicts, &protocol.Voids{IDs: ids})
+	}
+	list := append([]protocol.Message{
+		&protocol.Hello{Knows: protocol.Known(), Chain: s.n.cfg.Device.Chain().Marshal()}, &protocol.Open{Space: s.id},
+	}, verdicts...)
+	for at := 0; at < p.records; {
+		m := &protocol.Records{}
+		for size := 0; at < p.records && len(m.List) < recordsPerFrame && size < batchBytes; at++ {
+			m.List, size = append(m.List, s.graph.At(at)), size+len(s.graph.At(at).Bytes())
+		}
+		list = append(list, m)
+	}
+	return append(list, verdicts...)
+}
+
+func (p *packer) sendItems(sc *scope) error {
+	n := p.space.n
+	for from := uint64(1); from != 0; {
+		var page []*entry
+		page, from = sc.entriesFrom(from, span{1, math.MaxUint64})
+		for _, e := range slices.Clone(page) {
+			if e.erased || e.stub {
+				continue
+			} else if e.bare() {
+				return ErrNotHere
+			}
+			at := e.location()
+			n.unlock()
+			it, payload, err := n.Reader.read(at)
+			if n.lock(); err == nil && !e.erased {
+				err = p.send(&protocol.Item{Flags: protocol.Bulk | protocol.Repair, Item: it, Payload: payload})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// send leaves out a message that the gate drops. It lets go of the lock for a moment.
+func (p *packer) send(m protocol.Message) error {
+	s := p.space
+	if p.port.Offer(bundleChannel, m) == gate.Wait {
+		return ErrNotServing
+	}
+	err := p.port.Flush()
+	s.n.unlock()
+	if err == nil {
+		err = p.drain()
+	}
+	if s.n.lock(); err == nil && (s.graph == nil || s.recordCount() != p.records || len(s.graph.Void()) != p.void) {
+		return ErrStale
+	}
+	return err
+}
+
+// Unpack takes in a bundle as if its maker had called. It may be of any age, so only what is signed counts: records, votes and items.
+// What came before an error is kept.
+func (n *Node) Unpack(ctx context.Context, port *gate.Port) (got Bundled, err error) {
+	l := n.Attach(port, false)
+	defer l.Close()
+	var records []authority.RecordID
+	var versions []item.ID
+	for err == nil {
+		var m protocol.Message
+		if m, err = nextOfBundle(port); err != nil {
+			break
+		}
+		switch m := m.(type) {
+		case *protocol.Open:
+			got.Space = m.Space
+			err = n.withSpace(got.Space, func(*space) {})
+		case *protocol.RawRecords:
+			err = n.withSpace(got.Space, func(s *space) {
+				for _, raw := range m.List {
+					if id, err := authority.IDOf(raw); err == nil && !s.graph.Has(id) {
+						records = append(records, id)
+					}
+				}
+			})
+		case *protocol.Item:
+			err = n.withSpace(got.Space, func(s *space) {
+				if m.Item.Kind == item.Version && s.item(m.Item.ID) == nil {
+					versions = append(versions, m.Item.ID)
+				}
+			})
+		}
+		if err == nil {
+			err = l.takeFromBundle(ctx, m)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return got, err
+	}
+	known := false
+	if err := n.withSpace(got.Space, func(s *space) {
+		known = s.graph.Membership(l.peer) != authority.Stranger
+		got.Records, got.Versions = len(records)-len(s.absent(records)), len(s.entries(versions))
+		got.LeftOut = len(versions) - got.Versions
+	}); err != nil || !known {
+		return got, ErrUnknownSender
+	}
+	return got, n.Sync(ctx)
+}
+
+func (n *Node) withSpace(id authority.SpaceID, look func(*space)) error {
+	n.lock()
+	defer n.unlock()
+	s, err := n.known(id)
+	if errors.Is(err, ErrNotFound) {
+		return ErrUnknownSender
+	} else if err == nil {
+		look(s)
+	}
+	return err
+}
+
+// nextOfBundle reads a message. Its sender is taken for a neighbour, whose word counts for nothing.
+func nextOfBundle(port *gate.Port) (protocol.Message, error) {
+	frame, err := port.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	_, m, err := protocol.Decode(frame)
+	switch m := m.(type) {
+	case *protocol.Open:
+		return &protocol.Open{Space: m.Space, Standing: protocol.Borrows}, nil
+	case nil, *protocol.Hello, *protocol.Votes, *protocol.Voids, *protocol.RawRecords, *protocol.Item:
+		return m, err
+	}
+	return nil, errUnexpected
+}
+
+// takeFromBundle handles a message, and throws away the answers.
+func (l *Link) takeFromBundle(ctx context.Context, m protocol.Message) error {
+	_, err := l.receive(bundleChannel, m)
+	for more := err == nil; more; {
+		more, err = l.Pump()
+	}
+	if err != nil {
+		return err
+	}
+	return l.n.Throttle(ctx)
+}

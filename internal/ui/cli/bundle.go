@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+
+	"harborline/client"
+)
+
+type bundleCmd struct {
+	Export bundleExportCmd `cmd:"" help:"Write all of a space that one colleague may hold to a file, which only their devices can open."`
+	Import bundleImportCmd `cmd:"" help:"Take in a bundle that a colleague made for you."`
+}
+
+type bundleExportCmd struct {
+	Space  string `arg:"" complete:"scope"`
+	Who    string `arg:"" complete:"who"`
+	Output string `short:"o" required:"" type:"path" placeholder:"FILE" help:"The file to write."`
+}
+
+func (x bundleExportCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	who, err := e.allPasted([]string{x.Who})
+	if err != nil {
+		return err
+	}
+	made, err := c.ExportBundle(ctx, client.BundleRequest{Space: x.Space, Who: who[0]})
+	if err != nil {
+		return err
+	}
+	defer made.Close()
+	if err := saveAs(x.Output, "harborline.bundle", made); client.CodeOf(err) == client.CodeDamaged {
+		return client.Errorf(client.CodeUnavailable, "the bundle broke off, since access changed or something could not be read").
+			WithHint("try again, and if it fails again run `harborline verify`")
+	} else if err != nil {
+		return err
+	}
+	return e.done("Wrote the bundle. They take it in with `harborline bundle import FILE`.")
+}
+
+type bundleImportCmd struct {
+	File string `arg:"" help:"A file from \"bundle export\", or - for stdin."`
+}
+
+func (i bundleImportCmd) Run(ctx context.Context, e *env, c *client.Client) error {
+	f, err := e.open(i.File)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	got, err := during(e, "Importing", func() (client.BundleImported, error) { return c.ImportBundle(ctx, f) })
+	if err != nil {
+		return fileError("read", err)
+	}
+	return e.result(got, func() {
+		e.say("Added %s and %s of access.", count(got.Versions, "version"), count(got.Records, "record"))
+		if got.LeftOut > 0 {
+			e.say("! Left out %s: erased, no longer yours to hold, lacking something that they build on, or past the room on this device.", count(got.LeftOut, "version"))
+		}
+	})
+}
