@@ -16,6 +16,11 @@ func (c *Client) Comment(ctx context.Context, req CommentRequest) (Commented, er
 	return postChange[Commented](ctx, c, "/v1/comments", req)
 }
 
+// Mentionable lists the people whom a comment in a scope can mention. Those who read it only through a group are not among them.
+func (c *Client) Mentionable(ctx context.Context, scope string) ([]Mentionable, error) {
+	return get[[]Mentionable](ctx, c, "/v1/comments/people", params("scope", scope))
+}
+
 // ResolveThread closes a thread, or opens it again.
 func (c *Client) ResolveThread(ctx context.Context, req ResolveRequest) (Commented, error) {
 	return postChange[Commented](ctx, c, "/v1/comments/resolve", req)
@@ -50,6 +55,8 @@ type (
 	SuggestionStatus = schema.SuggestionStatus
 	// DecideRequest is [schema.DecideRequest].
 	DecideRequest = schema.DecideRequest
+	// Mentionable is [schema.Mentionable].
+	Mentionable = schema.Mentionable
 	// Commented is [schema.Commented].
 	Commented = schema.Commented
 	// EraseCommentRequest is [schema.EraseCommentRequest].

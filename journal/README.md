@@ -117,6 +117,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [An undecided file reaches nobody new](undecided-files.md) | A clash of files that cannot be merged leaks no removal, for one decision by a person |
 | [The peer joins typing as an editor does](joining-in-the-peer.md) | A stalled page costs time and garbles nothing, for a small reader of Yjs updates |
 | [Plain text, with Yjs updates beside it](web-editor.md) | People type together and lose nothing, and other programs still read a plain file |
+| [The inbox is worked out when it is asked for](inbox.md) | It costs a delivery nothing, and an erasure has nothing to find |
 | [Comments are a second resource](comments.md) | They are sealed, can be erased, and are in no copy |
 | [The first search index, in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |
 | [A leak is taken apart outside the browser](reading-a-leak.md) | Only text, cells and lists of parts reach the page |

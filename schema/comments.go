@@ -109,6 +109,14 @@ type Commented struct {
 	ID     string `json:"comment"`
 	Thread string `json:"thread"`
 	State  State  `json:"state"`
+	// Unmatched are the words after an @ that name nobody who can be mentioned, or several people.
+	Unmatched []string `json:"unmatched,omitempty"`
+}
+
+// Mentionable is someone whom a comment can mention, by an @ and their name or the start of their ID.
+type Mentionable struct {
+	Person string `json:"person"`
+	Name   string `json:"name"`
 }
 
 // EraseCommentRequest asks for a reply, or a comment with its replies, to be destroyed on every peer.

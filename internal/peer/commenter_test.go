@@ -13,6 +13,7 @@ func (c *colleagues) lawyer() *testnet.Peer {
 	lee := testnet.Device(c.T, "Lee", c.host)
 	c.ana.Share(lee, "news", client.Commenter)
 	lee.AwaitText(tip, tipText)
+	lee.AwaitIntroduction(c.ben, "news")
 	return lee
 }
 

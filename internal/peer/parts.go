@@ -20,6 +20,7 @@ import (
 	"harborline/internal/app/handouts"
 	"harborline/internal/app/health"
 	"harborline/internal/app/hosting"
+	"harborline/internal/app/inbox"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
 	"harborline/internal/app/lifetime"
@@ -73,6 +74,7 @@ type parts struct {
 	Publishing  *publishing.Service
 	Documents   *documents.Service
 	Comments    *comments.Service
+	inbox       *inbox.Service
 	Guests      *guests.Service
 	guestKeeper *guests.Keeper
 	originals   *trails.Watcher
@@ -126,6 +128,7 @@ func newParts(guestPauseSlack time.Duration) parts {
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
 		Comments:    new(comments.Service),
+		inbox:       new(inbox.Service),
 		Erasing:     new(erasing.Service),
 		Retention:   new(retention.Service),
 		Following:   new(following.Service),
@@ -264,9 +267,13 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,
 		GuestGroups: p.Guests.GroupsOf, Put: p.Documents.Put,
 	}
+	*p.inbox = inbox.Service{
+		Device: p.device, Mesh: p.mesh, Node: p.node, Vault: p.vault,
+		Catalog: p.catalog, Names: p.Names, Comments: p.Comments,
+	}
 	*p.Guests = guests.Service{
 		Device: p.device, Node: p.node, Vault: p.vault,
-		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Disclosure: p.disclosure,
+		Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Disclosure: p.disclosure,
 	}
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,

@@ -189,7 +189,8 @@ func (s *Service) Comment(ctx context.Context, req schema.CommentRequest) (schem
 	case req.Thread != "" && req.Passage != nil:
 		return schema.Commented{}, schema.Errorf(schema.CodeInvalid, "a reply has no passage of its own")
 	}
-	return s.write(ctx, req.Doc, req.Wait, req.Timeout, func(d discussion) (draft, error) {
+	var unknown []string
+	out, err := s.write(ctx, req.Doc, req.Wait, req.Timeout, func(d discussion) (draft, error) {
 		e := draft{d.Document, entry{Act: says}}
 		switch {
 		case req.Thread != "":
@@ -216,9 +217,17 @@ func (s *Service) Comment(ctx context.Context, req schema.CommentRequest) (schem
 				}
 			}
 		}
-		e.Text = text
-		return e, s.Disclosure.Guard().Check(ctx, audience.Passage{To: e.home.Scope, Name: "the comment", Consent: req.Consent}, strings.NewReader(Words(codec.Marshal(e.entry))))
+		if e.Text = text; strings.Contains(text, "@") {
+			people, err := s.mentionable(e.home.Scope)
+			if err != nil {
+				return e, err
+			}
+			e.Mentions, unknown = mentionsIn(text, people)
+		}
+		return e, s.Disclosure.Guard().Check(ctx, audience.Passage{To: e.home.Scope, Name: "the comment", Consent: req.Consent}, strings.NewReader(e.words()))
 	})
+	out.Unmatched = unknown
+	return out, err
 }
 
 // Resolve closes a thread as this device has it, or opens it again.

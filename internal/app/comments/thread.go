@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
@@ -44,14 +45,24 @@ type entry struct {
 	Fits bool `cbor:"8,keyasint,omitempty"`
 	// Result goes with accepts. It is the version that has the suggested words.
 	Result item.ID `cbor:"9,keyasint,omitzero"`
+	// Mentions are the people whom Text names after an @, as its author knew them.
+	Mentions []identity.PersonID `cbor:"10,keyasint,omitempty"`
 }
 
 // Words returns the text in a remark's data, and any words that it suggests. One that only resolves or reopens a thread has none.
-func Words(data []byte) string {
-	var e entry
+func Words(data []byte) string { return entryOf(data).words() }
+
+// Said is Words without the suggested ones.
+func Said(data []byte) string { return entryOf(data).Text }
+
+func entryOf(data []byte) (e entry) {
 	if codec.Unmarshal(data, &e) != nil {
-		return ""
+		return entry{}
 	}
+	return e
+}
+
+func (e entry) words() string {
 	words := e.Text
 	for _, change := range e.Edits {
 		words += "\n" + change.Text

@@ -16,7 +16,6 @@ import (
 	"harborline/internal/app/access"
 	"harborline/internal/app/audience"
 	"harborline/internal/app/catalog"
-	"harborline/internal/app/contacts"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/disclosure"
 	"harborline/internal/app/input"
@@ -44,7 +43,6 @@ type Service struct {
 
 	Life       *lifetime.Lifetime
 	Catalog    *catalog.Catalog
-	Contacts   *contacts.Book
 	Names      *naming.Resolver
 	Ledger     *records.Ledger
 	Access     *access.Service

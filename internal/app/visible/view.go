@@ -137,9 +137,17 @@ func (v View) openly(g *authority.Graph, ask func()) {
 // GivenDirectly reports whether a person would read a scope even if being in a group gave nothing elsewhere.
 // If not, then to show up there is to tell its readers that the person is in a group.
 func GivenDirectly(g *authority.Graph, person identity.PersonID, on authority.ScopeID) (reads bool) {
-	root := g.Space().Root()
-	g.Disregarding(func(audience authority.ScopeID) bool { return audience != root }, func() {
-		reads = g.Level(person, on) >= authority.Read
-	})
+	withoutGroups(g, func() { reads = g.Level(person, on) >= authority.Read })
 	return reads
+}
+
+// WhoDirectly is [View.Who] for those who are [GivenDirectly].
+func (v View) WhoDirectly(g *authority.Graph, on authority.ScopeID) (who []authority.Access) {
+	withoutGroups(g, func() { who = v.Who(g, on) })
+	return who
+}
+
+func withoutGroups(g *authority.Graph, ask func()) {
+	root := g.Space().Root()
+	g.Disregarding(func(audience authority.ScopeID) bool { return audience != root }, ask)
 }

@@ -130,6 +130,15 @@ func (v *Vault) IsMargin(in Scope, doc replicate.Document) bool {
 	return err == nil && it.InMargin()
 }
 
+// OpenRemark returns one remark.
+func (v *Vault) OpenRemark(in Scope, id item.ID) (Remark, error) {
+	s, err := v.scope(in)
+	if err != nil {
+		return Remark{}, err
+	}
+	return s.openRemark(id)
+}
+
 // subjectOf returns the document that a margin belongs to, if any of its remarks opens.
 func (s *scope) subjectOf(margin item.ResourceID) (item.ResourceID, bool) {
 	for _, r := range s.v.node.Reader.History(s.Space, margin) {

@@ -16,6 +16,8 @@ func commentRoutes() []route {
 				}
 				return c.peer.Comments.List(c.ctx, c.doc())
 			}),
+		get("/v1/comments/people", "List the people whom a comment can mention", []param{scopeParam},
+			func(c *call) ([]client.Mentionable, error) { return c.peer.Comments.Mentionable(c.query.Get("scope")) }),
 		change("/v1/comments", "Comment on a document or a passage, or reply", func(p *peer.Peer, ctx context.Context, req client.CommentRequest) (client.Commented, error) {
 			return p.Comments.Comment(ctx, req)
 		}),

@@ -35,6 +35,7 @@ func allRoutes() []route {
 		treeRoutes(),
 		erasingRoutes(),
 		commentRoutes(),
+		inboxRoutes(),
 		shareRoutes(),
 		typingRoutes(),
 		publishingRoutes(),

@@ -43,6 +43,7 @@ type commands struct {
 	Grants    grantsCmd    `cmd:"" group:"Sharing" help:"Show who let whom into a space."`
 	AccessLog accessLogCmd `cmd:"" group:"Sharing" help:"Show who granted and removed whom, and when."`
 
+	Inbox    inboxCmd    `cmd:"" group:"Documents" help:"Show mentions, replies, suggestions, changes and all else that waits for you."`
 	Put      putCmd      `cmd:"" group:"Documents" help:"Write a file, or import a folder."`
 	Get      getCmd      `cmd:"" group:"Documents" help:"Read a document, or export a folder."`
 	Export   exportCmd   `cmd:"" group:"Documents" help:"Write a scope to a directory, with its groups, history and access log if you ask."`
@@ -50,7 +51,7 @@ type commands struct {
 	Ls       lsCmd       `cmd:"" group:"Documents" help:"List spaces, or the documents of a scope."`
 	Search   searchCmd   `cmd:"" group:"Documents" help:"Find documents by the words in them, or in their names."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
-	Comment  commentCmd  `cmd:"" group:"Documents" help:"Comment on a passage, reply, and resolve."`
+	Comment  commentCmd  `cmd:"" group:"Documents" help:"Comment on a passage, suggest other words, reply, and resolve."`
 	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document or a folder. Its history stays."`
 	Erase    eraseCmd    `cmd:"" group:"Documents" help:"Destroy a document with its history, or one version, on every peer."`
 	Erasures erasuresCmd `cmd:"" group:"Documents" help:"Show which peers have yet to carry out your erasures."`

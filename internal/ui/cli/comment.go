@@ -49,6 +49,9 @@ func (f commentFlags) send(ctx context.Context, e *env, c *client.Client, req cl
 		req.Consent = consent
 		return c.Comment(ctx, req)
 	})
+	for _, word := range made.Unmatched {
+		e.note("@%s mentions nobody. Use a name or an ID as `harborline who` prints it.", word)
+	}
 	return changed(err, func() error {
 		return e.result(made, func() { e.say("Comment %s: %s", short(made.ID), describeState(made.State)) })
 	})

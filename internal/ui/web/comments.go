@@ -21,6 +21,11 @@ func commentOperations(c *client.Client) Operations {
 			r.Wait = client.Local
 			return c.DecideSuggestion(ctx, r)
 		}),
+		"comments/people": call(func(ctx context.Context, doc client.Doc) ([]client.Mentionable, error) {
+			return c.Mentionable(ctx, doc.Scope)
+		}),
+		"inbox":          call(c.Inbox),
+		"inbox/read":     call(c.MarkRead),
 		"comments/erase": call(c.EraseComment),
 	}
 }

@@ -87,7 +87,7 @@ func TestTypingOutlivesADeletionAndARemoval(t *testing.T) {
 	b.press(" Three.")
 	must(n.editor.Revoke(t.Context(), client.RevokeRequest{Who: "Reporter", Scope: "Courier"}))(t)
 	b.see("You cannot open this")
-	b.click("To review")
+	b.click("Inbox")
 	b.click("Download my text")
 	b.downloaded("draft.md", "One. Two. Three.\n")
 }

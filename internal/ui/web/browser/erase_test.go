@@ -84,7 +84,7 @@ func TestErasingReachesADraftThatNoPageShows(t *testing.T) {
 			a.caretAfter("spoke.")
 			a.press(" Twice.")
 			a.see("Not saved")
-			a.click("To review")
+			a.click("Inbox")
 			a.see("Download my text")
 			here := must(evaluate[string](a.tab, `() => location.href`))(t)
 			if reloaded {

@@ -90,7 +90,7 @@ func TestErasingClosesAChangeThatIsBeingReviewed(t *testing.T) {
 	there := testnet.Doc("Courier/Investigations:draft.md")
 	a.typeAcrossMove(n, "One.", " "+sourceName)
 	b := open(t, n.editor)
-	b.click("To review")
+	b.click("Inbox")
 	b.click("Read the change")
 	b.see(sourceName)
 	must(n.editor.Erase(ctx, client.EraseRequest{Doc: there}))(t)

@@ -161,7 +161,7 @@ func TestASaveThatWouldUndoACutIsAnsweredUnderReview(t *testing.T) {
 	n.editor.Write("Courier:tip.md", named, client.Saved)
 	n.editor.Write("Courier:tip.md", cut, client.Saved)
 	b := open(t, n.editor)
-	b.click("To review")
+	b.click("Inbox")
 	saveAgain := func() {
 		awaitFile(cut)
 		b.see("Nothing waits for you")
@@ -197,7 +197,7 @@ func TestSendingSeveralHeldFilesAtOnce(t *testing.T) {
 		must(0, os.WriteFile(filepath.Join(dir, name), []byte("\x00"+name), 0o600))(t)
 	}
 	b := open(t, n.editor)
-	b.click("To review")
+	b.click("Inbox")
 	b.see("2 files may bring back what was removed")
 	b.click("Send them all")
 	for _, name := range names {

@@ -88,13 +88,13 @@ func TestARemovedWriterGetsTheirWorkAndAReaderGetsNoCard(t *testing.T) {
 	n.reporter.AwaitStatus("to keep the work", func(s client.Status) bool { return len(s.Problems) > 0 })
 
 	editor := open(t, n.editor)
-	editor.click("To review")
+	editor.click("Inbox")
 	editor.click("Read the change")
 	editor.click("Accept this version")
 	n.editor.AwaitText("Courier:port/late.md", "Written on the ferry.")
 
 	b := open(t, n.reporter) // long after the event
-	b.click("To review")
+	b.click("Inbox")
 	b.see("Your work on port/late.md was not saved in time", "who can accept or decline it")
 	b.inspectWidths("unsent-work")
 	b.click("Download")

@@ -310,7 +310,7 @@ func TestADeviceIsLinkedAndALostOneIsRecoveredAndRetired(t *testing.T) {
 	spare.seeIn("dialog", "Synced folders")
 	spare.inspectWidths("recovered")
 	spare.submit("Done")
-	laptop.click("To review")
+	laptop.click("Inbox")
 	laptop.see("A new device acts as you")
 	laptop.inspect("new-device")
 

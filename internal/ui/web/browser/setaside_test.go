@@ -70,7 +70,7 @@ func TestADisputedDocumentShowsNoTextUntilSomeoneChooses(t *testing.T) {
 	b.see("Disputed")
 	b.click("draft.md")
 	b.see("There is no current text")
-	b.click("To review")
+	b.click("Inbox")
 	b.click("Read the change")
 	b.click("Accept this version")
 	b.editorReads("A clerk said so.\n")

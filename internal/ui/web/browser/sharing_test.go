@@ -356,6 +356,6 @@ func TestReviewOfWhatARemovedAdminDid(t *testing.T) {
 	b.click("Open history")
 	b.click("Keep the current text")
 	b.editorReads("Sound.\n")
-	b.click("To review")
+	b.click("Inbox")
 	b.see("Nothing waits for you")
 }

@@ -242,7 +242,7 @@ func TestTypingThatCannotFollowAMoveWaitsForReviewUntilTheDocumentIsErased(t *te
 	a.typeAcrossMove(n, "One.", " Two.")
 	b := open(t, n.editor)
 	for _, who := range []*tab{a.tab, b} {
-		who.click("To review")
+		who.click("Inbox")
 		who.see("has a change that a move left behind")
 		who.seeNo("body", "Download my text")
 	}

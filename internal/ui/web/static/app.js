@@ -7,6 +7,7 @@ import { resumeDrafts } from './draft.js';
 import { enter } from './entry.js';
 import { pendingBanners } from './freshness.js';
 import { homePage } from './home.js';
+import { followInbox } from './inbox.js';
 import { peoplePage } from './people.js';
 import { publishedPage } from './publish.js';
 import { pages, topBanners } from './registry.js';
@@ -81,6 +82,7 @@ async function start() {
   guardUploads();
   route();
   follow();
+  followInbox(() => false);
   entered?.();
 }
 

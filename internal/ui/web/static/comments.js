@@ -6,9 +6,10 @@ import { withConsent } from './consent.js';
 import { avatar, banner, fill, h, icon, named } from './dom.js';
 import { settled } from './files.js';
 import { noteFocus } from './focus.js';
+import { mentions } from './mention.js';
 import { Passages } from './passages.js';
 import { aboutAccess, aboutErasure, isMe, listen, live, may, scopeOf } from './store.js';
-import { button, checkbox, dialog, field, onSubmit } from './ui.js';
+import { button, checkbox, dialog, field, onSubmit, toast } from './ui.js';
 import { count, explain, stateChip, subject, when } from './words.js';
 
 /**
@@ -60,8 +61,9 @@ export class CommentPanel {
   /**
    * @param {AbortSignal} signal
    * @param {{ scope: string, resource: string }} at
+   * @param {string} wanted a thread to show at once, or empty
    */
-  constructor(signal, at) {
+  constructor(signal, at, wanted) {
     this.#at = ref(at);
     this.#reload = live({
       signal,
@@ -72,8 +74,11 @@ export class CommentPanel {
       failed: (/** @type {Error} */ error) => fill(this.el, this.#heading(), banner('bad', explain(error))),
       draw: (/** @type {{ threads: Thread[] }} */ loaded) => {
         if (!this.#loaded && loaded.threads.some((t) => !t.resolved) && matchMedia('(min-width: 1000px)').matches) this.#show(true);
+        const first = !this.#loaded;
         this.#loaded = loaded;
-        this.#draw();
+        if (first) this.#showResolved = loaded.threads.some((t) => t.comment === wanted && t.resolved);
+        if (first && wanted) this.#focus(wanted);
+        else this.#draw();
         this.passages.show(new Map(loaded.threads.flatMap((t) => (t.passage && !t.resolved ? [[t.comment, t.passage]] : []))));
       },
     });
@@ -165,7 +170,7 @@ export class CommentPanel {
       t.suggestion ? wording(t.suggestion) : t.was && h('small.was', 'It read: ', named(t.was)),
       [t, ...t.replies].map((c) => this.#comment(c, c === t && t.replies.length > 0)),
       t.resolved && this.#halfWritten(t.comment) && h('small', 'This thread has been resolved. Your reply opens it again.'),
-      ((this.#writable && !t.resolved) || this.#halfWritten(t.comment)) && this.#replyForm(t.comment),
+      ((this.#writable && !t.resolved) || this.#halfWritten(t.comment)) && this.#replyForm(t),
       this.#writable && (this.#decisions(t) ?? button([icon('check'), t.resolved ? 'Reopen' : 'Resolve'], resolve, { style: '.link', 'data-key': 'resolve' + t.comment })));
   }
 
@@ -206,16 +211,18 @@ export class CommentPanel {
   }
 
   /** @param {object} request */
-  #send(request) {
-    return withConsent((consent) => call('comments/add', { doc: this.#at, ...request, ...consent }));
+  async #send(request) {
+    const made = await withConsent((consent) => call('comments/add', { doc: this.#at, ...request, ...consent }));
+    if (made?.unmatched) toast(['Nobody here can be mentioned as ', named(`@${made.unmatched[0]}`), '.']);
+    return made;
   }
 
-  /** @param {string} thread */
-  #replyForm(thread) {
+  /** @param {Thread} t */
+  #replyForm({ comment: thread, guest }) {
     if (!this.#replies.has(thread)) {
       const problem = h('', { role: 'alert' });
       const box = textBox({ rows: 1, placeholder: 'Reply…', 'aria-label': 'Reply' });
-      const form = h('form.reply', box, h('button', 'Send'), problem);
+      const form = h('form.reply', box, h('button', 'Send'), !guest && mentions(box, this.#at.scope), problem);
       onSubmit(form, problem, async (/** @type {{ text: string }} */ { text }) => {
         if (await this.#send({ thread, text }) && box.value.startsWith(text)) box.value = box.value.slice(text.length); // the user may have typed on
         this.#reload();
@@ -240,7 +247,7 @@ export class CommentPanel {
     const made = await dialog({
       title: passage ? 'Comment on this passage' : 'Comment on the whole document',
       action: 'Comment',
-      body: [quotation, field('Your comment', comment, `${readers} It is never published.`), passage && [checkbox('Suggest other words', { onchange: suggest }), suggested]],
+      body: [quotation, field('Your comment', comment, `${readers} It is never published. Type @ to mention someone.`), mentions(comment, this.#at.scope), passage && [checkbox('Suggest other words', { onchange: suggest }), suggested]],
       opened: ({ closed }) => quotation && this.#ifErased(passage.quote, closed, () => {
         fill(quotation, h('span.muted', 'These words are no longer in the text.'));
         words.value = '';

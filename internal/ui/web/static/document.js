@@ -18,7 +18,7 @@ import { button, tabs } from './ui.js';
 import { isOpaque, viewer } from './viewer.js';
 import { baseName, count, docHref, explain, folderHref, folderOf, personName, someone, stateChip, when } from './words.js';
 
-export function documentPage(page, pageSignal, scope, resource, tab = '', version = '') {
+export function documentPage(page, pageSignal, scope, resource, tab = '', wanted = '') {
   const at = { scope, resource };
   page.classList.add('wide');
   whileLevel(page, pageSignal, scope, (viewSignal) => {
@@ -26,7 +26,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
     const signal = AbortSignal.any([viewSignal, erased.signal]);
     const guestCopy = Boolean(scopeOf(scope).for_guest);
     const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content')];
-    const comments = tab === '' && !scopeOf(scope).public ? new CommentPanel(signal, at) : undefined;
+    const comments = tab === '' && !scopeOf(scope).public ? new CommentPanel(signal, at, wanted) : undefined;
     fill(page, h('header.heading', h('', title, h('p.sync', state, byline, staleTag(signal, scopeOf(scope).space))), actions), tabs('Views', [
       [docHref(at), 'Document', tab === ''],
       [docHref(at, 'history'), 'History', tab === 'history'],
@@ -119,7 +119,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', versio
       },
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));
-    if (tab === 'history') historyView(body, signal, at, version);
+    if (tab === 'history') historyView(body, signal, at, wanted);
     if (tab === 'access') {
       const team = h('');
       fill(body, guestReaders(signal, at), team);

@@ -146,7 +146,7 @@ function showChange(el, v, current, rivals, entries) {
 }
 
 /** The differences, with long unchanged stretches folded away. */
-function marked(list) {
+export function marked(list) {
   if (!list.some((span) => span.kind)) return [h('p.muted', 'The words are the same.'), spans(list)];
   return list.map((span, i) => {
     const [start, end] = [i === 0 ? 0 : context, span.text.length - (i === list.length - 1 ? 0 : context)];

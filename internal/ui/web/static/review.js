@@ -1,9 +1,10 @@
-// Everything that waits for the user's decision.
+// The inbox's page: everything that waits for the user's decision, above what they have not read.
 import { call } from './api.js';
 import { banner, empty, fill, h, link, named } from './dom.js';
 import { stuckDrafts } from './draft.js';
 import { downloadText } from './files.js';
 import { authorOf } from './history.js';
+import { forYou, inboxSections } from './inbox.js';
 import { lateCutCard } from './late.js';
 import { reviewKinds } from './registry.js';
 import { showJoined } from './spaces.js';
@@ -22,7 +23,7 @@ const heldBatches = () => [...Map.groupBy(held().filter((file) => file.hold === 
 
 const registered = () => reviewKinds.flatMap((kind) => kind.pick());
 
-export const waiting = () => registered().length + held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
+export const waiting = () => forYou().length + registered().length + held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
 
 /** The peer's complaints, without those that have a card of their own. */
 const problems = () => [
@@ -40,11 +41,13 @@ const problems = () => [
 export function reviewPage(page, signal) {
   const draw = () => {
     const cards = [...reviewKinds.flatMap((kind) => kind.pick().map(kind.card)), ...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...heldBatches().map(heldBatchCard), ...held().map(heldCard)];
-    fill(page, h('header.heading', h('h1', 'To review')),
-      cards.length ? cards : empty('Nothing waits for you', 'Invitations from people you do not know, and changes by people who were removed, appear here.'),
+    fill(page, h('header.heading', h('h1', 'Inbox')),
+      cards.length > 0 && [h('h2.section', 'To review'), cards],
+      store.inbox && !store.inbox.failure && waiting() === 0 && empty('Nothing waits for you', 'Mentions, replies, suggestions and whatever needs your decision appear here.'),
+      inboxSections(),
       problems().length > 0 && [h('h2.section', 'Good to know'), problems().map((message) => banner('note', explain({ message })))]);
   };
-  fromStore(signal, () => [registered(), store.notices, store.late_cuts, setAside(), held(), stuckDrafts().length, problems()], draw);
+  fromStore(signal, () => [store.inbox, registered(), store.notices, store.late_cuts, setAside(), held(), stuckDrafts().length, problems()], draw);
 }
 
 function noticeCard({ id, from, from_name, space_name }) {

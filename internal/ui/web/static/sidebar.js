@@ -21,7 +21,7 @@ export function sidebar() {
     fill(
       links,
       link('#/', [icon('home'), 'Recent']),
-      link('#/review', [icon('inbox'), 'To review', waiting() > 0 && h('span.badge', String(waiting()))]),
+      link('#/review', [icon('inbox'), 'Inbox', waiting() > 0 && h('span.badge', String(waiting()))]),
       link('#/people', [icon('people'), 'Contacts']),
       link('#/published', [icon('globe'), 'Published']),
       link('#/settings', [icon('settings'), 'Settings']),

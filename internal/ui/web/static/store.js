@@ -25,7 +25,7 @@ export const aboutScope = (scope) => (event) => aboutAccess(event) || event.kind
 export const aboutDocument = (resource) => (event) => aboutAccess(event) || event.kind === 'in_sync' || event.resource === resource || (event.kind === 'erased' && !event.resource);
 
 /** Returns a function that runs job, never twice at once, and once more if asked meanwhile. */
-function coalesced(job, gap) {
+export function coalesced(job, gap) {
   let running = false;
   let again = false;
   return async () => {
@@ -108,6 +108,11 @@ export async function refresh() {
   );
   if (turn < answered) return;
   answered = turn;
+  update(change);
+}
+
+/** Changes the store, and redraws what depends on it. */
+export function update(change) {
   Object.assign(store, change);
   announce({ kind: 'overview' });
 }

@@ -1,0 +1,13 @@
+package inbox
+
+import "time"
+
+const (
+	// window is how far back changes and resolved threads are shown.
+	window = 30 * 24 * time.Hour
+	// An import is at least leastImported documents that one device wrote outside the editor, with no pause over importPause.
+	leastImported = 10
+	importPause   = time.Minute
+	// maxMarks is how many marks a device keeps for changes, and as many for threads. Each takes 28 bytes of its person's list.
+	maxMarks = 750
+)
