@@ -225,11 +225,12 @@ func (p *previewed) supports(it *item.Item) bool {
 
 // doubtIfAhead deals with a document that has a head here of which the host may not have heard: this device's own, one from
 // another device, or a live write. Only the history tells whether the previewed heads build on that, or would hide it.
+// An own version that a host has sent back, after the store was lost, counts as a colleague's would.
 func (p *previewed) doubtIfAhead(resource item.ResourceID) {
 	held := p.scope.s.documents[resource]
 	d, named := p.Document(resource)
 	ahead := func(e *entry) bool {
-		return e.own() || p.fed() && (e.direct || p.unnamed[e.id]) && !slices.Contains(d.Heads, e.id)
+		return e.own() && (!e.returned || e.direct) || p.fed() && (e.direct || p.unnamed[e.id]) && !slices.Contains(d.Heads, e.id)
 	}
 	if named && held != nil && !p.indexed(d) && slices.ContainsFunc(held.heads, ahead) {
 		p.doubt(resource)
