@@ -33,3 +33,13 @@ So the target of 8 s is missed. The likely cause is the two syncs of each write,
 With a budget of 16 MB, any use of one scope dropped another's index of over 45,000 documents. A read among 100,000 then took 1,203 ms, and now takes 1.1 ms.
 The budget is 128 MB, and an index of over half that is not counted, so no size brings the fault back for one large space. Two such spaces can still push each other out.
 Filling 130 spaces at once, with 667 documents each and one host, takes 12.3 s. Dropping indexes by their age would give memory back sooner, and was not built.
+
+## Copying
+
+Copying by a download and an import would have put plaintext on the disk, and rested on the guard recognising each file. So the peer does it, and tells the guard where each comes from.
+Results from several spaces were first to go in folders named after them. That was dropped, since a space can be named after its source.
+
+## Everyday commands
+
+`harborline-bench --parts commands` times 47 commands among 30 documents and among 20,000, three times each. In one run at a load of 27 the median was 38 ms.
+Three of the slowest grew with the space: `ls` from 36 to 700 ms, `grant` from 47 to 741, and `erase` from 85 to 365. Copying 30 documents into a new group took 1.9 s in both, and moving them back 1.0 to 1.4 s. None of these has been traced.
