@@ -32,6 +32,10 @@ Made-up texts of 500 words, on three cores of a machine at a load of 20 to 35. S
 | Later searches, by kind, on average | 61 to 183 ms | 9 to 24 ms | 49 to 261 ms |
 | The slowest | 234 ms | 56 ms | 936 ms |
 
+Reusing each search's buffers came next. A second run of a million then averaged 76 to 146 ms, with a p99 of 144 to 172 ms, but 353 for a single letter. The slowest was 1,097 ms, and memory 295 MB.
+The two runs were not made in turn, so that gain is not certain. The guess that the slowest searches meet a collection of the heap has not been checked.
+The first search of a million after a start takes 13 to 16 s, and has not been profiled.
+
 ## What went wrong
 
 - The first search after a start still took 2.6 s for 100,000. Naming a hit built the vault's index of paths, by reading every document. That is now done only for a hit with a namesake.

@@ -190,3 +190,22 @@ func TestNoStateOfItsFilesMakesASearchWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestASourcesIndexIsKeptOnlyInsideTheAliasesFile(t *testing.T) {
+	t.Parallel()
+	p := testnet.Device(t, "Rita", testnet.Community(t, 1)...)
+	tips := must(p.InviteSource(t.Context(), client.SourceRequest{Name: "heron", Confirmed: true}))(t).Scope
+	p.Write(tips+":tip.md", "The dredger", client.Saved)
+	expect(t, p, "dredger", "tip.md=The [dredger]")
+	alias := must(p.Running.For(tips))(t).Home()
+	testnet.Eventually(t, "the index to be stored", func() error {
+		if names, err := alias.Files().List(alias.Path(home.SearchDir)); len(names) == 0 {
+			return fmt.Errorf("it has no file: %w", err)
+		}
+		return nil
+	})
+	if p.Stop(); len(filesOf(t, p)) > 0 {
+		t.Error("the everyday home has a file of it")
+	}
+	expect(t, p.Start(), "dredger", "tip.md=The [dredger]")
+}
