@@ -8,6 +8,7 @@ import { enter } from './entry.js';
 import { pendingBanners } from './freshness.js';
 import { homePage } from './home.js';
 import { followInbox } from './inbox.js';
+import { notifying } from './notifications.js';
 import { peoplePage } from './people.js';
 import { publishedPage } from './publish.js';
 import { pages, topBanners } from './registry.js';
@@ -82,7 +83,7 @@ async function start() {
   guardUploads();
   route();
   follow();
-  followInbox(() => false);
+  followInbox(notifying);
   entered?.();
 }
 

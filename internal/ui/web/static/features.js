@@ -5,6 +5,7 @@ import './devices.js';
 import './folders.js';
 import './storage.js';
 import './startup.js';
+import './notifications.js';
 import './sources.js';
 import './owners.js';
 import './accesslog.js';
