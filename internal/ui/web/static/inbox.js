@@ -59,7 +59,7 @@ const readAt = (...hashes) => load().then(() => markRead(hashes.flatMap(changesA
  */
 export async function followInbox(evenIfHidden) {
   listen(undefined, (/** @type {{ kind: string }} */ event) => (aboutErasure(event) || event.kind === 'scope_lost') && reload());
-  addEventListener('hashchange', ({ oldURL }) => readAt(new URL(oldURL).hash, location.hash));
+  addEventListener('hashchange', ({ oldURL }) => oldURL && readAt(new URL(oldURL).hash, location.hash)); // a repeated search sends one with none
   if (!document.hidden) await readAt(location.hash);
   for (;;) {
     const began = performance.now();
