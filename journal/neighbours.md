@@ -19,7 +19,6 @@ A call shows the caller's address to a colleague. Before, that happened only wit
 ## Figures
 
 These are [the simulation's benchmarks](delivery-benchmarks.md) with `-pool`, without and with `-neighbours`. Of 80 devices, 16 can be called. Each has an uplink of 10 Mbit/s. In `join`, 50 of them lack 20 MB, on five hosts.
-**Nothing was measured on real TCP.**
 
 | | Until all have the backlog, s | p99 delivered meanwhile, ms | p99 saved, ms |
 |---|---|---|---|
@@ -34,3 +33,24 @@ The aim for `join` was half the time, which one seed met. Relays already multipl
 
 At first a lender served all its callers at once. Their windows together filled its router: p99 delivered was 472 in `join` and 769 and 474 in `heal`. With one at a time it was 277, 517 and 358, and the backlog came no later.
 Each borrower fetches documents in an order of its own, so that newcomers have something for each other. That was not measured by itself.
+
+## On real TCP
+
+In `workloads/neighbours.json`, half of 30 devices return to three hosts of 30 Mbit/s, while people are let in and removed. All devices can be dialled.
+The load tool ran it with `--rtt 40ms` on seeds 1 to 3. A build that never borrows ran at the same time, on the same three cores. Every check passed in all six runs.
+
+| | Without | With |
+|---|---|---|
+| Until a device is current, median, s | 21.3, 18.6, 11.7 | 12.3, 16.6, 7.9 |
+| p50 delivered after the return, ms | 2,100, 689, 268 | 565, 364, 250 |
+| p99 saved then, ms | 696, 576, 178 | 189, 2,747, 247 |
+| MB of backlog that devices sent | 0 | 46, 40, 39 |
+
+On seeds 2 and 3, both builds counted three devices and a few writes as never, in equal numbers. One earlier run of seed 1 with neighbours, beside a run of 200 devices, counted eight writes so. We traced neither that nor the save of 2.7 s.
+
+## With no host at all
+
+Every device goes down one list of the members, eight at a time, and waits 700 ms for each lot. In a space of 200 with 40% online, a write waited 13.7 s for a colleague once the load tool had frozen the hosts.
+Most members announce no address, and calls to them go through the same frozen peers. Those who have announced one are now called first.
+In a simulated space of 100 with one such device, everyone has a write 2.1 s after five hosts fall silent, and did not within 3 s before. The load run has not been repeated.
+A space that was quiet takes up to 4.7 s, since its readers test a silent host only every 2.5 s. If the hosts' connections are closed it takes 0.25 s.

@@ -213,3 +213,27 @@ func TestALendersOwnWritesGoFirst(t *testing.T) {
 		t.Error("the lending was over, so the test shows nothing")
 	}
 }
+
+func TestDevicesOfALargeSpaceTurnToEachOtherWithinSecondsOfLosingEveryHost(t *testing.T) {
+	slow.Test(t)
+	w := newWorld(t, 1)
+	hosts := w.hostsNamed("host", 5)
+	s := w.space(w.person("owner"), hosts...)
+	var staff []*peer
+	for i := range 100 {
+		staff = append(staff, w.person(fmt.Sprint("reporter", i)))
+	}
+	s.staff(staff...)
+	s.converge(30 * time.Second)
+	hub := staff[10]
+	w.net.apart = func(a, b *peer) bool { return !a.community && !b.community && a != hub && b != hub } // A call to any other hangs.
+	for _, p := range staff {
+		p.lend(0, hub.id)
+	}
+	for i := range 30 {
+		s.write(staff[i%3], s.root, "story")
+		w.run(100 * time.Millisecond)
+	}
+	w.net.split(hosts...)
+	w.timed(3*time.Second, "everyone has a write", s.write(staff[5], s.root, "story").reaches(staff...))
+}

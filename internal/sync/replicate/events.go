@@ -48,7 +48,7 @@ const (
 	// WarningOwed asks for the notes that must go ahead of this node's unsaved versions.
 	// If the observer calls [Event.Fail], those go on waiting and it is asked again.
 	WarningOwed
-	// NeighboursWanted reports that there is much to fetch. The observer may answer with [Node.SetNeighbours].
+	// NeighboursWanted reports that there is much to fetch, or no host. The observer may answer with [Node.SetNeighbours].
 	NeighboursWanted
 )
 

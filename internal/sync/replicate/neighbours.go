@@ -50,10 +50,31 @@ func (n *Node) SetLending(bytesPerSecond int64) {
 func (n *Node) SetNeighbours(space authority.SpaceID, devices []identity.DeviceID) {
 	n.lock()
 	defer n.unlock()
-	if s := n.spaces[space]; s != nil && s.asking.neighbours.seeking && len(devices)+len(s.asking.neighbours.candidates) > 0 {
+	if s := n.spaces[space]; s != nil && len(devices)+len(s.asking.neighbours.candidates) > 0 {
 		s.asking.neighbours.candidates = rankedFor(n.self[:], devices)
 		s.reroute()
 	}
+}
+
+// announcedFirst orders the members that a device turns to with no host in reach. In a large space few have announced
+// an address, and a call to any other goes through community peers, where it may hang.
+func (nb *neighbours) announcedFirst(s *space, members []identity.DeviceID) []identity.DeviceID {
+	if len(members) <= directDials {
+		return members
+	}
+	if s.n.now.Sub(nb.askedAt) >= otherBackoff {
+		nb.askedAt = s.n.now
+		s.n.emit(Event{Kind: NeighboursWanted, Space: s.id})
+	}
+	var first, rest []identity.DeviceID
+	for _, member := range members {
+		if slices.Contains(nb.candidates, member) {
+			first = append(first, member)
+		} else {
+			rest = append(rest, member)
+		}
+	}
+	return append(first, rest...)
 }
 
 // neighbours are the devices that one space borrows from.
@@ -64,6 +85,8 @@ type neighbours struct {
 	// askAt is when to ask for the candidates again, or zero. A newcomer is still learning their addresses.
 	askAt      time.Time
 	candidates []identity.DeviceID
+	// askedAt is when it last did so for want of a host.
+	askedAt time.Time
 	// called are those that it has opened a channel to, and tried has when each was last dialled or found unwilling.
 	called []identity.DeviceID
 	tried  map[identity.DeviceID]time.Time
@@ -103,15 +126,23 @@ func (nb *neighbours) watch(s *space) {
 	if len(nb.candidates) > 0 {
 		s.reroute()
 	}
-	if *nb = (neighbours{seeking: !nb.seeking}); nb.seeking && s.joinsIn() {
+	if *nb = (neighbours{seeking: !nb.seeking, candidates: nb.keptFor(s)}); nb.seeking && s.joinsIn() {
 		nb.askAt = s.wakeIn(0)
 	}
+}
+
+// keptFor returns the candidates that outlast a borrowing. With a host in reach they are asked for afresh, since the user may have said no meanwhile.
+func (nb *neighbours) keptFor(s *space) []identity.DeviceID {
+	if s.routes.primary.serves() {
+		return nil
+	}
+	return nb.candidates
 }
 
 // call keeps channels to the first few candidates that answer and lend. It leaves alone those that routing has another use for.
 func (nb *neighbours) call(s *space) {
 	was, waiting := nb.called, 0
-	if nb.called = nil; len(nb.candidates) == 0 || !s.routes.primary.serves() || !s.joinsIn() {
+	if nb.called = nil; !nb.seeking || len(nb.candidates) == 0 || !s.routes.primary.serves() || !s.joinsIn() {
 		return
 	}
 	for _, kept := range [...]bool{true, false} {

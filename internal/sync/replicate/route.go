@@ -364,13 +364,14 @@ func (rt *routes) toMembers() {
 			return d == s.n.self || gate.IsHost(s.graph, d)
 		}))
 	}
+	members := s.asking.neighbours.announcedFirst(s, rt.members)
 	for _, sc := range s.scopes {
 		if !sc.held && sc.handOver == nil {
 			continue
 		}
 		var count [up + 1]int
 		for _, writers := range [...]bool{true, false} {
-			for _, member := range rt.members {
+			for _, member := range members {
 				if count[up] >= directPeers || count[hopeful] >= directDials || count[down] >= directReach {
 					break
 				}
