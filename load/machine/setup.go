@@ -24,6 +24,9 @@ func (m *machine) loadsInBulk() bool { return len(m.Hosts) > 1 && !m.Control }
 
 // setUp starts every peer and makes it current.
 func (m *machine) setUp(ctx context.Context) error {
+	if m.loadsInBulk() && m.Workload.Preload.MissedOffline {
+		return errors.New("preload.missed_offline works only on one machine")
+	}
 	deadline := time.Now().Add(setUpLimit)
 	if !m.Start.IsZero() {
 		deadline = m.clock.local(m.Start).Add(-2 * runUp)
@@ -79,6 +82,9 @@ func (m *machine) setUp(ctx context.Context) error {
 	if err := m.nameScopes(limited, clients); err != nil {
 		return fmt.Errorf("name the spaces: %w", err)
 	}
+	if err := m.sendAway(limited); err != nil {
+		return fmt.Errorf("stop the devices that miss the documents: %w", err)
+	}
 	drafts, err := m.preload(limited, clients, versions)
 	if err != nil {
 		return fmt.Errorf("preload the documents: %w", err)
@@ -98,6 +104,17 @@ func (m *machine) setUp(ctx context.Context) error {
 		<-flushing.Done()
 	}
 	return m.rest(ctx)
+}
+
+// sendAway stops the devices that start with a long absence behind them.
+func (m *machine) sendAway(ctx context.Context) error {
+	if !m.Workload.Preload.MissedOffline {
+		return nil
+	}
+	m.mu.Lock()
+	m.broadcast(worker.Command{Leave: true})
+	m.mu.Unlock()
+	return m.awaitPacks(ctx, m.packs, func(s worker.Status) bool { return s.Left })
 }
 
 // devicesDue returns when this machine starts its devices. Several machines take turns in the
@@ -184,7 +201,7 @@ func (m *machine) awaitCurrent(ctx context.Context, clients map[plan.PeerID]*cli
 	if lacking != 0 {
 		return errors.Join(fmt.Errorf("%d copies of preloaded documents did not reach their devices%s", lacking, m.explain(ctx, clients, devices.Waiting)), err)
 	}
-	return inParallel(ctx, m.peers, func(ctx context.Context, id plan.PeerID) error {
+	return inParallel(ctx, slices.DeleteFunc(slices.Clone(m.peers), m.plan.Absent), func(ctx context.Context, id plan.PeerID) error {
 		c := clients[id]
 		defer c.Close()
 		for _, draft := range drafts[id] {

@@ -198,6 +198,13 @@ func (p *Plan) Gone(id PeerID) bool {
 	return slices.ContainsFunc(p.Peers[id].Faults, func(f int) bool { return p.Faults[f].Kind.IsFinal() })
 }
 
+// Absent reports whether a device misses the preloaded documents. One that writes some does not.
+func (p *Plan) Absent(id PeerID) bool {
+	_, online := Find(p.Peers[id].Sessions, SetUp)
+	return p.Workload.Preload.MissedOffline && !online && !p.Community(id) &&
+		!slices.ContainsFunc(p.Spaces, func(s Space) bool { return p.FirstDevice(s.Owner) == id })
+}
+
 // Partition cuts some peers off from the rest.
 type Partition struct {
 	Span

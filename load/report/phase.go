@@ -82,7 +82,7 @@ func windowsOf(p *plan.Plan, imports measure.Series, outages []plan.Span) []wind
 		case e.Kind == workload.Burst:
 			add(name, busy, at, length)
 		case e.Kind == workload.Reconnect:
-			add(name, busy, at, plan.Settle)
+			add(name, busy, at, length+plan.Settle)
 		case e.Kind == workload.Cascade:
 			add(name, busy, at, failover)
 		case e.Kind == workload.Partition:

@@ -63,7 +63,7 @@ func (w *worker) newMember(id plan.PeerID) *member {
 		return m
 	}
 	m.person, m.sessions = w.plan.Peers[id].Person, w.plan.Peers[id].Sessions
-	if w.began != plan.SetUp || w.Preloaded {
+	if w.began != plan.SetUp || w.Preloaded || w.plan.Absent(id) {
 		return m
 	}
 	m.lacks = map[plan.WriteID]bool{}
@@ -98,6 +98,13 @@ func (m *member) boot(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (m *member) leaveIfAbsent() error {
+	if m.plan == nil || !m.plan.Absent(m.id) {
+		return nil
+	}
+	return m.stop()
 }
 
 func (m *member) rest() error {

@@ -60,6 +60,8 @@ type Config struct {
 // Command changes the state of the run. Fields that are not set stay as they
 // are. The first command starts the peers, so a worker can be made ready ahead of a restart.
 type Command struct {
+	// Leave stops the devices that miss the preloaded documents.
+	Leave bool `json:",omitempty"`
 	// Rest ends set-up: the devices that start offline stop.
 	Rest bool `json:",omitempty"`
 	// Start is when the load starts, by this machine's wall clock as it is now.
@@ -78,9 +80,9 @@ type Partition struct{ Sides []byte }
 
 // Status is a worker's state. Counts run from the start of the process.
 type Status struct {
-	// Ready is set once its peers first run, and Rested once it has obeyed Rest.
-	Ready, Rested bool
-	Online        int
+	// Ready is set once its peers first run, and Rested once it has obeyed Rest, and Left Leave.
+	Ready, Rested, Left bool
+	Online              int
 	// Unloaded counts the preloaded documents that its devices still lack.
 	Unloaded int64
 	// Waiting is one of those documents, if there are any.

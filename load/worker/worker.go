@@ -45,9 +45,9 @@ type worker struct {
 	reads  chan struct{}
 
 	// began is when the peers first started. Operations before it were an earlier process's.
-	began, down   time.Duration
-	start         atomic.Pointer[time.Time]
-	ready, rested atomic.Bool
+	began, down         time.Duration
+	start               atomic.Pointer[time.Time]
+	ready, rested, left atomic.Bool
 
 	online, unloaded, saved, savedBlobs, failed, changes, deliveries atomic.Int64
 
@@ -170,6 +170,12 @@ func (w *worker) obey(ctx context.Context, group *errgroup.Group, c Command, dec
 		if c.FreeLinks {
 			w.fabric.Shape(false)
 		}
+		if c.Leave {
+			if err := w.eachMember((*member).leaveIfAbsent); err != nil {
+				return err
+			}
+			w.left.Store(true)
+		}
 		if c.Rest {
 			if err := peers.restOffline(); err != nil {
 				return err
@@ -265,7 +271,7 @@ func (w *worker) profile(ctx context.Context) error {
 func (w *worker) report(ctx context.Context, out io.Writer) error {
 	for encoder := json.NewEncoder(out); await.Sleep(ctx, StatusEvery) == nil; {
 		s := Status{
-			Ready: w.ready.Load(), Rested: w.rested.Load(), Online: int(w.online.Load()), Unloaded: w.unloaded.Load(),
+			Ready: w.ready.Load(), Rested: w.rested.Load(), Left: w.left.Load(), Online: int(w.online.Load()), Unloaded: w.unloaded.Load(),
 			Counts: Counts{Saved: w.saved.Load(), SavedBlobs: w.savedBlobs.Load(), Failed: w.failed.Load(), Changes: w.changes.Load(), Deliveries: w.deliveries.Load()},
 		}
 		if s.Ready && s.Unloaded > 0 {

@@ -99,6 +99,8 @@ type Groups struct {
 type Preload struct {
 	Documents        int `json:"documents"`
 	BlobsPerDocument int `json:"blobs_per_document"`
+	// MissedOffline has the devices that start offline leave before the documents are written.
+	MissedOffline bool `json:"missed_offline,omitempty"`
 }
 
 // BlobBytes is a log-normal distribution of sizes.
