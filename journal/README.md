@@ -50,6 +50,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Gossip, and placement by the owner's hash](directory.md) | An idle peer sends 274 B/s among 350, where heartbeats would take 1,517 |
 | [A community peer asks others to dial it](reachability.md) | It knows when its port is closed, for one handshake a minute |
 | [Gossip is taken only from members](admission.md) | A stranger cannot become a host |
+| [Placing spaces by provider](providers.md) | Losing 40% of the peers leaves 24 of 9,000 spaces stuck in a simulated year, against 2,969 |
 | [Five hosts, which replace each other](repair.md) | No space stuck or lost in five simulated years, with no owner online |
 | [One numbered line of rosters](rosters.md) | Changes of hosts cannot cross. An exhaustive model found that plain Paxos forks when a host loses its disk |
 | [TLS over TCP, with X25519 only](transport.md) | A handshake takes 1,312 bytes, against 3,584 |
@@ -91,6 +92,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Backlogs from colleagues' devices](neighbours.md) | Fifty newcomers catch up 15 to 50% sooner in the simulation. A heal gains nothing |
 | [A space in a file](bundles.md) | It is one side of the usual conversation, written through the gate |
 | [Stable paths](stable-paths.md) | A reader keeps its source until that fails or refuses. It replaced steering by the second |
+| [What many quiet spaces cost](quiet-spaces.md) | Deadlines in place of scans save 4% of the CPU. Wake-ups cost far more |
 | [Messages that carry no document](upkeep.md) | Five hosts send 56 messages for a write. A patch brings that to 46, but fails three tests of relays |
 | [Devices pull what a full host cannot push](healing.md) | p99 delivered in a heal fell from 6.7 and 9.7 s to 1.6 and 2.7 |
 | [One table of wants, and urgency follows the item](wants.md) | An edit during a 40 MB join is whole on its last reader in 0.09 s in the simulation, against 14.2 |

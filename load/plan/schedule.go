@@ -118,7 +118,7 @@ func (s *scheduler) addEvents() {
 			}
 			s.addLoad(s.random("burst", i), rate*(e.Factor-1), s.spanOf(e), SpaceID(e.SpaceRank-1))
 		case workload.Reconnect:
-			s.at(at, func() { s.wave(e.Fraction, Span{at, at + max(e.For.Duration(), time.Second)}) })
+			s.at(at, func() { s.wave(e.Fraction, Span{at, at + max(min(e.For.Duration(), s.End-at), time.Second)}) })
 		case workload.Kill, workload.Pause, workload.Wipe, workload.Destroy, workload.Drain, workload.Outage:
 			s.at(at-changeLead, func() { s.fault(s.random("victims", i), e, space) })
 		}
