@@ -98,6 +98,21 @@ func TestACutBehindALongRunArrivesThoughAHostFreezes(t *testing.T) {
 func TestALiveWritePassesARunOfGrants(t *testing.T) {
 	w, n := newNewsroom(t, 3)
 	w.run(15 * time.Second)
+	n.ada.downlink.rate, n.ben.downlink.rate = mbit(0.5), mbit(0.8)
+	grants := n.giveGrants(3000, n.hosts...)
+	w.run(500 * time.Millisecond)
+	w.within(time.Second, "it is saved and delivered", n.write(n.ada, n.root, "story").savedAndReaches(n.ben))
+	if allHave(grants, n.ada)() || allHave(grants, n.ben)() {
+		t.Fatal("the run was over too soon to show anything")
+	}
+	late := n.write(n.cam, n.root, "sequel")
+	w.within(10*time.Second, "the run ends", allHave(grants, n.ada))
+	w.within(100*time.Millisecond, "the later write is delivered", late.savedAndReaches(n.ada, n.ben))
+}
+
+func TestAnEditCitesALongRunOnlyIfItsAuthorsLevelNeedsIt(t *testing.T) {
+	w, n := newNewsroom(t, 3)
+	w.run(15 * time.Second)
 	n.ada.downlink.rate, n.ben.downlink.rate = mbit(2), mbit(2.5)
 	grants := n.giveGrants(7000, n.hosts...)
 	w.run(500 * time.Millisecond)
