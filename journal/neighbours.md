@@ -52,5 +52,6 @@ On seeds 2 and 3, both builds counted three devices and a few writes as never, i
 
 Every device goes down one list of the members, eight at a time, and waits 700 ms for each lot. In a space of 200 with 40% online, a write waited 13.7 s for a colleague once the load tool had frozen the hosts.
 Most members announce no address, and calls to them go through the same frozen peers. Those who have announced one are now called first.
-In a simulated space of 100 with one such device, everyone has a write 2.1 s after five hosts fall silent, and did not within 3 s before. The load run has not been repeated.
+In a simulated space of 100 with one such device, everyone has a write 2.1 s after five hosts fall silent, and did not within 3 s before.
+**But the load run, played again, gained nothing:** its slowest save still took 13.9 s. So that wait has another cause, which we have not traced.
 A space that was quiet takes up to 4.7 s, since its readers test a silent host only every 2.5 s. If the hosts' connections are closed it takes 0.25 s.
