@@ -378,7 +378,8 @@ func (o *order) take(to stage) {
 		o.doc.addGhosts(o)
 	}
 	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && slices.ContainsFunc(o.doc.doubted(), (*entry).own) {
-		o.graceUntil = sc.s.wakeIn(mergeGrace)
+		// It could merge while the hosts were deciding, and the two waits together must leave time to converge.
+		o.graceUntil = sc.s.wakeIn(max(mergeGrace-o.took.Sub(o.came), mergeGrace/3))
 	}
 	sc.s.placeStranded()
 }
@@ -628,6 +629,11 @@ func (sc *scope) tickErasures() {
 		x.retry.start(s, reportEvery)
 	case len(x.open)+len(x.doubted) > 0 || !reviewed:
 		x.retry.again(s)
+	}
+	for _, o := range x.open { // A grace ends on time, however far the retries have backed off.
+		if o.graceUntil.After(s.n.now) && o.graceUntil.Before(x.retry.at) {
+			x.retry.at = s.wakeIn(o.graceUntil.Sub(s.n.now))
+		}
 	}
 }
 
