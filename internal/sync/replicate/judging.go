@@ -141,8 +141,14 @@ func (h *hearing) rule(outcomes []outcome) bool {
 // verdictsOn returns those that the receipt has had for a version. One with no date adds nothing to any other word of its signer.
 func (r *datedReceipt) verdictsOn(version *entry) []verdict {
 	return slices.DeleteFunc(slices.Clone(version.scope.verdicts.on[version.id]), func(v verdict) bool {
-		return v.Holder != r.signer || !r.Date.IsZero() && v.Date != r.Date.ID()
+		return v.Holder != r.signer || !r.Date.IsZero() && !r.hasDate(v.Date)
 	})
+}
+
+// hasDate reports whether an ID names the receipt's date, whole or as its signer shows it after a restart.
+func (r *datedReceipt) hasDate(id [32]byte) bool {
+	readings := r.Date.Readings
+	return id == r.Date.ID() || len(readings) > 1 && readings[0].Host == clocks.HostOf(r.signer) && id == clocks.Date{Readings: readings[1:]}.ID()
 }
 
 // mayChange reports whether the receipt has yet to have a final verdict for a version.
