@@ -44,7 +44,7 @@ var bugs = []bug{
 	}},
 	{"pieces-skip-the-gate", check.PermittedSends, []edit{
 		{gate, "return v.item(to, m.Item, true)", "return Send"},
-		{replicate + "stream.go", "c.wayOf(headOf(p), from) != byPush", "c == from"},
+		{replicate + "stream.go", "c.wayOf(headOf(p), from, true) != byPush", "c == from"},
 		// So that writes go in pieces on one machine too.
 		{replicate + "stream.go", " && !ss.space.n.uplink.Swift()", ""},
 		{replicate + "stream.go", "c.link.writer.path.Near() || ", ""},
