@@ -77,7 +77,7 @@ var bugs = []bug{
 		{"internal/sync/store/write.go", "err := seg.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"cut-erases-everywhere", check.NothingLost, []edit{
-		{replicate + "support.go", "switch retired := sc.retireSigners(); {", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nswitch retired := sc.retireSigners(); {"},
+		{replicate + "support.go", "switch retired := sc.retireSigners(suspect); {", "if sc.id == sc.s.id.Public() {\nsc.erase()\n}\nswitch retired := sc.retireSigners(suspect); {"},
 	}},
 	{"removed-peer-keeps-all", check.ExactHoldings, []edit{
 		{replicate + "handover.go", "if sc.exporting == 0 && ", "if false && "},
