@@ -193,6 +193,23 @@ func TestFoundingRecordsGiveThePlannedAccess(t *testing.T) {
 	}
 }
 
+func TestSomeoneWhoIsLeftWithOnlyAGroupIsNotOwedPublicVersions(t *testing.T) {
+	p, cases := New(example(t, "storm")), 0
+	for _, g := range p.Grants {
+		space, access := p.Spaces[p.Scopes[g.Scope].Space], p.Access(g.Person)
+		if _, readsRoot := Find(access[space.Root], g.To-1); readsRoot || g.From >= g.To {
+			continue
+		}
+		cases++
+		if _, owed := Find(access[space.Public], g.To-1); owed || slices.Contains(p.Readers(space.Public, g.To-1), p.People[g.Person].Devices[0]) {
+			t.Fatalf("person %d is owed them", g.Person)
+		}
+	}
+	if cases == 0 {
+		t.Fatal("nobody is left so")
+	}
+}
+
 func TestContentIsRecognisedAndDamageIsNot(t *testing.T) {
 	w := example(t, "storm").Lasting(10 * time.Second)
 	w.Writes.BlobsPerWrite = 1 // so that some writes are nothing but a repeat

@@ -114,8 +114,9 @@ func (p *Plan) Access(person PersonID) map[ScopeID][]Span {
 	}
 	for _, id := range p.People[person].Grants {
 		if g := p.Grants[id]; g.From < g.To {
-			for _, scope := range [...]ScopeID{g.Scope, p.Spaces[p.Scopes[g.Scope].Space].Public} {
-				access[scope] = union(access[scope], g.Span)
+			access[g.Scope] = union(access[g.Scope], g.Span)
+			if space := p.Spaces[p.Scopes[g.Scope].Space]; g.Scope == space.Root {
+				access[space.Public] = union(access[space.Public], g.Span)
 			}
 		}
 	}
@@ -139,16 +140,13 @@ func union(spans []Span, more Span) []Span {
 // Readers returns the devices that may read a scope at time t.
 func (p *Plan) Readers(scope ScopeID, t time.Duration) []PeerID {
 	space := p.Spaces[p.Scopes[scope].Space]
-	scopes := []ScopeID{scope}
 	if scope == space.Public {
-		scopes = append([]ScopeID{space.Root}, space.Groups...)
+		scope = space.Root
 	}
 	devices := slices.Clone(p.People[space.Owner].Devices)
-	for _, s := range scopes {
-		for _, id := range p.Scopes[s].Grants {
-			if g := p.Grants[id]; g.Contains(t) {
-				devices = append(devices, p.People[g.Person].Devices...)
-			}
+	for _, id := range p.Scopes[scope].Grants {
+		if g := p.Grants[id]; g.Contains(t) {
+			devices = append(devices, p.People[g.Person].Devices...)
 		}
 	}
 	slices.Sort(devices)
