@@ -237,3 +237,21 @@ func TestDevicesOfALargeSpaceTurnToEachOtherWithinSecondsOfLosingEveryHost(t *te
 	w.net.split(hosts...)
 	w.timed(3*time.Second, "everyone has a write", s.write(staff[5], s.root, "story").reaches(staff...))
 }
+
+func (p *peer) addresses() []identity.DeviceID {
+	if p.unannounced || len(p.addressBook) == 0 || slices.Contains(p.addressBook, p.id) {
+		return p.addressBook
+	}
+	return append(slices.Clip(p.addressBook), p.id)
+}
+
+func TestADeviceThatAnnouncedNoAddressShowsNoneToNeighbours(t *testing.T) {
+	w, s := newStreet(t)
+	s.ada.unannounced = true
+	called := false
+	w.onSend = func(from, to *peer, _ protocol.Message) { called = called || from == s.ada && !to.community }
+	s.ada.start()
+	if w.within(hostAlone, "she has the photos", wholeOn(s.photos, s.ada)); called {
+		t.Error("she called a colleague")
+	}
+}

@@ -56,6 +56,8 @@ type peer struct {
 	// lendRate is what it may send its neighbours, from its next start, and addressBook has those that it may call.
 	lendRate    int64
 	addressBook []identity.DeviceID
+	// unannounced is set if it has told its colleagues no address.
+	unannounced bool
 	// previews makes it preview every catch-up, from its next start.
 	previews bool
 	// invitations are what its home peers would keep for it.
@@ -191,7 +193,7 @@ func (p *peer) start() {
 
 func (p *peer) observe(e replicate.Event) {
 	if p.vault.Handle(e); e.Kind == replicate.NeighboursWanted {
-		p.node.SetNeighbours(e.Space, p.addressBook)
+		p.node.SetNeighbours(e.Space, p.addresses())
 	}
 }
 

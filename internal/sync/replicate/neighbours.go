@@ -46,7 +46,7 @@ func (n *Node) SetLending(bytesPerSecond int64) {
 	}
 }
 
-// SetNeighbours answers NeighboursWanted with the devices that this one may call directly.
+// SetNeighbours answers NeighboursWanted with the devices that have announced an address in a space, which may include this one.
 func (n *Node) SetNeighbours(space authority.SpaceID, devices []identity.DeviceID) {
 	n.lock()
 	defer n.unlock()
@@ -140,9 +140,10 @@ func (nb *neighbours) keptFor(s *space) []identity.DeviceID {
 }
 
 // call keeps channels to the first few candidates that answer and lend. It leaves alone those that routing has another use for.
+// A call shows where this device is, so it makes none unless it has announced that too.
 func (nb *neighbours) call(s *space) {
 	was, waiting := nb.called, 0
-	if nb.called = nil; !nb.seeking || len(nb.candidates) == 0 || !s.routes.primary.serves() || !s.joinsIn() {
+	if nb.called = nil; !nb.seeking || !slices.Contains(nb.candidates, s.n.self) || !s.routes.primary.serves() || !s.joinsIn() {
 		return
 	}
 	for _, kept := range [...]bool{true, false} {
