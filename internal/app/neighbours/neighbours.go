@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/note"
 	"harborline/internal/app/self"
 	"harborline/internal/app/visible"
 	"harborline/internal/authority"
@@ -61,11 +62,22 @@ func (s *Service) announced(space authority.SpaceID) (devices []identity.DeviceI
 		return nil
 	}
 	for device, member := range s.Catalog.MembersOf(space) {
-		if len(member.Addresses) > 0 {
+		if len(member.Addresses) > 0 && (device != s.Self.Device.ID() || s.toldAll(space)) {
 			devices = append(devices, device)
 		}
 	}
 	return devices
+}
+
+// toldAll reports whether this device has given its address to all of a space, and not only to a group in it.
+func (s *Service) toldAll(space authority.SpaceID) bool {
+	notes, _ := catalog.ReadNotes[note.Member](s.Catalog.Vault, catalog.RootOf(space)) // One that cannot be read does not count.
+	for _, n := range notes {
+		if n.Author == s.Self.Device.ID() {
+			return len(n.Note.Addresses) > 0
+		}
+	}
+	return false
 }
 
 // speaksIn reports whether this device would give its address to all of a space. If that was given to a group, doing so would show who is in the group.
