@@ -32,6 +32,7 @@ func TestAFolderIsUploadedDownloadedMovedAndDeleted(t *testing.T) {
 	b.do(chromedp.SetUploadFiles(chromedp.CSS("input[webkitdirectory]"), []string{filepath.Join(dir, "leak")}))
 	b.see("Added 3 files")
 	b.click("leak")
+	b.see("a.txt") // The page that it leaves has the same button.
 	b.see("scans")
 	for _, kind := range []input.DispatchDragEventType{"dragEnter", "dragOver", "drop"} {
 		dragged := &input.DragData{Items: []*input.DragDataItem{}, Files: []string{filepath.Join(dir, "dropped")}, DragOperationsMask: 1}
@@ -88,6 +89,7 @@ func TestAFolderAndTheResultsOfASearchAreCopied(t *testing.T) {
 	}
 	b.click("Investigations")
 	b.click("leak")
+	b.see("a.txt") // The page that it leaves has the same button.
 	b.click("Copy folder")
 	copyToCourier()
 	n.reporter.AwaitText("Courier:leak/a.txt", "The crane.")
