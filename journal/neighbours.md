@@ -14,7 +14,8 @@ It counts for nothing in freshness, leases, receipts or keys, and is asked for n
 | Devices that cannot be dialled | They lend to those whom they have called | Mapping ports and punching holes were not built |
 | Light devices | They take no part | What they hold and fetch shows what their user reads |
 
-A call shows the caller's address to a colleague. Before, that happened only with no host in reach.
+A call shows the caller's address to a colleague. At first any device could call, which gave away addresses that had been shown only with no host in reach. Now only one that has announced its own does.
+So in a space of over 32 devices, most take no part. The figures below are from before that rule, and overstate the gain in such spaces. The benchmarks still let every device call.
 
 ## Figures
 

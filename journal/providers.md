@@ -40,7 +40,7 @@ These are at 40 ms on three cores, well below the peak rate for each host. Every
 | `return.json`, 4712 | | 158; never | A returning device read its first document in 361, and was current in 1,845 |
 
 The aim after the first 5 s was 300 and 1,000, and is missed during the repair, when the tool itself lagged by up to 0.7 s.
-"Never" is because 1 to 2% of the writes had a reader with no delivery event. They were the same number in both runs of one seed, and one came before any event. Those whose scope I identified were public documents. That has not been traced further.
+"Never" is because 1 to 2% of the writes had a reader with no delivery event. They were the same number in both runs of one seed, and one came before any event. Those whose scope I identified were public documents. That was [a fault of the tool](hot-space.md#writes-that-were-never-delivered).
 
 ## Not built
 

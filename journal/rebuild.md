@@ -62,4 +62,4 @@ With the old data plane, d17f6001 measured slower than db50698. Each ran `hot-sp
 | CPU, s | 2,338 to 2,748 | 2,600 to 2,802 |
 
 "Never" means failed or unanswered. No other check failed. Before the burst the two were alike, with p99 delivered of 74 to 91 ms.
-Each commit built its own load tool, whose links and checks differ, so this does not isolate the product. The next step is one tool for both, and then bisecting.
+Each commit built its own load tool, whose links and checks differ, so this does not isolate the product. [A profile](hot-space.md) found two causes in the product and one in the tool.
