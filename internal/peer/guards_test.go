@@ -95,9 +95,14 @@ func TestRevokeTakesWhatWhoPrints(t *testing.T) {
 			if got := must(ana.Revoke(ctx, client.RevokeRequest{Who: who, Scope: "desk", DryRun: true}))(t); !slices.Equal(got.Lost, []string{reader.Person}) {
 				t.Errorf("%s stands for %v", who, got.Lost)
 			}
-			_, err := ana.Grant(ctx, client.GrantRequest{Who: who, Scope: "desk", Level: client.Admin})
-			wantCode(t, err, client.CodeNotFound)
 		}
+		_, err := ana.Grant(ctx, client.GrantRequest{Who: reader.Name, Scope: "desk", Level: client.Admin})
+		wantCode(t, err, client.CodeNotFound)
+	}
+	must(ana.Grant(ctx, client.GrantRequest{Who: readers[0].Person[:12], Scope: "desk", Level: client.Write}))(t)
+	writers := slices.DeleteFunc(must(ana.Who(ctx, "desk"))(t), func(a client.Access) bool { return a.Level != client.Write })
+	if len(writers) != 1 || writers[0].Person != readers[0].Person {
+		t.Errorf("a grant to a short ID went to %v", writers)
 	}
 }
 

@@ -132,6 +132,10 @@ func TestAnInvitationThatWasWithdrawnOfflineAdmitsNobodyAfterARestore(t *testing
 	newSpace(t, editor, "paper")
 	withdrawn := must(editor.Invite(ctx, client.InviteRequest{Scope: "paper"}))(t)
 	kept := must(editor.Invite(ctx, client.InviteRequest{Scope: "paper"}))(t)
+	// A host that stopped before it had proved itself could not be proved by a restored owner.
+	host.AwaitStatus("to serve the space", func(s client.Status) bool {
+		return len(s.Spaces) == 1 && s.Spaces[0].Serving && s.Spaces[0].State == client.InSync
+	})
 	putBack := snapshotHome(t, editor)
 	host.Stop()
 	if got, err := editor.WithdrawInvitation(ctx, withdrawn.ID); client.CodeOf(err) != client.CodeTimeout || got.State != client.InvitationWithdrawn {

@@ -274,10 +274,13 @@ func settle(want files, desks ...*desk) {
 	converge(func(got files) bool { return maps.Equal(got, want) }, desks...)
 }
 
-// having accepts files with exactly these contents, under any names.
+// having accepts files with exactly these contents, under any names but those of files that are still being written.
 func having(texts ...string) func(files) bool {
 	slices.Sort(texts)
-	return func(got files) bool { return slices.Equal(slices.Sorted(maps.Values(got)), texts) }
+	return func(got files) bool {
+		unfinished := func(name string) bool { return strings.Contains(name, ".harborline-tmp-") }
+		return slices.Equal(slices.Sorted(maps.Values(got)), texts) && !slices.ContainsFunc(slices.Collect(maps.Keys(got)), unfinished)
+	}
 }
 
 func (d *desk) stat(name string) client.Document {

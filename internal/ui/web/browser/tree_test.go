@@ -86,6 +86,7 @@ func TestAFolderAndTheResultsOfASearchAreCopied(t *testing.T) {
 		b.seeIn("dialog .warnings", "Reporter")
 		b.click("Go ahead")
 		b.see("Copied 1 document")
+		b.until("() => !document.querySelector('dialog')") // The page behind it takes no keys.
 	}
 	b.click("Investigations")
 	b.click("leak")
