@@ -63,3 +63,8 @@ With the old data plane, d17f6001 measured slower than db50698. Each ran `hot-sp
 
 "Never" means failed or unanswered. No other check failed. Before the burst the two were alike, with p99 delivered of 74 to 91 ms.
 Each commit built its own load tool, whose links and checks differ, so this does not isolate the product. [A profile](hot-space.md) found two causes in the product and one in the tool.
+
+## An older fault that new timing found
+
+Schedule 774 with previews had a write refused a second after its disk had room again. A sweep's flush had failed, which makes the store refuse appends until a commit succeeds.
+Only a failed commit was tried again, so the node found out by refusing the next write. A sweep that leaves the store refusing now asks for a commit. That schedule is its only test.

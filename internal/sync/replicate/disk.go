@@ -314,6 +314,7 @@ func (d *disk) remove(e removal) {
 // Sweep does the store's slow work: it removes what the node has dropped, and writes indexes.
 // Only one goroutine may call it.
 func (n *Node) Sweep() {
+	defer n.disk.retryIfRefusing()
 	n.lock()
 	list, unindexed := n.disk.removals, n.disk.unindexed
 	n.disk.removals, n.disk.unindexed, n.archiver.arrears.sweeping = nil, false, true
@@ -363,6 +364,19 @@ func (n *Node) Sweep() {
 		if e.done != nil {
 			e.done()
 		}
+	}
+}
+
+// retryIfRefusing follows work that may have failed to flush the store. Only commits are tried again until there is room.
+func (d *disk) retryIfRefusing() {
+	n := d.node
+	if !n.cfg.Store.Refusing() {
+		return
+	}
+	n.lock()
+	defer n.unlock()
+	if d.err == nil {
+		d.wantSync()
 	}
 }
 

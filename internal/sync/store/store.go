@@ -84,6 +84,13 @@ func (s *Store) Durable() Ref {
 	return s.durable
 }
 
+// Refusing reports whether Append fails until a Commit has succeeded.
+func (s *Store) Refusing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.writeErr != nil || s.syncErr != nil
+}
+
 // Size returns the bytes of all the entries held, with their headers.
 func (s *Store) Size() int64 {
 	s.mu.Lock()
