@@ -26,3 +26,8 @@ Beginning rounds once 64 parked writes are overdue did not help the swamped read
 Paths now [ride out lost packets](../stalls-and-marks.md), so the link is nearly full. Two builds on the way still failed, and in the one that was traced 0.7 MB came twice.
 
 With other losses, up to 3.5 MB came twice. The likely cause, which was not traced, is that a parked item is dropped after 10 s while what it needs is still queued.
+
+## Schedule 2334 fails
+
+With previews from slow hosts, a device's last item leaves its host 0.8 s before the limit, and has not arrived by then. Both hosts send for most of the minute.
+They begin many large items for a device that the other host has begun too. We have not measured how many bytes that wastes, and have no fix. The schedule is listed in `sim/known_test.go`, so it must fail in this way until there is one.
