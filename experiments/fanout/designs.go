@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/net/mesh"
 	"harborline/experiments/steering/fanout"
+	"harborline/internal/net/mesh"
 )
 
 var designs = []struct {
