@@ -261,7 +261,7 @@ func (a author) enrolment(past set) *record {
 
 func (a author) grant(past, scopes set) *record {
 	r := a.member(authority.KindGrant, past)
-	r.scope, r.level, r.until = a.pick(scopes), authority.Read+authority.Level(a.rand.IntN(3)), a.chance(20)
+	r.scope, r.level, r.until = a.pick(scopes), authority.Read+authority.Level(a.rand.IntN(4)), a.chance(20)
 	if a.chance(20) {
 		r.target = a.pick(scopes)
 		return r

@@ -177,7 +177,7 @@ func (m *model) hasRight(c *record, grant int) bool {
 		}
 	}
 	return m.byOwner(c) || g.person == personOf(c.signer) ||
-		(g.level == authority.Read || g.level == authority.Write) && m.adminOver(c.via, g.scope)
+		authority.Read <= g.level && g.level <= authority.Write && m.adminOver(c.via, g.scope)
 }
 
 // givenADate reports whether a later grant in a past gives a grant's audience an end date by a right to cut it.
@@ -423,7 +423,7 @@ func plainHold(g *record) bool {
 // narrows is rule 2.
 func (m *model) narrows(g *record) bool {
 	if g.level == authority.Hold && !plainHold(g) ||
-		g.target != none && (g.canShare || !slices.Contains([]authority.Level{authority.Read, authority.Write}, g.level)) {
+		g.target != none && (g.canShare || !slices.Contains([]authority.Level{authority.Read, authority.Comment, authority.Write}, g.level)) {
 		return false
 	}
 	if g.via == none {
