@@ -14,7 +14,7 @@ Each change read and decrypted up to 64 of them, for the index of paths and agai
 | Every opened version is kept, and 1 MiB of live ones | 11,500 to 13,100 | 168 |
 
 Keeping every version let a fault test's request succeed while the disk failed, so that it tested nothing. Only the heads of documents that have several are kept now.
-It costs about 5 MB on a device in such a space. What is left is flat, but for signatures, at 27%.
+What is left is flat, but for signatures, at 27%.
 
 ## A slow reader was taken for a lost one
 
@@ -37,8 +37,24 @@ These are the whole workload with `--rtt 40ms` on 32 cores, in turn, each commit
 | 41177 | Never; never | Never; never | Never; never | 95,842; 32,488 | 1,141; 1,165 |
 | 58302 | Never; never | Never; never | Never; never | 80,240; 29,197 | 1,572; 1,562 |
 
-On the last two the machine got only about 20 cores, and both versions collapsed. 05d2b305 also failed `exact-holdings` once on the last. So the gain is not confirmed on a fresh seed, and no target is met.
+On the last two the machine got only about 20 cores, and both versions collapsed. 05d2b305 also failed `exact-holdings` once on the last.
 The brake is too weak for a crowd: 170 writers that each send every 2 s still offer most of what such a machine can deliver.
+
+We then ran db50698 and 83fbcde9 in turn, three times each, on the fresh seed 67219.
+
+| Runs 1, 2, 3 | db50698 | 83fbcde9 |
+|---|---|---|
+| p99 delivered, steady, ms | Never | 209; 11,511; 311 |
+| In the burst | Never | 1,100; 20,298; 1,227 |
+| A host is killed | Never | 1,809; 19,898; 1,369 |
+| Before any event | 97; 74; 94 | 92; 90; 91 |
+| Failed checks | `no-centre`, each time | None |
+| CPU, s | 3,912; 3,100; 2,958 | 2,042; 2,218; 1,996 |
+| Devices' memory, GB | 6.4 | 13.1; 14.3; 13.0 |
+| Seconds that the cores waited for their own host | 204; 292; 8 | 4; 187; 4 |
+
+The aims of 130 ms when steady and 250 in an event are missed. Memory doubled, by 8 to 10 MB a device, and we have not traced how much of that is the open versions.
+db50698 also sends public versions to people who read only a group, so it has slightly more to deliver.
 
 ## Not built
 
