@@ -166,6 +166,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |
 | [The search index is sealed batches on the disk](search-on-disk.md) | A start reads no document again, and an erasure rewrites only the batches that need it. Tesseract runs under Landlock |
+| [The rebuilt delivery on separate machines](climb.md) | What the largest spaces do at their full rate, on real links |
 
 ## Bugs
 
