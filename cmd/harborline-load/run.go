@@ -40,7 +40,7 @@ type runCommand struct {
 	Dir     string `group:"Files and ports" help:"Keep the run's files under this folder (default: a temporary one)." placeholder:"DIR"`
 	Data    string `group:"Files and ports" help:"Keep the peers' homes under this folder instead." placeholder:"DIR"`
 	Keep    bool   `group:"Files and ports" help:"Do not delete homes, logs and histories at the end."`
-	Profile string `group:"Files and ports" help:"Have each worker write CPU profiles of set-up and the load into this folder." placeholder:"DIR"`
+	Profile string `group:"Files and ports" help:"Have each process write CPU profiles of set-up, the load and the checks into this folder." placeholder:"DIR"`
 	Verbose bool   `group:"Files and ports" help:"Have peers log everything, not only warnings."`
 }
 

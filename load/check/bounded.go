@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/base/codec"
+	"github.com/fxamacker/cbor/v2"
+
 	"harborline/internal/identity"
 	"harborline/load/check/model"
 )
@@ -151,7 +152,7 @@ func judgeTraces(summaries []Summary, found tally) {
 		if len(s.Traces) == 0 {
 			continue
 		}
-		if err := codec.Unmarshal(s.Traces, &traces); err != nil {
+		if err := cbor.Unmarshal(s.Traces, &traces); err != nil {
 			found.gap(fmt.Errorf("the cuts of machine %d: %w", s.Machine, err), BoundedExposure)
 		}
 		all = append(all, traces...)

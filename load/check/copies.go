@@ -1,34 +1,16 @@
 package check
 
 import (
+	"bytes"
 	"maps"
-	"math/bits"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/load/check/model"
 )
-
-// Stock is what the peers of a machine hold at the end. The stocks of all machines add up.
-type Stock struct {
-	Versions map[key]Copies `json:"versions,omitempty"`
-	// Keys has the epochs that a connected reader can open, and the envelopeKey of each envelope on a host that is up.
-	Keys []key `json:"keys,omitempty"`
-}
-
-// Copies counts the peers that have a version with all that it needs: its ancestors, all their blobs and epochs, and the records that they cite.
-type Copies struct {
-	// Hosts are up, and list those blobs. Disks are of permitted peers, up or not, on which an fsync has covered it all.
-	Hosts int `json:"hosts,omitempty"`
-	Disks int `json:"disks,omitempty"`
-	// Best is how much of it the best host that is up has.
-	Best extent `json:"best,omitempty"`
-}
-
-func (c Copies) plus(other Copies) Copies {
-	return Copies{c.Hosts + other.Hosts, c.Disks + other.Disks, max(c.Best, other.Best)}
-}
 
 // extent is how much a peer has of what a version needs.
 type extent uint8
@@ -47,7 +29,7 @@ func (x extent) lack() string {
 }
 
 func envelopeKey(epoch item.ID, to identity.DeviceID) key {
-	return keyOf(epoch) ^ bits.RotateLeft64(keyOf(to), 32)
+	return xxhash.Sum64(slices.Concat(epoch[:], to[:]))
 }
 
 // shelf is one peer's items in one space.
@@ -132,7 +114,7 @@ func (m *machine) opened(device identity.DeviceID, st standing) map[key]bool {
 	return opened
 }
 
-// keySources returns the entries of a Stock's Keys, any of which can give a device an epoch's key.
+// keySources returns the epoch itself and the envelopes, any of which can give a device an epoch's key.
 func (s *space) keySources(epoch item.ID, to identity.DeviceID) []key {
 	holders := map[item.ID][]item.ID{}
 	for _, c := range s.items {
@@ -152,10 +134,10 @@ func (s *space) keySources(epoch item.ID, to identity.DeviceID) []key {
 }
 
 // takeStock adds what this machine holds of a space. A peer that the run does not list has been destroyed.
-// On several machines a version is counted only where its author or a host is, since it may have thousands of readers.
 func (e *ending) takeStock(s *space, stock *Stock) {
 	m, truth := e.machine, e.truths[s]
-	found, keys := map[*content]Copies{}, map[key]bool{}
+	versions, envelopes := e.name(s, stock)
+	opened := map[key]bool{}
 	for _, p := range s.peers() {
 		if !slices.ContainsFunc(e.run.Peers, func(listed Peer) bool { return listed.Device == p.device }) {
 			continue
@@ -164,30 +146,71 @@ func (e *ending) takeStock(s *space, stock *Stock) {
 		w, synced := e.byDevice[p.device], m.synced(s, p)
 		hosting := w != nil && truth.Host(p.device)
 		disk, served := m.shelf(st, func(c *content) bool { return synced[c] }), m.shelf(st, w.lists)
-		for _, c := range s.items {
-			switch {
-			case !truth.Holds(p.device, c.Scope):
-			case c.Kind == item.Envelope && hosting && st.held[c]:
-				keys[envelopeKey(c.Epoch, c.To)] = true
-			case c.Kind == item.Version:
-				here := Copies{Disks: int(flagIf(disk.extent(c) == whole, 1))}
-				if hosting {
-					here.Best = served.extent(c)
-					here.Hosts = int(flagIf(here.Best == whole, 1))
+		describe := func(id binID, items []*content, set Set, has func(*content) bool) {
+			keys := map[key]bool{}
+			for _, c := range items {
+				if truth.Holds(p.device, c.Scope) && has(c) {
+					keys[stockKey(c)] = true
 				}
-				found[c] = found[c].plus(here)
 			}
+			if set.Sketch = newSketch(keys, len(items)); len(keys) > 0 {
+				stock.bin(id).add(set)
+			}
+		}
+		serves := func(c *content) bool {
+			x := served.extent(c)
+			if x != noItem && x != whole {
+				stock.Partial[keyOf(c.ID)] = max(stock.Partial[keyOf(c.ID)], x)
+			}
+			return x == whole
+		}
+		for id, items := range versions {
+			if describe(id, items, Set{Disks: 1}, func(c *content) bool { return disk.extent(c) == whole }); hosting {
+				describe(id, items, Set{Hosts: 1}, serves)
+			}
+		}
+		if hosting {
+			describe(s.envelopesBin(), envelopes, Set{Hosts: 1}, func(c *content) bool { return st.held[c] })
 		}
 		for epoch := range m.opened(p.device, st) {
 			if w != nil && truth.DeviceLevel(p.device, m.items[epoch].Scope) >= model.Read {
-				keys[epoch] = true
+				opened[epoch] = true
 			}
 		}
 	}
-	for c, copies := range found {
-		if copies.Best != noItem || m.wroteHere(c) {
-			stock.Versions[keyOf(c.ID)] = copies
+	stock.Opened = slices.AppendSeq(stock.Opened, maps.Keys(opened))
+}
+
+// name sorts the versions and envelopes of a space into bins, and names those that were written here.
+// The machine of one of the hosts names all, in case an author's machine has lost its histories.
+func (e *ending) name(s *space, stock *Stock) (versions map[binID][]*content, envelopes []*content) {
+	truth := e.truths[s]
+	hosts := slices.DeleteFunc(truth.Devices(), func(device model.ID) bool { return !truth.Host(device) })
+	namesAll := len(hosts) > 0 && e.machine.peers[keyOf(slices.MinFunc(hosts, func(a, b model.ID) int { return bytes.Compare(a[:], b[:]) }))] != nil
+	versions = map[binID][]*content{}
+	for _, c := range s.items {
+		id := s.versionsBin(c)
+		switch c.Kind {
+		case item.Version:
+			versions[id] = append(versions[id], c)
+		case item.Envelope:
+			id, envelopes = s.envelopesBin(), append(envelopes, c)
+		default:
+			continue
+		}
+		if e.saved[c] {
+			stock.bin(id).Saved = append(stock.bin(id).Saved, stockKey(c))
+		} else if namesAll || e.machine.wroteHere(c) {
+			stock.bin(id).Others = append(stock.bin(id).Others, stockKey(c))
 		}
 	}
-	stock.Keys = slices.AppendSeq(stock.Keys, maps.Keys(keys))
+	return versions, envelopes
+}
+
+// stockKey names a version or an envelope. Any envelope of one epoch for one device is as good as another.
+func stockKey(c *content) key {
+	if c.Kind == item.Envelope {
+		return envelopeKey(c.Epoch, c.To)
+	}
+	return keyOf(c.ID)
 }

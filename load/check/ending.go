@@ -31,6 +31,8 @@ type ending struct {
 	reads    []readBack
 	disputes []dispute
 	failed   []failedRead
+	// saved are the versions that were saved here, and must survive.
+	saved map[*content]bool
 	// truths are the records by which each space was judged.
 	truths map[*space]*model.View
 }
@@ -72,7 +74,7 @@ type standing struct {
 // collect questions every connected peer and compares the answers with the
 // histories. Spaces made after the deadline are other machines' drills.
 func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*ending, error) {
-	e := &ending{run: run, machine: m, byDevice: map[identity.DeviceID]*witness{}, truths: map[*space]*model.View{}}
+	e := &ending{run: run, machine: m, byDevice: map[identity.DeviceID]*witness{}, saved: map[*content]bool{}, truths: map[*space]*model.View{}}
 	for _, p := range run.Peers {
 		if p.Client != nil {
 			w := &witness{Peer: p}

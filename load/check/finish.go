@@ -19,7 +19,7 @@ func Finish(ctx context.Context, run Run) (Summary, error) {
 	if err != nil {
 		summary.Checks.gap(err, IDs()...)
 	}
-	summary.fit()
+	summary.pack()
 	return summary, err
 }
 
@@ -38,7 +38,7 @@ func finish(ctx context.Context, run *Run, summary *Summary) error {
 		summary.Checks.fail(ExactHoldings, "holdings still changed %v after healing", summary.Converged.Round(time.Second))
 	}
 	summary.Whereabouts = end.whereabouts()
-	if run.alone() && slices.ContainsFunc(findFates([]Summary{*summary}), func(u Unread) bool { return u.Fate == Late || u.Fate == AtRisk }) {
+	if run.alone() && slices.ContainsFunc(newInventory([]Summary{*summary}).findFates(summary.Whereabouts.Misses), func(u Unread) bool { return u.Fate == Late || u.Fate == AtRisk }) {
 		if summary.Sequel, err = awaitSequel(ctx, run, m); err != nil {
 			return err
 		}

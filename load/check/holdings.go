@@ -78,6 +78,11 @@ func (e *ending) judgeItems(s *space, truth *model.View, members, former []stand
 			if held || saved {
 				due = append(due, c)
 			}
+			if saved {
+				e.mu.Lock()
+				e.saved[c] = true
+				e.mu.Unlock()
+			}
 			if saved && held {
 				found.pass(NothingLost)
 			} else if saved && (e.run.alone() || len(holders) > 0) {

@@ -145,7 +145,7 @@ func TestExposureIsJudgedAcrossMachines(t *testing.T) {
 			{Cut: 7, Copies: []hostCopy{{Host: 2, Hosts: 3, From: int64(time.Second), Until: never}}},
 		} {
 			summaries[i].Exposures.traces = []cutTrace{trace}
-			summaries[i].fit()
+			summaries[i].pack()
 		}
 		if got := Merge(summaries).Checks[BoundedExposure]; got.Verdict != want {
 			t.Errorf("a send at %v gives %+v", sentAt, got)

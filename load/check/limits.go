@@ -12,8 +12,6 @@ const (
 	// Linger is the least time after healing that a machine keeps its peers up in a run
 	// on several machines, so that the others can finish their drills.
 	Linger = Patience + time.Minute
-	// MaxSummary bounds a Summary as JSON, without its Whereabouts.
-	MaxSummary = 100_000
 
 	// overtime is how long after healing a run that has failed goes on looking for late versions.
 	overtime = 5 * time.Minute
@@ -42,8 +40,9 @@ const (
 	maxNoteSize = 200
 	// maxDoubtful bounds the unconfirmed writes of a scope whose every subset a merge tries.
 	maxDoubtful = 16
-	// maxTraces bounds the bytes in which one machine describes its cuts.
-	maxTraces = MaxSummary / 2
+	// A word of a sketch is made for keysPerWord candidates, and tells apart maxCandidates. The 16 bits to spare show if it has another key.
+	keysPerWord   = 12
+	maxCandidates = 48
 	// maxExposures bounds the exposures that one machine lists.
 	maxExposures = 512
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/base/codec"
+	"github.com/fxamacker/cbor/v2"
 )
 
 // Report is the outcome of a whole run.
@@ -52,13 +52,14 @@ func Merge(summaries []Summary) Report {
 	case len(summaries) == 0:
 	case len(machines) != len(summaries) || len(machines) != summaries[0].Machines:
 		found.gap(fmt.Errorf("%d summaries from %d of %d machines", len(summaries), len(machines), summaries[0].Machines), IDs()...)
-	case len(summaries) > 1:
-		compareMachines(summaries, found)
-		judgeTraces(summaries, found)
-		fallthrough
 	default: // With a summary missing, what its hosts hold would seem lost.
+		all, misses := newInventory(summaries), missesOf(summaries)
+		if len(summaries) > 1 {
+			misses = append(misses, all.unhosted(compareMachines(summaries, all, found), misses)...)
+			judgeTraces(summaries, found)
+		}
 		lost := found.of(NothingLost)
-		if lost.noteFates(findFates(summaries)); summaries[0].Sequel != "" {
+		if lost.noteFates(all.findFates(misses)); summaries[0].Sequel != "" {
 			lost.Notes = append(lost.Notes, summaries[0].Sequel)
 		}
 	}
@@ -71,42 +72,36 @@ func Merge(summaries []Summary) Report {
 }
 
 // compareMachines checks that all machines hold the same of each space, and
-// that it is what the authors wrote.
-func compareMachines(summaries []Summary, found tally) {
-	sample := 0
-	for _, s := range summaries {
-		sample = max(sample, s.Sample)
-	}
+// that it is what the authors wrote. It returns the scopes of which it is not.
+func compareMachines(summaries []Summary, all *inventory, found tally) (incomplete []binID) {
 	bySpace := map[uint64][]spaceDigest{}
 	for _, s := range summaries {
 		var digests []spaceDigest
 		if len(s.Digests) == 0 {
 			continue
 		}
-		if err := codec.Unmarshal(s.Digests, &digests); err != nil {
+		if err := cbor.Unmarshal(s.Digests, &digests); err != nil {
 			found.gap(fmt.Errorf("the digests of machine %d: %w", s.Machine, err), ExactHoldings, NothingLost)
 		}
 		for _, d := range digests {
-			if d.inSample(sample) {
-				bySpace[d.Space] = append(bySpace[d.Space], d)
-			}
+			bySpace[d.Space] = append(bySpace[d.Space], d)
 		}
 	}
 	if len(bySpace) == 0 {
 		found.gap(fmt.Errorf("none of %d machines described a space", len(summaries)), ExactHoldings, NothingLost)
 	}
 	for space, digests := range bySpace {
-		compareSpace(space, digests, found)
-	}
-	if sample > 0 {
-		for _, id := range []ID{ExactHoldings, NothingLost} {
-			r := found.of(id)
-			r.Notes = append(r.Notes, fmt.Sprintf("to fit the summaries, one space in %d was compared across machines", 1<<sample))
+		for scope, sums := range compareSpace(space, digests, found) {
+			if bin := versionsBin(space, scope); !compareScope(space, sums, func() bool { return all.count(bin).onOneHost }, found) {
+				incomplete = append(incomplete, bin)
+			}
 		}
 	}
+	return incomplete
 }
 
-func compareSpace(space uint64, digests []spaceDigest, found tally) {
+// compareSpace judges the records of a space, and returns its digests by scope.
+func compareSpace(space uint64, digests []spaceDigest, found tally) map[uint32][]scopeDigest {
 	byScope := map[uint32][]scopeDigest{}
 	var first *spaceDigest
 	present, agreed := 0, true
@@ -123,12 +118,11 @@ func compareSpace(space uint64, digests []spaceDigest, found tally) {
 		found.expect(agreed, ExactHoldings, "machines hold different records of space %010x", space)
 		found.expect(!agreed || present >= first.Members, ExactHoldings, "%d of the %d connected members of space %010x hold it", present, first.Members, space)
 	}
-	for _, scopes := range byScope {
-		compareScope(space, scopes, found)
-	}
+	return byScope
 }
 
-func compareScope(space uint64, digests []scopeDigest, found tally) {
+// compareScope reports whether some machine holds all that was saved. With too many unconfirmed writes the sums cannot tell, and onOneHost decides.
+func compareScope(space uint64, digests []scopeDigest, onOneHost func() bool, found tally) (complete bool) {
 	var authored uint32
 	var held, doubtful []uint32
 	for _, d := range digests {
@@ -142,12 +136,9 @@ func compareScope(space uint64, digests []scopeDigest, found tally) {
 	if len(held) == 0 {
 		held = []uint32{0}
 	}
-	complete := slices.ContainsFunc(held, func(sum uint32) bool { return isSubsetSum(sum-authored, doubtful) })
-	if !complete && len(doubtful) > maxDoubtful {
-		found.gap(fmt.Errorf("space %010x has too many unconfirmed writes to tell which arrived", space), NothingLost)
-		return
-	}
+	complete = slices.ContainsFunc(held, func(sum uint32) bool { return isSubsetSum(sum-authored, doubtful) }) || len(doubtful) > maxDoubtful && onOneHost()
 	found.expect(complete, NothingLost, "no machine holds all that was saved in a scope of space %010x", space)
+	return complete
 }
 
 // isSubsetSum reports whether some of the values add up to sum. Of many values

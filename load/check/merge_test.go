@@ -3,7 +3,6 @@ package check
 import (
 	"encoding/json"
 	"math/rand/v2"
-	"strings"
 	"testing"
 )
 
@@ -18,7 +17,7 @@ func twoMachines(edit func(first, second *spaceDigest)) []Summary {
 		for _, id := range IDs() {
 			s.Checks.pass(id)
 		}
-		s.fit()
+		s.pack()
 		var received Summary
 		if err := json.Unmarshal(must(json.Marshal(s)), &received); err != nil {
 			panic(err)
@@ -60,24 +59,40 @@ func TestNothingPassesWithoutItsData(t *testing.T) {
 	}
 }
 
-func TestASummaryFitsItsLimit(t *testing.T) {
-	// 200 spaces are about one machine's share of the full-scale workload. The larger
-	// case also fails every check, at length.
-	for spaces, sampled := range map[int]bool{200: false, 9000: true} {
-		s := Summary{Checks: tally{}}
-		for _, id := range IDs() {
-			s.Checks.pass(id)
-			for range spaces / 1000 {
-				s.Checks.fail(id, "%s", strings.Repeat("x", 1000))
+func TestEverySpaceIsComparedHoweverManyAMachineHas(t *testing.T) {
+	const spaces = 9000
+	summaries := []Summary{{Machines: 2}, {Machine: 1, Machines: 2}}
+	for i := range summaries {
+		s := &summaries[i]
+		for space := range uint64(spaces) {
+			s.spaces = append(s.spaces, spaceDigest{Space: space, Here: 1, Records: uint32(i), Scopes: make([]scopeDigest, 3)})
+		}
+		s.pack()
+	}
+	if r := Merge(summaries).Checks[ExactHoldings]; r.Violations != spaces {
+		t.Errorf("%d of %d differences were found", r.Violations, spaces)
+	}
+}
+
+func TestManyUnconfirmedWritesLeaveAVerdict(t *testing.T) {
+	const saved = key(0xabcdef0100000005)
+	for hosted, want := range map[bool]Verdict{true: Pass, false: Fail} {
+		summaries := twoMachines(func(a, b *spaceDigest) {
+			r, first := rand.New(rand.NewPCG(1, 2)), &a.Scopes[0]
+			for i := range 2 * maxDoubtful {
+				k := r.Uint32()
+				first.Doubtful, first.Held = append(first.Doubtful, k), first.Held+k*uint32(i%2)
 			}
+			b.Scopes[0].Held = first.Held
+		})
+		author, host := newStock(), newStock()
+		author.bin(versionsBin(8, 0)).Saved = []key{saved}
+		if hosted {
+			host.bin(versionsBin(8, 0)).add(Set{Sketch: sketch{saved}, Hosts: 1, Disks: 1})
 		}
-		for range spaces {
-			scope := scopeDigest{Scope: rand.Uint32(), Holds: true, Held: rand.Uint32(), Authored: rand.Uint32()}
-			s.spaces = append(s.spaces, spaceDigest{Space: rand.Uint64() >> digestShift, Records: rand.Uint32(), Scopes: []scopeDigest{scope, scope, scope}})
-		}
-		s.fit()
-		if size := len(must(json.Marshal(s))); size > MaxSummary || len(s.Digests) == 0 || (s.Sample > 0) != sampled {
-			t.Errorf("%d spaces take %d bytes, sampled by %d bits", spaces, size, s.Sample)
+		summaries[0].Whereabouts.Stock, summaries[1].Whereabouts.Stock = author, host
+		if r := Merge(summaries).Checks[NothingLost]; r.Verdict != want || !hosted && (len(r.Unread) != 1 || r.Unread[0].Fate != Lost) {
+			t.Errorf("hosted=%t gives %+v", hosted, r)
 		}
 	}
 }

@@ -1,9 +1,6 @@
 package check
 
 import (
-	"encoding/json"
-	"fmt"
-	"slices"
 	"time"
 
 	"harborline/internal/base/codec"
@@ -12,8 +9,7 @@ import (
 // digestShift shortens a space's key to 40 bits.
 const digestShift = 24
 
-// Summary is one machine's contribution to the verdicts. As JSON it takes at
-// most MaxSummary bytes, and its Whereabouts more.
+// Summary is one machine's contribution to the verdicts. No part that a verdict rests on is a sample.
 type Summary struct {
 	Machine  int `json:"machine"`
 	Machines int `json:"machines"`
@@ -23,10 +19,8 @@ type Summary struct {
 	Exposures exposures     `json:"exposures"`
 	// Traces describe the cuts, on several machines.
 	Traces []byte `json:"traces,omitempty"`
-	// Digests describe the spaces whose shortened key ends in Sample zero bits.
-	Digests []byte `json:"digests,omitempty"`
-	Sample  int    `json:"sample,omitempty"`
-	// Whereabouts are never sampled, since what is left out would seem lost.
+	// Digests describe every space, on several machines.
+	Digests     []byte      `json:"digests,omitempty"`
 	Whereabouts Whereabouts `json:"whereabouts,omitzero"`
 	// Sequel says, on one machine, whether the versions that could not be read arrived after all.
 	Sequel string `json:"sequel,omitempty"`
@@ -72,26 +66,13 @@ func (d *scopeDigest) count(c *content, held, saved, authoredHere bool) {
 	}
 }
 
-func (d *spaceDigest) inSample(bits int) bool { return d.Space&(1<<bits-1) == 0 }
-
-// fit packs the digests, and halves the sample of spaces until all fits.
-func (s *Summary) fit() {
-	defer func(kept Whereabouts) { s.Whereabouts = kept }(s.Whereabouts)
-	s.Whereabouts = Whereabouts{}
+// pack encodes what Merge compares across machines.
+func (s *Summary) pack() {
 	s.Exposures.keepLongest(maxExposures)
-	if traces := s.Exposures.traces; len(traces) > 0 {
-		if s.Traces = codec.Marshal(traces); len(s.Traces) > maxTraces {
-			s.Traces = nil
-			s.Checks.gap(fmt.Errorf("the %d cuts of machine %d do not fit its summary; use more machines", len(traces), s.Machine), BoundedExposure)
-		}
+	if len(s.Exposures.traces) > 0 {
+		s.Traces = codec.Marshal(s.Exposures.traces)
 	}
-	for len(s.spaces) > 0 {
+	if len(s.spaces) > 0 {
 		s.Digests = codec.Marshal(s.spaces)
-		if text, err := json.Marshal(s); err != nil || len(text) <= MaxSummary {
-			return
-		}
-		s.Digests = nil
-		s.Sample++
-		s.spaces = slices.DeleteFunc(s.spaces, func(d spaceDigest) bool { return !d.inSample(s.Sample) || s.Sample > 64-digestShift })
 	}
 }

@@ -18,6 +18,8 @@ type Fate string
 const (
 	// Lost is on no permitted disk with all that it needs.
 	Lost Fate = "lost"
+	// Unknown is on no disk that could be counted, and some could not.
+	Unknown Fate = "unknown"
 	// Locked is under a key that no host which is up has for its reader, and that no connected reader has.
 	Locked Fate = "locked"
 	// Refused was denied by its reader, which did not say that it was behind.
@@ -29,7 +31,7 @@ const (
 )
 
 // Fates lists them, the worst first.
-func Fates() []Fate { return []Fate{Lost, Locked, Refused, AtRisk, Late} }
+func Fates() []Fate { return []Fate{Lost, Unknown, Locked, Refused, AtRisk, Late} }
 
 // Whereabouts is one machine's part in finding the fates. A version's hosts may be on any machine, so only Merge can tell.
 type Whereabouts struct {
@@ -39,12 +41,14 @@ type Whereabouts struct {
 
 // Miss is one failure to read a saved version.
 type Miss struct {
-	Version key `json:"version"`
+	Version key   `json:"version"`
+	Bin     binID `json:"bin"`
 	// Problem says who failed, and how.
 	Problem string `json:"problem"`
 	Denied  bool   `json:"denied,omitempty"`
-	// KeySources is empty if no key is lacking. Otherwise some Stock must have one of them.
+	// KeySources is empty if no key is lacking. Otherwise one of them must be opened, or among the Envelopes on a host.
 	KeySources []key `json:"key_sources,omitempty"`
+	Envelopes  binID `json:"envelopes,omitempty"`
 }
 
 // Unread is a Miss, with what all the machines have of its version.
@@ -53,9 +57,10 @@ type Unread struct {
 	Version string `json:"version"`
 	Fate    Fate   `json:"fate"`
 	Problem string `json:"problem"`
-	// Hosts and Disks are as in Copies. HostsLack is what the best of the hosts that are up is without.
+	// Hosts and Disks are as in Set, and Uncounted peers may have it too. HostsLack is what the best of the hosts that are up is without.
 	Hosts     int    `json:"hosts"`
 	Disks     int    `json:"disks"`
+	Uncounted int    `json:"uncounted,omitempty"`
 	HostsLack string `json:"hosts_lack,omitempty"`
 }
 
@@ -90,7 +95,7 @@ func denies(err error) bool {
 // whereabouts takes stock of the spaces with a failed read. On several machines that may be any of them.
 func (e *ending) whereabouts() Whereabouts {
 	m, failedIn := e.machine, map[*space]bool{}
-	found := Whereabouts{Stock: Stock{Versions: map[key]Copies{}}}
+	found := Whereabouts{Stock: newStock()}
 	type member struct {
 		*space
 		*witness
@@ -98,14 +103,14 @@ func (e *ending) whereabouts() Whereabouts {
 	opened := map[member]map[key]bool{}
 	for _, f := range e.failed {
 		c, s := f.version, f.version.space
-		miss := Miss{Version: keyOf(c.ID), Problem: note("%v", f.err)[0], Denied: denies(f.err)}
+		miss := Miss{Version: keyOf(c.ID), Bin: s.versionsBin(c), Problem: note("%v", f.err)[0], Denied: denies(f.err)}
 		if reader := (member{s, f.reader}); f.reader != nil && c.Epoch != (item.ID{}) {
 			if opened[reader] == nil {
 				st, _ := m.stand(s, m.peers[keyOf(reader.Device)])
 				opened[reader] = m.opened(reader.Device, st)
 			}
 			if !opened[reader][keyOf(c.Epoch)] {
-				miss.KeySources = s.keySources(c.Epoch, reader.Device)
+				miss.KeySources, miss.Envelopes = s.keySources(c.Epoch, reader.Device), s.envelopesBin()
 			}
 		}
 		found.Misses, failedIn[s] = append(found.Misses, miss), true
@@ -118,36 +123,53 @@ func (e *ending) whereabouts() Whereabouts {
 	return found
 }
 
-// findFates looks up every machine's misses in every machine's stock. The worst come first.
-func findFates(summaries []Summary) (list []Unread) {
-	var misses []Miss
-	copies, keys := map[key]Copies{}, map[key]bool{}
+func missesOf(summaries []Summary) (misses []Miss) {
 	for _, s := range summaries {
 		misses = append(misses, s.Whereabouts.Misses...)
-		for version, here := range s.Whereabouts.Stock.Versions {
-			copies[version] = copies[version].plus(here)
-		}
-		for _, k := range s.Whereabouts.Stock.Keys {
-			keys[k] = true
-		}
 	}
+	return misses
+}
+
+// findFates looks up misses in every machine's stock. The worst come first.
+func (all *inventory) findFates(misses []Miss) (list []Unread) {
 	for _, miss := range misses {
-		c := copies[miss.Version]
-		u := Unread{Version: fmt.Sprintf("%016x", miss.Version), Fate: Late, Problem: miss.Problem, Hosts: c.Hosts, Disks: c.Disks, HostsLack: c.Best.lack()}
+		c := all.count(miss.Bin).copies[miss.Version]
+		u := Unread{Version: fmt.Sprintf("%016x", miss.Version), Fate: Late, Problem: miss.Problem, Hosts: c.hosts, Disks: c.disks, Uncounted: c.unsure}
+		if c.hosts == 0 {
+			u.HostsLack = all.Partial[miss.Version].lack()
+		}
 		switch {
-		case c.Disks+c.Hosts == 0:
+		case c == copies{}:
 			u.Fate = Lost
-		case len(miss.KeySources) > 0 && !slices.ContainsFunc(miss.KeySources, func(k key) bool { return keys[k] }):
+		case c.disks+c.hosts == 0:
+			u.Fate = Unknown
+		case len(miss.KeySources) > 0 && !all.hasKey(miss):
 			u.Fate, u.HostsLack = Locked, cmp.Or(u.HostsLack, "its reader's key")
 		case miss.Denied:
 			u.Fate = Refused
-		case c.Hosts == 0 || c.Disks < 2:
+		case c.hosts == 0 || c.disks < 2:
 			u.Fate = AtRisk
 		}
 		list = append(list, u)
 	}
 	slices.SortStableFunc(list, func(a, b Unread) int { return slices.Index(Fates(), a.Fate) - slices.Index(Fates(), b.Fate) })
 	return list
+}
+
+// unhosted returns a Miss for each saved version of some bins that no host which is up has whole, unless it is among the known ones.
+func (all *inventory) unhosted(bins []binID, known []Miss) (misses []Miss) {
+	listed := map[key]bool{}
+	for _, miss := range known {
+		listed[miss.Version] = true
+	}
+	for _, id := range bins {
+		for _, k := range all.bin(id).Saved {
+			if !listed[k] && all.count(id).copies[k].hosts == 0 {
+				misses = append(misses, Miss{Version: k, Bin: id, Problem: fmt.Sprintf("saved version %08x is in a scope that no machine holds whole", k>>32)})
+			}
+		}
+	}
+	return misses
 }
 
 // noteFates adds them to the result of NothingLost, with a note on the first of each fate.

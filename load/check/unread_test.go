@@ -5,6 +5,7 @@ package check
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -53,6 +54,9 @@ func (x *mishap) summary(machine, machines int, peers ...*dummy) (received Summa
 	for _, r := range s.records {
 		truth.Add(r.node)
 	}
+	maps.DeleteFunc(m.peers, func(_ key, p *peerHistory) bool {
+		return !slices.ContainsFunc(peers, func(d *dummy) bool { return d.ID() == p.device })
+	})
 	e := &ending{run: &Run{Machines: machines}, machine: m, byDevice: map[identity.DeviceID]*witness{}, truths: map[*space]*model.View{s: truth}}
 	for _, d := range peers {
 		w := &witness{Peer: Peer{Device: d.ID()}}
@@ -71,7 +75,7 @@ func (x *mishap) summary(machine, machines int, peers ...*dummy) (received Summa
 		e.failUnread(summary.Checks, failedRead{m.items[keyOf(x.version.ID)], e.byDevice[x.writer.ID()], x.err})
 	}
 	summary.Whereabouts = e.whereabouts()
-	summary.fit()
+	summary.pack()
 	if err := json.Unmarshal(must(json.Marshal(summary)), &received); err != nil {
 		x.Fatal(err)
 	}
@@ -89,6 +93,7 @@ func TestAnUnreadVersionFailsAndItsFateIsTold(t *testing.T) {
 			Unread{Fate: Late, Hosts: 1, Disks: 2}},
 		"a reader that says there is none": {func(x *mishap) { x.storeOn(x.owner, x.host); x.err = &client.Error{Code: client.CodeNotFound} },
 			Unread{Fate: Refused, Hosts: 1, Disks: 2}},
+		"only on a reader":    {func(x *mishap) { x.storeOn(x.writer) }, Unread{Fate: AtRisk, Disks: 1, HostsLack: "the item"}},
 		"a host that is down": {func(x *mishap) { x.storeOn(x.owner, x.host); x.down = true }, Unread{Fate: AtRisk, Disks: 2, HostsLack: "the item"}},
 		"a destroyed host":    {func(x *mishap) { x.storeOn(x.host); x.destroyed = true }, Unread{Fate: Lost, HostsLack: "the item"}},
 		"a wiped host":        {func(x *mishap) { x.storeOn(x.owner, x.host); x.host.wipe() }, Unread{Fate: AtRisk, Disks: 1, HostsLack: "the item"}},
@@ -143,8 +148,10 @@ func TestAnUnreadVersionFailsAndItsFateIsTold(t *testing.T) {
 
 func TestALostVersionIsNotedHoweverManyAreLate(t *testing.T) {
 	misses := append(slices.Repeat([]Miss{{Version: 1}}, 2*maxNotes), Miss{Version: 2})
+	stock := newStock()
+	stock.bin(0).add(Set{Sketch: sketch{1}, Hosts: 2, Disks: 2})
 	var r Result
-	r.noteFates(findFates([]Summary{{Whereabouts: Whereabouts{misses, Stock{Versions: map[key]Copies{1: {2, 2, whole}}}}}}))
+	r.noteFates(newInventory([]Summary{{Whereabouts: Whereabouts{misses, stock}}}).findFates(misses))
 	if r.Late != 2*maxNotes || len(r.Notes) != 2 || !strings.HasPrefix(r.Notes[0], "lost") {
 		t.Errorf("%d are late, and the notes are %q", r.Late, r.Notes)
 	}

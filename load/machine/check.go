@@ -2,7 +2,9 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -67,7 +69,7 @@ func (m *machine) check(ctx context.Context) error {
 	}
 	m.checkClock(ctx)
 	release := keepUp(ctx, needed, keepUpEvery)
-	summary, err := check.Finish(ctx, run)
+	summary, err := m.finish(ctx, run)
 	release()
 	if ctx.Err() != nil {
 		return fmt.Errorf("run the checks: %w", ctx.Err())
@@ -86,6 +88,15 @@ func (m *machine) check(ctx context.Context) error {
 		return err
 	}
 	return m.clock.awaitUnasked(ctx, unneededAfter)
+}
+
+// finish runs the checker, under a profile if the options ask for that.
+func (m *machine) finish(ctx context.Context, run check.Run) (summary check.Summary, err error) {
+	if m.ProfileDir == "" {
+		return check.Finish(ctx, run)
+	}
+	failure := worker.Profile(filepath.Join(m.ProfileDir, "checker.pprof"), func() { summary, err = check.Finish(ctx, run) })
+	return summary, errors.Join(err, failure)
 }
 
 // acquaintances returns the peers that a local history can mention: the local

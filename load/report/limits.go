@@ -1,12 +1,15 @@
 package report
 
-// MaxSummary is the size limit of a machine's summary without its trace and its whereabouts, in bytes.
+// MaxSummary is the size limit of a machine's summary without its trace and its evidence for the checks, in bytes.
 const MaxSummary = 150_000
 
 const (
+	// Each machine's summary takes at most an equal share of allSummaries bytes, if that leaves minSummary for its measurements.
+	allSummaries = 60 << 20
+	minSummary   = 30_000
 	// All machines' traces together take maxTraces bytes, as if there were at least fewMachines.
-	maxTraces   = 40 << 20
-	fewMachines = 32
+	maxTraces   = 16 << 20
+	fewMachines = 12
 	// largestSpaces is how many of the largest spaces are reported apart.
 	largestSpaces = 3
 	// slowestShare is one in how many of a phase's writes count as its slowest.

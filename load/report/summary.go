@@ -22,7 +22,7 @@ import (
 )
 
 // Format is the version of a Summary's encoding.
-const Format = 1
+const Format = 2
 
 // Summary is all that one machine tells of a run.
 type Summary struct {
@@ -79,11 +79,11 @@ func (s *Summary) Total() (total worker.Counts) {
 	return total
 }
 
-// Encode returns the summary as gzipped JSON of at most MaxSummary bytes, and more for its whereabouts and its share of maxTraces.
+// Encode returns the summary as gzipped JSON of at most MaxSummary bytes, and more for the evidence of the checks and its share of maxTraces.
 // To fit, it halves the sample of the trace, and of the longest series, as often as it takes.
 func (s Summary) Encode() ([]byte, error) {
 	s.Series = maps.Clone(s.Series)
-	trace, whereabouts := s.Trace, s.Check.Whereabouts
+	trace, evidence := s.Trace, s.Check
 	for {
 		packed, err := pack(trace)
 		if err != nil {
@@ -94,13 +94,18 @@ func (s Summary) Encode() ([]byte, error) {
 		}
 		trace = trace.Halve()
 	}
-	for s.Trace, s.Check.Whereabouts = (measure.Trace{}), (check.Whereabouts{}); ; {
+	fixed, err := pack([]any{trace, evidence})
+	if err != nil {
+		return nil, err
+	}
+	room := min(max(allSummaries/max(s.Machines, 1)-len(fixed), minSummary), MaxSummary)
+	for s.Trace, s.Check = (measure.Trace{}), (check.Summary{}); ; {
 		packed, err := pack(s)
 		if err != nil {
 			return nil, err
 		}
-		if len(packed) <= MaxSummary {
-			s.Trace, s.Check.Whereabouts = trace, whereabouts
+		if len(packed) <= room {
+			s.Trace, s.Check = trace, evidence
 			return pack(s)
 		}
 		longest, most := measure.Name(""), 0

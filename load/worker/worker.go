@@ -8,11 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"regexp"
 	"runtime"
-	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -238,34 +235,6 @@ func (w *worker) play(ctx context.Context, group *errgroup.Group) {
 			group.Go(func() error { t.play(ctx); return nil })
 		}
 	}
-}
-
-// profile writes one CPU profile of set-up and one of the load.
-func (w *worker) profile(ctx context.Context) error {
-	dir, name := filepath.Split(w.Profile)
-	for _, part := range []struct {
-		path  string
-		until time.Duration
-	}{{filepath.Join(dir, "setup-"+name), 0}, {w.Profile, w.Workload.Duration.Duration()}} {
-		if w.now() >= part.until || ctx.Err() != nil {
-			continue
-		}
-		file, err := os.Create(part.path)
-		if err != nil {
-			return err
-		}
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return errors.Join(err, file.Close())
-		}
-		for w.now() < part.until && ctx.Err() == nil {
-			_ = await.Sleep(ctx, min(part.until-w.now(), StatusEvery)) // the loop ends with ctx
-		}
-		pprof.StopCPUProfile()
-		if err := file.Close(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (w *worker) report(ctx context.Context, out io.Writer) error {
