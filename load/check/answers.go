@@ -6,7 +6,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
 
@@ -27,11 +29,50 @@ func scopeName(s *space, scope model.ID) string {
 	return authority.ScopeID(scope).String()
 }
 
-// question compares what each peer answers with the model's answer for the
-// records that the peer holds. Two peers that both pass agree with each other.
-func (e *ending) question(ctx context.Context, s *space, members, former []standing, found tally) {
+// exam is what one peer is asked about one space, with the model's answers for the records that the peer
+// holds. Two peers that both pass agree with each other. It needs the model no more, so many can be put at once.
+type exam struct {
+	Peer
+	space *space
+	// A removed peer need not answer at all.
+	member, withGrants bool
+
+	*opinion
+	scopes []scopeExam
+	// live has every grant outside closed groups. It is nil if they are not asked for.
+	live  map[model.ID]bool
+	found tally
+}
+
+// scopeExam asks who has access to a scope, and whether one person may do one thing.
+type scopeExam struct {
+	scope, person model.ID
+	closed        bool
+	action, level model.Level
+}
+
+// opinion is what the model says to every peer with the same records.
+type opinion struct {
+	records int
+	heads   []string
+	people  []model.ID
+	who     map[model.ID]map[model.ID]model.Level // scope, person
+}
+
+func newOpinion(s *space, view *model.View) *opinion {
+	o := &opinion{view.Len(), headNames(view), s.rules.People(), map[model.ID]map[model.ID]model.Level{}}
+	for _, scope := range view.Scopes() {
+		if scope != s.id.Public() {
+			o.who[scope] = view.Who(scope)
+		}
+	}
+	return o
+}
+
+// setExams prepares one for each peer that has records of a space.
+func setExams(s *space, members, former []standing) (exams []*exam) {
 	var shared *model.View // most members hold the same records, and so share a view's caches
-	var heads []string
+	var o *opinion
 	// A host goes first, because no group is closed to it.
 	members = slices.SortedStableFunc(slices.Values(members), func(a, b standing) int { return cmp.Compare(flagIf(b.Community, 1), flagIf(a.Community, 1)) })
 	for i, st := range slices.Concat(members, former) {
@@ -39,66 +80,80 @@ func (e *ending) question(ctx context.Context, s *space, members, former []stand
 			continue
 		}
 		if shared == nil || shared.Len() != st.view.Len() || !shared.Contains(st.view) {
-			shared, heads = st.view, headNames(st.view)
+			shared, o = st.view, newOpinion(s, st.view)
 		}
-		member, withGrants := i < len(members), i == 0 || i >= len(members)-graphsPerSpace
-		ask := func(view *model.View, heads []string) tally {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
-			found, err := tally{}, compareAnswers(ctx, st.Peer, s, view, heads)
-			if _, refused := errors.AsType[*client.Error](err); !refused || member { // A removed peer need not answer at all.
-				found.expect(err == nil, SameAnswers, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
-			}
-			if member && withGrants && view.HasCuts() {
-				err := compareGrants(ctx, st.Peer, s, view)
-				found.expect(err == nil, FullCascade, "peer %v in space %v: %v", short(st.Device), short(s.id), err)
-			}
-			return found
-		}
-		if answered := ask(shared, heads); !answered.clean() {
-			e.mu.Lock()
-			e.disputes = append(e.disputes, dispute{s, st.Device, shared.Len(), answered, ask})
-			e.mu.Unlock()
-		} else {
-			found.add(answered)
+		x := &exam{Peer: st.Peer, space: s, member: i < len(members), withGrants: i == 0 || i >= len(members)-graphsPerSpace}
+		x.set(shared, o)
+		exams = append(exams, x)
+	}
+	return exams
+}
+
+func (x *exam) set(view *model.View, o *opinion) {
+	x.opinion, x.scopes, x.live = o, nil, nil
+	for _, scope := range view.Scopes() {
+		person := o.people[rand.IntN(len(o.people))]
+		x.scopes = append(x.scopes, scopeExam{scope, person, closedTo(x.Peer, x.space, view, scope), model.Hold + model.Level(rand.IntN(4)), view.Level(person, scope)})
+	}
+	if x.member && x.withGrants && view.HasCuts() {
+		x.setGrants(view)
+	}
+}
+
+func (x *exam) setGrants(view *model.View) {
+	x.live = map[model.ID]bool{}
+	for n := range view.All() {
+		if n.Kind == model.Grant && n.Flaw == "" && !closedTo(x.Peer, x.space, view, n.Scope) {
+			x.live[n.ID] = view.Live(n)
 		}
 	}
 }
 
-// dispute is a peer's answers that differ from the model's for so many records of its history.
-type dispute struct {
-	space   *space
-	device  identity.DeviceID
-	records int
-	found   tally
-	ask     func(view *model.View, heads []string) tally
+func (x *exam) put(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	x.found = tally{}
+	err := x.compareAnswers(ctx)
+	if _, refused := errors.AsType[*client.Error](err); !refused || x.member {
+		x.found.expect(err == nil, SameAnswers, "peer %v in space %v: %v", short(x.Device), short(x.space.id), err)
+	}
+	if x.live != nil {
+		err := x.compareGrants(ctx)
+		x.found.expect(err == nil, FullCascade, "peer %v in space %v: %v", short(x.Device), short(x.space.id), err)
+	}
 }
 
-// settleDisputes asks again those peers whose histories show that they took a record in the meantime, as a relay does whenever it is called.
-// A difference stands if the peer's records were the same before and after the question, or if they do not come to rest.
-func (m *machine) settleDisputes(disputes []dispute, found tally) error {
-	for deadline := time.Now().Add(stall); len(disputes) > 0; {
+// examine puts the exams. It asks again those peers that fail and whose histories show that they took a record in the meantime, as a relay does
+// whenever it is called. A difference stands if the peer's records were the same before and after the question, or if they do not come to rest.
+func (m *machine) examine(exams []*exam, put func(*exam)) (tally, error) {
+	found := tally{}
+	putAll := func() { inParallel(exams, 2*runtime.GOMAXPROCS(0), func(x *exam, _ tally) { put(x) }) }
+	putAll()
+	for deadline, last := time.Now().Add(stall), false; len(exams) > 0; putAll() {
 		if err := m.read(); err != nil {
-			return err
+			return found, err
 		}
-		last := time.Now().After(deadline)
-		var open []dispute
-		for _, d := range disputes {
-			d.space.build()
-			st, _ := m.stand(d.space, m.peers[keyOf(d.device)])
-			grew := st.view.Len() != d.records
-			if grew {
-				d.records, d.found = st.view.Len(), d.ask(st.view, headNames(st.view))
+		exams = slices.DeleteFunc(exams, func(x *exam) bool {
+			settled := x.found.clean() || last || !m.revise(x)
+			if settled {
+				found.add(x.found)
 			}
-			if grew && !d.found.clean() && !last {
-				open = append(open, d)
-			} else {
-				found.add(d.found)
-			}
-		}
-		disputes = open
+			return settled
+		})
+		last = time.Now().After(deadline)
 	}
-	return nil
+	return found, nil
+}
+
+// revise sets an exam anew if its peer's records have changed, and reports whether they have.
+func (m *machine) revise(x *exam) bool {
+	x.space.build()
+	st, _ := m.stand(x.space, m.peers[keyOf(x.Device)])
+	if st.view.Len() == x.records {
+		return false
+	}
+	x.set(st.view, newOpinion(x.space, st.view))
+	return true
 }
 
 func headNames(v *model.View) []string {
@@ -116,12 +171,11 @@ func closedTo(p Peer, s *space, view *model.View, scope model.ID) bool {
 	return !p.Community && view.Known(p.Device) && scope != s.id.Root() && view.DeviceLevel(p.Device, scope) < model.Read
 }
 
-// compareAnswers asks, for each scope, who has access, and whether one person
-// may do one thing.
-func compareAnswers(ctx context.Context, p Peer, s *space, view *model.View, heads []string) error {
-	c, people := p.Client, s.rules.People()
-	for _, scope := range view.Scopes() {
-		if closedTo(p, s, view, scope) {
+func (x *exam) compareAnswers(ctx context.Context) error {
+	c, s := x.Client, x.space
+	for _, q := range x.scopes {
+		scope, person, action := q.scope, q.person, q.action
+		if q.closed {
 			if _, err := c.Who(ctx, scopeName(s, scope)); err == nil {
 				return fmt.Errorf("it lists the members of %v, which is closed to it", short(scope))
 			} else if client.CodeOf(err) != client.CodeForbidden {
@@ -129,19 +183,18 @@ func compareAnswers(ctx context.Context, p Peer, s *space, view *model.View, hea
 			}
 			continue
 		}
-		person, action := people[rand.IntN(len(people))], model.Hold+model.Level(rand.IntN(4))
 		answer, err := c.Can(ctx, hex.EncodeToString(person[:]), client.Level(action.String()), scopeName(s, scope))
 		if err != nil {
 			return err
 		}
-		if slices.Sort(answer.Heads); !slices.Equal(answer.Heads, heads) {
+		if slices.Sort(answer.Heads); !slices.Equal(answer.Heads, x.heads) {
 			return errors.New("it answers from other records than its history shows")
 		}
-		if want := view.Level(person, scope); answer.Allowed != (want >= action) || string(answer.Level) != want.String() {
+		if want := q.level; answer.Allowed != (want >= action) || string(answer.Level) != want.String() {
 			return fmt.Errorf("it gives %v level %s on %v and says %t to %v, where the model gives %v", short(person), answer.Level, short(scope), answer.Allowed, action, want)
 		}
 		if scope != s.id.Public() {
-			if err := compareWho(ctx, c, s, view, scope); err != nil {
+			if err := x.compareWho(ctx, scope); err != nil {
 				return err
 			}
 		}
@@ -149,12 +202,12 @@ func compareAnswers(ctx context.Context, p Peer, s *space, view *model.View, hea
 	return nil
 }
 
-func compareWho(ctx context.Context, c *client.Client, s *space, view *model.View, scope model.ID) error {
-	list, err := c.Who(ctx, scopeName(s, scope))
+func (x *exam) compareWho(ctx context.Context, scope model.ID) error {
+	list, err := x.Client.Who(ctx, scopeName(x.space, scope))
 	if err != nil {
 		return err
 	}
-	want := view.Who(scope)
+	want := maps.Clone(x.who[scope])
 	for _, access := range list {
 		person, err := identity.ParsePersonID(access.Person)
 		if err != nil {
@@ -172,8 +225,8 @@ func compareWho(ctx context.Context, c *client.Client, s *space, view *model.Vie
 }
 
 // compareGrants checks of every grant outside closed groups whether it is live.
-func compareGrants(ctx context.Context, p Peer, s *space, view *model.View) error {
-	graph, err := p.Client.Graph(ctx, s.id.String())
+func (x *exam) compareGrants(ctx context.Context) error {
+	graph, err := x.Client.Graph(ctx, x.space.id.String())
 	if err != nil {
 		return err
 	}
@@ -181,12 +234,9 @@ func compareGrants(ctx context.Context, p Peer, s *space, view *model.View) erro
 	for _, g := range graph.Grants {
 		live[g.Grant] = g.Live
 	}
-	for n := range view.All() {
-		if n.Kind != model.Grant || n.Flaw != "" || closedTo(p, s, view, n.Scope) {
-			continue
-		}
-		if got, ok := live[hex.EncodeToString(n.ID[:])]; !ok || got != view.Live(n) {
-			return fmt.Errorf("it says live=%t of grant %v, where the model says %t", got, short(n.ID), view.Live(n))
+	for id, want := range x.live {
+		if got, ok := live[hex.EncodeToString(id[:])]; !ok || got != want {
+			return fmt.Errorf("it says live=%t of grant %v, where the model says %t", got, short(id), want)
 		}
 	}
 	return nil

@@ -2,8 +2,6 @@ package check
 
 import (
 	"testing"
-
-	"harborline/load/check/model"
 )
 
 func TestAPeerIsAskedAgainOnlyIfItHasTakenARecordSince(t *testing.T) {
@@ -18,20 +16,21 @@ func TestAPeerIsAskedAgainOnlyIfItHasTakenARecordSince(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := newStage(t)
-			m, before, first, found := newMachine(s.dir), s.graph.Len(), tally{}, tally{}
+			m, before, first := newMachine(s.dir), s.graph.Len(), tally{}
 			if err := m.read(); err != nil {
 				t.Fatal(err)
 			}
 			if first.fail(SameAnswers, "it differs"); c.takesRecord {
 				s.host.apply(s.cutWriter())
 			}
-			var questions int64
-			err := m.settleDisputes([]dispute{{m.spaces[keyOf(s.graph.Space())], s.host.ID(), before, first, func(view *model.View, _ []string) tally {
-				questions++
-				again := tally{}
-				again.expect(c.rightAtLast && view.Len() == before+1, SameAnswers, "it still differs")
-				return again
-			}}}, found)
+			questions := int64(-1)
+			asked := &exam{Peer: Peer{Device: s.host.ID()}, space: m.spaces[keyOf(s.graph.Space())], opinion: &opinion{records: before}, found: first}
+			found, err := m.examine([]*exam{asked}, func(x *exam) {
+				if questions++; questions > 0 {
+					x.found = tally{}
+					x.found.expect(c.rightAtLast && x.records == before+1, SameAnswers, "it still differs")
+				}
+			})
 			if got := found.of(SameAnswers); err != nil || questions != c.questions || got.Violations != c.violations || got.Examined != 1 {
 				t.Errorf("after %d more questions: %+v, %v", questions, got, err)
 			}

@@ -206,8 +206,11 @@ func (d *drill) compare(ctx context.Context, check ID, a *actor) error {
 		s := d.machine.spaces[keyOf(d.space)]
 		s.build()
 		st, _ := d.machine.stand(s, d.machine.peers[keyOf(a.Peer.Device)])
-		if differs = compareAnswers(ctx, a.Peer, s, st.view, headNames(st.view)); differs == nil {
-			differs = compareGrants(ctx, a.Peer, s, st.view)
+		x := &exam{Peer: a.Peer, space: s}
+		x.set(st.view, newOpinion(s, st.view))
+		x.setGrants(st.view)
+		if differs = x.compareAnswers(ctx); differs == nil {
+			differs = x.compareGrants(ctx)
 		}
 		return differs
 	})

@@ -26,11 +26,11 @@ type ending struct {
 	// converged is when a peer last gained or lost a record or a document's item.
 	converged int64
 
-	mu       sync.Mutex
-	digests  []spaceDigest
-	reads    []readBack
-	disputes []dispute
-	failed   []failedRead
+	mu      sync.Mutex
+	digests []spaceDigest
+	reads   []readBack
+	exams   []*exam
+	failed  []failedRead
 	// saved are the versions that were saved here, and must survive.
 	saved map[*content]bool
 	// truths are the records by which each space was judged.
@@ -94,7 +94,7 @@ func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*en
 	e.found.add(inParallel(m.bySize(), workers, func(s *space, found tally) {
 		s.build()
 		if s.firstAt <= deadline.UnixNano() {
-			e.conclude(ctx, s, found)
+			e.conclude(s, found)
 			return
 		}
 		for _, p := range s.peers() {
@@ -103,11 +103,13 @@ func collect(ctx context.Context, run *Run, m *machine, deadline time.Time) (*en
 			}
 		}
 	}))
+	answers, err := m.examine(e.exams, func(x *exam) { x.put(ctx) })
+	e.found.add(answers)
 	e.found.add(inParallel(e.peers, workers, e.judgeBlobs))
 	e.found.add(inParallel(e.peers, workers, judgeErasure))
 	e.found.add(inParallel(e.peers, workers, judgeErasedBytes))
 	e.found.add(e.readBack(ctx))
-	return e, errors.Join(m.settleDisputes(e.disputes, e.found), ctx.Err())
+	return e, errors.Join(err, ctx.Err())
 }
 
 func listBlobs(ctx context.Context, c *client.Client) ([]key, error) {
@@ -171,7 +173,7 @@ func erase[V any](held map[*content]V, scope key) {
 
 // conclude judges the end state of one space. The truth is the union of the
 // records of the connected peers that take themselves for members.
-func (e *ending) conclude(ctx context.Context, s *space, found tally) {
+func (e *ending) conclude(s *space, found tally) {
 	truth := s.rules.NewView()
 	standings := map[identity.DeviceID]standing{}
 	var converged int64
@@ -212,7 +214,7 @@ func (e *ending) conclude(ctx context.Context, s *space, found tally) {
 		st.noteLosses(truth)
 	}
 	e.judgeCuts(s, truth, members, found)
-	e.question(ctx, s, members, former, found)
+	exams := setExams(s, members, former)
 	reads := e.judgeItems(s, truth, members, former, &digest, found)
 	if digest.Here = len(members); digest.Here > 0 {
 		for n := range truth.All() {
@@ -221,7 +223,7 @@ func (e *ending) conclude(ctx context.Context, s *space, found tally) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.truths[s] = truth
+	e.truths[s], e.exams = truth, append(e.exams, exams...)
 	e.converged, e.reads = max(e.converged, converged), append(e.reads, reads...)
 	if !e.run.alone() {
 		e.digests = append(e.digests, digest)

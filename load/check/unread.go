@@ -96,6 +96,9 @@ func denies(err error) bool {
 func (e *ending) whereabouts() Whereabouts {
 	m, failedIn := e.machine, map[*space]bool{}
 	found := Whereabouts{Stock: newStock()}
+	for s := range e.truths {
+		s.build() // Records may have come while the peers were questioned.
+	}
 	type member struct {
 		*space
 		*witness

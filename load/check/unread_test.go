@@ -23,6 +23,8 @@ type mishap struct {
 	err             error
 	// The host may be down or destroyed, or list no blobs.
 	down, destroyed, unlisted bool
+	// meanwhile happens while the peers are questioned.
+	meanwhile func()
 }
 
 func newMishap(t *testing.T) *mishap {
@@ -74,6 +76,12 @@ func (x *mishap) summary(machine, machines int, peers ...*dummy) (received Summa
 	if slices.Contains(peers, x.writer) {
 		e.failUnread(summary.Checks, failedRead{m.items[keyOf(x.version.ID)], e.byDevice[x.writer.ID()], x.err})
 	}
+	if x.meanwhile != nil {
+		if x.meanwhile(); m.read() != nil {
+			x.Fatal("the histories cannot be read")
+		}
+		x.meanwhile = nil
+	}
 	summary.Whereabouts = e.whereabouts()
 	summary.pack()
 	if err := json.Unmarshal(must(json.Marshal(summary)), &received); err != nil {
@@ -93,7 +101,9 @@ func TestAnUnreadVersionFailsAndItsFateIsTold(t *testing.T) {
 			Unread{Fate: Late, Hosts: 1, Disks: 2}},
 		"a reader that says there is none": {func(x *mishap) { x.storeOn(x.owner, x.host); x.err = &client.Error{Code: client.CodeNotFound} },
 			Unread{Fate: Refused, Hosts: 1, Disks: 2}},
-		"only on a reader":    {func(x *mishap) { x.storeOn(x.writer) }, Unread{Fate: AtRisk, Disks: 1, HostsLack: "the item"}},
+		"only on a reader": {func(x *mishap) { x.storeOn(x.writer) }, Unread{Fate: AtRisk, Disks: 1, HostsLack: "the item"}},
+		"a record that comes during the questions": {func(x *mishap) { x.storeOn(x.owner, x.host); x.meanwhile = func() { x.cutWriter() } },
+			Unread{Fate: Late, Hosts: 1, Disks: 2}},
 		"a host that is down": {func(x *mishap) { x.storeOn(x.owner, x.host); x.down = true }, Unread{Fate: AtRisk, Disks: 2, HostsLack: "the item"}},
 		"a destroyed host":    {func(x *mishap) { x.storeOn(x.host); x.destroyed = true }, Unread{Fate: Lost, HostsLack: "the item"}},
 		"a wiped host":        {func(x *mishap) { x.storeOn(x.owner, x.host); x.host.wipe() }, Unread{Fate: AtRisk, Disks: 1, HostsLack: "the item"}},
