@@ -34,14 +34,11 @@ func (m *machine) check(ctx context.Context) error {
 			community = append(community, id)
 		}
 	}
-	var needed []string // The clocks of the machines that the drill's hosts are on.
+	needed := []int{0} // The first machine, and those that the drill's hosts are on.
 	for i := range min(len(community), drillHosts) {
 		host := community[(m.Index+i)%len(community)]
 		run.Hosts = append(run.Hosts, m.plan.Keys.HostCard(host, m.layout).String())
-		if other := m.layout.Machine(host); other != m.Index {
-			address, _ := m.layout.Clock(other)
-			needed = append(needed, address)
-		}
+		needed = append(needed, m.layout.Machine(host))
 	}
 	addFault := func(kind check.FaultKind, span plan.Span) {
 		run.Faults = append(run.Faults, check.Fault{Kind: kind, From: m.start.Add(span.From), To: m.start.Add(span.To)})
@@ -68,7 +65,8 @@ func (m *machine) check(ctx context.Context) error {
 		}
 	}
 	m.checkClock(ctx)
-	release := keepUp(ctx, needed, keepUpEvery)
+	defer keepUp(ctx, m.clocksOf(below(m.Index, len(m.Hosts))), keepUpEvery)()
+	release := keepUp(ctx, m.clocksOf(needed), keepUpEvery)
 	summary, err := m.finish(ctx, run)
 	release()
 	if ctx.Err() != nil {

@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,12 +13,34 @@ import (
 // A machine's drill questions hosts on other machines, and takes as long as their links make it. A host that
 // stopped between two questions would seem to have answered them differently. So a machine that is still
 // checking keeps asking those machines for the time, and none stops while it is being asked.
+//
+// Its peers need their own hosts too, which may be anywhere. So it also asks the first machine, which is the
+// root of a tree in which each machine asks those below it until it stops.
 
 const (
 	keepUpEvery = 500 * time.Millisecond
 	// unneededAfter is long enough for several requests in a row to be lost.
 	unneededAfter = 5 * time.Second
+	treeWidth     = 32
 )
+
+// below lists the machines that one keeps up.
+func below(machine, machines int) (children []int) {
+	for child := machine*treeWidth + 1; child < machines && len(children) < treeWidth; child++ {
+		children = append(children, child)
+	}
+	return children
+}
+
+// clocksOf returns where the others among some machines tell the time.
+func (m *machine) clocksOf(machines []int) (addresses []string) {
+	for _, other := range slices.Compact(slices.Sorted(slices.Values(machines))) {
+		if address, _ := m.layout.Clock(other); other != m.Index {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
 
 // keepUp asks the clocks at some addresses for the time, until release is called.
 func keepUp(ctx context.Context, clocks []string, every time.Duration) (release func()) {

@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -31,5 +32,17 @@ func TestAMachineStaysUpWhileAnothersDrillNeedsIt(t *testing.T) {
 	release()
 	if err := c.awaitUnasked(t.Context(), pollEvery); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestTheFirstMachineKeepsEveryOtherUp(t *testing.T) {
+	for _, machines := range []int{1, 2, treeWidth + 1, treeWidth + 2, 2000} {
+		up := []int{0}
+		for i := 0; i < len(up); i++ {
+			up = append(up, below(up[i], machines)...)
+		}
+		if slices.Sort(up); len(up) != machines || len(slices.Compact(up)) != machines || up[machines-1] != machines-1 {
+			t.Errorf("of %d machines, it keeps up %v", machines, up)
+		}
 	}
 }
