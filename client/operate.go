@@ -50,6 +50,12 @@ func (c *Client) GiveUpLostRecords(ctx context.Context) error {
 	return c.command(ctx, "/v1/verify/give-up", Done{})
 }
 
+// AcceptLoss goes on without what the disk has lost of the record of downloads and synced files. The guard
+// then stops asking about every file, and no longer knows those that were in the damaged part.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	return c.command(ctx, "/v1/verify/accept-loss", Done{})
+}
+
 // Settings returns the current settings.
 func (c *Client) Settings(ctx context.Context) (Settings, error) {
 	return get[Settings](ctx, c, "/v1/settings", nil)

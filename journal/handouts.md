@@ -27,3 +27,18 @@ A folder's archive belongs to no one document. It begins with random bytes inste
 What another program takes out of a download never passed through the peer as a file, and counts as an edit. Knowing it would take parsing every mail and archive as it is read, and was not built.
 
 A handout costs about 200 bytes of disk and 50 of memory, for good. The start reads them all.
+
+## Damage
+
+A model tester overwrote eight bytes of the log, and that download went to more readers with no question. The start had skipped the entry and logged a line.
+A synced folder's index had the same fault: with its log cut short, a stale text was sent under a new name. The store reports a loss only to the one start that finds it, since the main store then fetches the entries again.
+
+| Option | Outcome |
+|---|---|
+| Refuse to start | Not built. One bit would stop all reading |
+| Store each entry twice | Not built. It makes the case rarer, and a file that is cut short loses both |
+| Append an entry that says "lost" after opening | Not built. A crash in between forgets the loss, and that entry can be damaged too |
+| **An empty file, made before the store's header stops showing the loss** | Chosen. While it is there, any file counts as from a scope that nobody else reads |
+
+Only the user can end that, since nothing can show where the forgotten files are. A test flips each byte of a log, cuts it at each length and removes each file. Another tears unsynced writes, which must raise no alarm.
+The header is not synced with each commit. So a power cut together with damage to the entries just before it still looks like a torn write.

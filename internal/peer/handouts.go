@@ -31,6 +31,28 @@ func (p *Peer) allHandouts() []*handouts.Record {
 	return all
 }
 
+// guardHasLoss reports whether the disk has lost some of what the guard or a synced folder knows files by.
+func (p *Peer) guardHasLoss() bool {
+	return p.folders != nil && p.folders.HasLoss() || slices.ContainsFunc(p.allHandouts(), (*handouts.Record).HasLoss)
+}
+
+func (p *Peer) guardProblems() []string {
+	if !p.guardHasLoss() {
+		return nil
+	}
+	return []string{"the record of downloads and synced files is damaged, so you are asked about every file that others could read; " +
+		"`harborline verify --accept-loss` ends that, and the files that it has forgotten can then be sent with no question"}
+}
+
+// AcceptLoss goes on without what the disk has lost of that record, for every identity.
+func (p *Peer) AcceptLoss() error {
+	err := p.folders.AcceptLoss()
+	for _, r := range p.allHandouts() {
+		err = errors.Join(err, r.AcceptLoss())
+	}
+	return err
+}
+
 // noteUnsent records work that is kept as its scope is lost. That outlasts an alias, so it must not name an alias's space.
 func (p *Peer) noteUnsent(from vault.Scope, content io.Reader) {
 	if p.Self.IsAlias {

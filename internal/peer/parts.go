@@ -245,7 +245,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Names: p.Names,
 	}
 	*p.disclosure = disclosure.Checker{
-		Handed: p.allHandouts, IsAlias: p.Self.IsAlias,
+		Handed: p.allHandouts, HasLoss: p.guardHasLoss, IsAlias: p.Self.IsAlias,
 		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault, Catalog: p.catalog, Names: p.Names,
 		Who:    p.Access.Who,
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },

@@ -8,6 +8,7 @@
 //     Between colleagues a file stays as it is.
 //  4. Metadata that stays needs the user's consent.
 //  5. A file that was read out of the peer comes from the scope that it was read from, and one in a synced folder from that folder's.
+//     If the disk has lost some of that record, any file may come from a scope that nobody else reads.
 package audience
 
 import (
@@ -43,6 +44,8 @@ type Guard struct {
 	Handed handouts.Records
 	// Synced returns a finder of the synced folders' files, or nil. Those of wanted scopes are found even if they have not been sent. It may be nil.
 	Synced func(wanted func(vault.Scope) bool) Finder
+	// HasLoss reports whether Handed or Synced may have forgotten a file. It may be nil.
+	HasLoss func() bool
 	// Open reads a version, or the current one. It is needed with Handed or Synced.
 	Open func(vault.Doc, item.ID) (*vault.Reader, error)
 	// HasShared reports whether a scope may have guests, and Guests returns those of one document.
@@ -142,6 +145,9 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 		return Passed{}, err
 	}
 	out.Warnings = slices.Concat(p.Doubts, out.Warnings)
+	if slices.Contains(p.From, vault.Scope{}) && g.hasLoss() { // 5
+		out.Warnings = append(out.Warnings, schema.Warning{Kind: schema.WarnUnchecked, Field: "its origin", Value: "this device's record of downloads and synced files is damaged"})
+	}
 	if g.IsLeftover != nil && p.Over.Path != "" && slices.ContainsFunc(strings.Split(p.Over.Path, "/"), g.IsLeftover) { // 2
 		out.Warnings = append(out.Warnings, schema.Warning{Kind: schema.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"})
 	}

@@ -32,7 +32,9 @@ func (g Guard) Towards(to vault.Scope) Guard {
 }
 
 // mayRecognise reports whether anything has been read out of the peer.
-func (g Guard) mayRecognise() bool { return g.synced != nil || g.Handed.Any() }
+func (g Guard) mayRecognise() bool { return g.synced != nil || g.Handed.Any() || g.hasLoss() }
+
+func (g Guard) hasLoss() bool { return g.HasLoss != nil && g.HasLoss() }
 
 // GainOver is Gain for a write over a document, which its guests read too.
 func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {
@@ -58,6 +60,9 @@ func (g Guard) Origins(start []byte, to vault.Scope, over Target) (scopes []vaul
 		for _, doc := range g.synced(start[:min(len(start), StartSize)]) {
 			found = append(found, handouts.Origin{Doc: doc})
 		}
+	}
+	if g.hasLoss() {
+		found = append(found, handouts.Origin{Inexact: true})
 	}
 	var narrow, wide []handouts.Origin
 	for _, from := range found {

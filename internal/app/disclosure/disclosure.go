@@ -44,6 +44,8 @@ type Checker struct {
 	Handed handouts.Records
 	// Synced is [audience.Guard.Synced].
 	Synced func(wanted func(vault.Scope) bool) audience.Finder
+	// HasLoss is [audience.Guard.HasLoss].
+	HasLoss func() bool
 
 	// Who lists everyone with access to a scope.
 	Who func(ctx context.Context, target string) ([]schema.Access, error)
@@ -55,7 +57,7 @@ type Checker struct {
 func (c *Checker) Guard() audience.Guard {
 	return audience.Guard{
 		Readers: c.OtherReaders, Describe: c.describeReaders, Source: c.Role == mesh.RoleSource, ForSource: c.forSource, Handed: c.Handed, Synced: c.Synced,
-		IsLeftover: folder.IsLeftover,
+		HasLoss: c.HasLoss, IsLeftover: folder.IsLeftover,
 		Open: func(doc vault.Doc, version item.ID) (*vault.Reader, error) {
 			return c.Holder(doc.Scope.Space).Vault.Open(doc.Scope, doc.Resource, version)
 		},
@@ -163,7 +165,7 @@ func (c *Checker) PassChunks(ctx context.Context, in vault.Scope, doc schema.Doc
 func (c *Checker) PassTyped(ctx context.Context, doc vault.Entry, parents []item.ID, text []byte) error {
 	passage := audience.Passage{To: doc.Scope, Name: doc.Path, Consent: schema.Consent{KeepMetadata: true}}
 	guard := c.Guard()
-	guard.Handed, guard.Synced = nil, nil
+	guard.Handed, guard.Synced, guard.HasLoss = nil, nil, nil
 	typed, err := guard.Pass(ctx, passage, bytes.NewReader(text))
 	if schema.CodeOf(err) != schema.CodeHeld {
 		return err

@@ -63,6 +63,11 @@ func (m *Manager) retire(location string, scope vault.Scope, files *index) error
 		return err
 	}
 	former := m.former.Load()
+	if files == nil || files.log.HasLoss() {
+		if err := former.log.NoteLoss(); err != nil {
+			return err
+		}
+	}
 	// The latest time marks a directory.
 	former.put(record{Kind: departed, Sum: directoryMark(location), File: identifyPath(location), Stamp: stamp{Modified: math.MaxInt64}, From: scope})
 	if files != nil {

@@ -53,7 +53,7 @@ type index struct {
 }
 
 func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
-	log, err := store.Open(fsys, dir)
+	log, err := store.OpenSole(fsys, dir)
 	if err != nil {
 		return nil, err
 	}

@@ -81,6 +81,9 @@ func (f *folder) question(batch []*upload) {
 				u.asked = q
 			}
 		}
+		if u.asked == nil && u.stamp.Size > 0 && f.HasLoss() {
+			u.asked = &revival.Question{Reason: mayBeForgotten}
+		}
 		return errors.Join(err, f.ctx.Err())
 	})
 }

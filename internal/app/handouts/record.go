@@ -8,7 +8,6 @@ import (
 	"hash/maphash"
 	"io/fs"
 	"math"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -58,7 +57,7 @@ func Open(disk store.FS, dir string, failed func(error)) (*Record, error) {
 		index: btree.NewG(32, key.less), places: map[vault.Scope]uint32{}, waiting: map[key]Handout{},
 	}
 	names, err := disk.List(dir)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(names, func(name string) bool { return filepath.Ext(name) == ".log" }) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !store.WasOpened(names) {
 		return r, nil
 	} else if err == nil {
 		err = r.openLog()
@@ -70,23 +69,41 @@ func Open(disk store.FS, dir string, failed func(error)) (*Record, error) {
 }
 
 func (r *Record) openLog() (err error) {
-	if r.log, err = store.Open(r.disk, r.dir); err != nil {
+	if r.log, err = store.OpenSole(r.disk, r.dir); err != nil {
 		return err
 	}
 	r.log.LimitReserve(reserve)
-	if lost := r.log.Recovery().Lost; lost > 0 {
-		r.failed(fmt.Errorf("the disk has lost the record of %d downloads, so the guard no longer knows them", lost))
-	}
-	return r.log.Replay(func(ref store.Ref, _ []byte) error {
+	err = r.log.Replay(func(ref store.Ref, _ []byte) error {
 		out, err := r.read(key{ref: ref})
 		if errors.Is(err, store.ErrCorrupt) {
-			r.failed(err)
+			r.unerased = append(r.unerased, ref) // No erasure could find its head any more.
 			return nil
 		} else if err == nil {
 			r.index.ReplaceOrInsert(r.keyOf(out, ref))
 		}
 		return err
 	})
+	if err == nil && len(r.unerased) > 0 {
+		return r.log.NoteLoss()
+	}
+	return err
+}
+
+// HasLoss reports whether the disk has lost some handouts, so that any file may be one.
+func (r *Record) HasLoss() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.log != nil && r.log.HasLoss()
+}
+
+// AcceptLoss goes on without those.
+func (r *Record) AcceptLoss() error {
+	if !r.HasLoss() {
+		return nil
+	} else if err := r.drop(nil); err != nil { // or the next start would find them again
+		return err
+	}
+	return r.log.AcceptLoss()
 }
 
 func (r *Record) keyOf(out Handout, ref store.Ref) key {

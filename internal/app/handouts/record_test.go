@@ -125,3 +125,64 @@ func TestCopiesPastThoseThatAreToldApartStillNameTheirScopes(t *testing.T) {
 		t.Errorf("found %+v", found)
 	}
 }
+
+func TestNoDamageMakesAHandoutLookAbsent(t *testing.T) {
+	whole, all := crashfs.New(1), []Handout{numbered(1, 1), numbered(1, 2), numbered(2, 3)}
+	r := open(t, whole)
+	if err := errors.Join(r.Add(all...), r.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for name, content := range whole.Files() {
+		try := func(how string, at int, harm func(*crashfs.Mem) error) {
+			disk := whole.Copy()
+			if err := harm(disk); err != nil {
+				t.Fatal(err)
+			}
+			open(t, disk)
+			disk.Crash()
+			r := open(t, disk)
+			if lacks := slices.ContainsFunc(all, func(out Handout) bool { return !r.has(out) }); lacks && !r.HasLoss() {
+				t.Fatalf("%s, %s at %d: a handout is forgotten", name, how, at)
+			} else if err := r.AcceptLoss(); err != nil {
+				t.Fatal(err)
+			}
+			if disk.Crash(); open(t, disk).HasLoss() {
+				t.Fatalf("%s, %s at %d: the loss that was accepted is back", name, how, at)
+			}
+		}
+		try("removed", 0, func(disk *crashfs.Mem) error { return disk.Remove(name) })
+		for at := range min(len(content), 1024) {
+			try("flipped", at, func(disk *crashfs.Mem) error { disk.Rot(name, at); return nil })
+			try("cut", at, func(disk *crashfs.Mem) error {
+				file, err := disk.Open(name)
+				if err != nil {
+					return err
+				}
+				return errors.Join(file.Truncate(int64(at)), file.Sync(), file.Close())
+			})
+		}
+	}
+}
+
+func TestAWriteThatACrashToreIsNoLoss(t *testing.T) {
+	for seed := range uint64(50) {
+		disk := crashfs.New(seed)
+		r := open(t, disk)
+		add(t, r, numbered(1, 0))
+		disk.SetFault(func(op crashfs.Op, _ string) error {
+			return map[bool]error{true: errors.New("no power")}[op == crashfs.Sync]
+		})
+		var torn []Handout
+		for n := range 20 {
+			torn = append(torn, numbered(2, n))
+		}
+		if r.Add(torn...) == nil {
+			t.Fatal("they were stored")
+		}
+		disk.Crash()
+		disk.SetFault(nil)
+		if r = open(t, disk); r.HasLoss() || !r.has(numbered(1, 0)) {
+			t.Fatalf("seed %d: it has %d, and reports a loss: %t", seed, r.Len(), r.HasLoss())
+		}
+	}
+}

@@ -19,8 +19,10 @@ type Recovery struct {
 // Open opens the store in dir, creating it if need be, and recovers from any
 // crash. All the entries that it finds are durable when it returns. It fails
 // with ErrLocked if the store is open, and with ErrFormat if it is too new.
-func Open(fsys FS, dir string) (*Store, error) {
-	s := &Store{fs: fsys, dir: dir, segmentSize: segmentSize, pageSize: pageSize}
+func Open(fsys FS, dir string) (*Store, error) { return open(fsys, dir, false) }
+
+func open(fsys FS, dir string, sole bool) (*Store, error) {
+	s := &Store{fs: fsys, dir: dir, sole: sole, segmentSize: segmentSize, pageSize: pageSize}
 	err := fsys.MkdirAll(dir)
 	if err == nil {
 		s.control, err = fsys.Create(s.path(controlName))
@@ -47,6 +49,9 @@ func (s *Store) recover() error {
 	}
 	head, known, err := parseHeader(control)
 	if err != nil {
+		return err
+	}
+	if err := s.recallLoss(known); err != nil {
 		return err
 	}
 	ours, anchored, err := s.owns(head.file)
@@ -100,6 +105,11 @@ func (s *Store) renew(old header, known, ours, anchored bool, size int) error {
 	s.recovery.Restored = !s.recovery.Created && !ours
 	if known && s.head.absent > old.absent {
 		s.recovery.Lost = s.head.absent - old.absent
+	}
+	if s.sole && s.recovery.Lost > 0 {
+		if err := s.NoteLoss(); err != nil { // The new header will no longer show it.
+			return err
+		}
 	}
 	if s.recovery != (Recovery{}) {
 		rand.Read(s.head.incarnation[:])

@@ -39,6 +39,8 @@ type Store struct {
 	recovery    Recovery
 	incarnation [16]byte
 	maxReserve  atomic.Int64
+	sole        bool
+	loss        atomic.Bool
 
 	// Locks are taken in the order tidyMu, syncMu, flushMu, readMu, headMu, mu.
 	// Append takes only mu, which is never held during I/O.

@@ -28,6 +28,8 @@ func operatorRoutes() []route {
 			func(p *peer.Peer, ctx context.Context, _ client.Done) error {
 				return peer.Combined{Peer: p}.GiveUpLostRecords(ctx)
 			}),
+		command("/v1/verify/accept-loss", "Go on without what the disk has lost of the record of downloads and synced files",
+			func(p *peer.Peer, _ context.Context, _ client.Done) error { return p.AcceptLoss() }),
 		get("/v1/settings", "The settings", nil,
 			func(c *call) (client.Settings, error) { return c.peer.Operator.Settings(), nil }),
 		post("/v1/settings", "Replace the settings", func(p *peer.Peer, ctx context.Context, req client.Settings) (client.Settings, error) {

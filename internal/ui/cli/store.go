@@ -41,11 +41,17 @@ func (f fetchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 
 type verifyCmd struct {
 	GiveUpRecords bool `help:"Open the spaces that wait for lost access records, if no peer has those. The grants and removals that build on them are undone."`
+	AcceptLoss    bool `help:"Stop asking about every file after damage to the record of downloads and synced files. Those that it has forgotten can then be sent with no question."`
 }
 
 func (cmd verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	if cmd.GiveUpRecords {
 		if err := c.GiveUpLostRecords(ctx); err != nil {
+			return err
+		}
+	}
+	if cmd.AcceptLoss {
+		if err := c.AcceptLoss(ctx); err != nil {
 			return err
 		}
 	}

@@ -65,6 +65,7 @@ func sharingOperations(c *client.Client) Operations {
 		"notice/decline": command(func(ctx context.Context, r client.NoticeRequest) error {
 			return c.DeclineNotice(ctx, r.ID)
 		}),
+		"accept-loss": command(func(ctx context.Context, _ client.Done) error { return c.AcceptLoss(ctx) }),
 
 		"contact/rename": call(c.RenameContact),
 		"late/review":    call(c.ReviewLateCut),

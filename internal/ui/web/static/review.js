@@ -21,13 +21,16 @@ const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).fil
 /** The files of each folder that may bring something back, where there are several. */
 const heldBatches = () => [...Map.groupBy(held().filter((file) => file.hold === 'undoing'), (file) => file.folder.dir).values()].filter((files) => files.length > 1);
 
+/** The peer's complaint that the guard has forgotten some files, if it has. */
+const losses = () => store.problems.filter((text) => text.startsWith('the record of downloads'));
+
 const registered = () => reviewKinds.flatMap((kind) => kind.pick());
 
-export const waiting = () => forYou().length + registered().length + held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
+export const waiting = () => forYou().length + losses().length + registered().length + held().length + store.notices.length + store.late_cuts.length + setAside().length + stuckDrafts().length;
 
 /** The peer's complaints, without those that have a card of their own. */
 const problems = () => [
-  ...store.problems.filter((text) => !/harborline (device|unsaved)/.test(text)),
+  ...store.problems.filter((text) => !/harborline (device|unsaved|verify --accept-loss)/.test(text)),
   ...store.folders.flatMap((f) => [
     ...(f.reason ? [`The folder ${f.dir}: ${f.reason}`] : []),
     ...(f.problems ?? []).filter((p) => p.kind !== 'held').map((p) => `In ${f.dir}, ${p.path}: ${p.message}`),
@@ -40,14 +43,20 @@ const problems = () => [
 
 export function reviewPage(page, signal) {
   const draw = () => {
-    const cards = [...reviewKinds.flatMap((kind) => kind.pick().map(kind.card)), ...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...heldBatches().map(heldBatchCard), ...held().map(heldCard)];
+    const cards = [...losses().map(lossCard), ...reviewKinds.flatMap((kind) => kind.pick().map(kind.card)), ...stuckDrafts().map(draftCard), ...store.late_cuts.map(lateCutCard), ...store.notices.map(noticeCard), ...setAside().map(setAsideCard), ...heldBatches().map(heldBatchCard), ...held().map(heldCard)];
     fill(page, h('header.heading', h('h1', 'Inbox')),
       cards.length > 0 && [h('h2.section', 'To review'), cards],
       store.inbox && !store.inbox.failure && waiting() === 0 && empty('Nothing waits for you', 'Mentions, replies, suggestions and whatever needs your decision appear here.'),
       inboxSections(),
       problems().length > 0 && [h('h2.section', 'Good to know'), problems().map((message) => banner('note', explain({ message })))]);
   };
-  fromStore(signal, () => [store.inbox, registered(), store.notices, store.late_cuts, setAside(), held(), stuckDrafts().length, problems()], draw);
+  fromStore(signal, () => [store.inbox, losses(), registered(), store.notices, store.late_cuts, setAside(), held(), stuckDrafts().length, problems()], draw);
+}
+
+function lossCard() {
+  return card('The record of downloads and synced files is damaged',
+    h('p', 'This device can no longer tell where a file came from, so it asks about each one that others could read. If you stop that, a file that it has forgotten can be sent with no question.'),
+    button('Stop asking', () => call('accept-loss', {}).then(changed)));
 }
 
 function noticeCard({ id, from, from_name, space_name }) {
