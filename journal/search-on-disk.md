@@ -40,6 +40,7 @@ The first search of a million after a start takes 13 to 16 s, and has not been p
 
 - The first search after a start still took 2.6 s for 100,000. Naming a hit built the vault's index of paths, by reading every document. That is now done only for a hit with a namesake.
 - Reading a document again for its pictures first dropped its row, and then refused the new one as unwanted. The test found no documents at all.
+- A scan has two rows of one version, from before and after Tesseract, and the first stays on the disk for up to ten minutes. A start took whichever file came last by its random name, so it could lose a scan's words and read it again, or join parts of a mailbox from both readings. The test failed in 3 of 6 runs on starved cores. Rows now count their readings, and a start takes only the last. Ranking rows by their gaps would have needed no new field, but only a mailbox's last part has the gap.
 
 ## Scans
 

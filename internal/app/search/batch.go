@@ -51,6 +51,8 @@ type document struct {
 	Gap            *gap
 	// First and Texts say which of the batch's texts it has once it is read: one, or one for each message of a mailbox.
 	First, Texts int32
+	// Reading counts the times that this version had been read before. The disk may still have those rows.
+	Reading int32
 	// GoesOn is set for a mailbox whose later messages are in another row.
 	GoesOn bool
 	// IsCopy is set for a conflict copy that shows a version of another document.

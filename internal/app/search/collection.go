@@ -101,7 +101,7 @@ func (c *collection) load(library Library, readable map[vault.Scope]Library) {
 	}
 	for _, sh := range c.shelves {
 		if sh.library == library {
-			sh.admitStored()
+			sh.admitStored(sh.isCurrent)
 		}
 	}
 }

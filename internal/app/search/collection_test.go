@@ -1,12 +1,14 @@
 package search
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/schema"
 )
 
 func TestAPeerThatNeverSearchesKeepsNothing(t *testing.T) {
@@ -34,5 +36,28 @@ func TestALostScopeLeavesNoWordsNotEvenOfAFileThatWasBeingRead(t *testing.T) {
 	c.refresh(nil, nil, nil)
 	if sh.take(late); len(sh.batches)+len(sh.places)+len(c.shelves) != 0 {
 		t.Errorf("it keeps %d batches", len(sh.batches))
+	}
+}
+
+// Files have random names, so a start meets them in any order.
+func TestAStartTakesTheLastReadingOfADocument(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for round := range 60 {
+		sh, parts := newShelf(vault.Scope{}, Library{}), 1+round%3
+		for reading := range int32(3) {
+			for part := 1; part <= parts; part++ {
+				d := newDraft(sh.scope)
+				d.begin(document{Resource: item.ResourceID{1}, Reading: reading, GoesOn: part < parts})
+				d.addText("the source", &extract{Message: &schema.MailMessage{Number: part}})
+				sh.batches = append(sh.batches, d.finish())
+			}
+		}
+		random.Shuffle(len(sh.batches), func(i, j int) { sh.batches[i], sh.batches[j] = sh.batches[j], sh.batches[i] })
+		sh.admitStored(func(*document) bool { return true })
+		for _, b := range sh.batches {
+			if reading := b.Rows[0].Reading; (b.live == 1) != (reading == 2) {
+				t.Fatalf("in %d parts, a batch of reading %d has %d live rows", parts, reading, b.live)
+			}
+		}
 	}
 }

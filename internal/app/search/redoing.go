@@ -55,6 +55,7 @@ func (r *reader) redoAll(ctx context.Context) {
 			return
 		}
 		r.held = []*batch{}
+		t.Reading++
 		whole := r.redo(ctx, t)
 		r.handIn()
 		r.mu.Lock()

@@ -74,3 +74,17 @@ trailer <</Root 1 0 R>>`, len(page), page),
 	must(p.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("desk:a.jpg")}))(t)
 	awaitStored(t, p, "dredger", false)
 }
+
+// The note keeps the file with the scan's first row on the disk.
+func TestAScanIsReadOnceAgainstTesseract(t *testing.T) {
+	p := alone(t)
+	p.Write("desk:a.jpg", scanOf(t, "dredger"), client.Local)
+	p.Write("desk:note.md", "High tide.", client.Local)
+	for ask(t, p, client.SearchRequest{Query: "port"}).Unscanned > 0 {
+		time.Sleep(lifetime.ArrivalPoll)
+	}
+	p.Stop()
+	if found := ask(t, p.Start(), client.SearchRequest{Query: "dredger"}); found.Total != 1 || found.Unscanned != 0 {
+		t.Errorf("it found %+v", found)
+	}
+}

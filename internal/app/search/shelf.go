@@ -144,13 +144,23 @@ func (sh *shelf) admit(at place) {
 	}
 }
 
-// admitStored goes through the batches that were found on the disk. Nothing there says which rows had been dropped.
-func (sh *shelf) admitStored() {
+// admitStored goes through the batches that were found on the disk. Nothing there says which rows had been dropped,
+// so it takes those of the last reading of each current version.
+func (sh *shelf) admitStored(isCurrent func(*document) bool) {
+	last := map[queued]int32{}
+	key := func(doc *document) queued { return queued{sh, doc.Resource, doc.Version} }
+	for _, b := range sh.batches {
+		for row := range b.Rows {
+			if doc := &b.Rows[row]; doc.Reading > 0 {
+				last[key(doc)] = max(last[key(doc)], doc.Reading)
+			}
+		}
+	}
 	var parts []place
 	for _, b := range sh.batches {
 		for row := range b.Rows {
 			switch at := (place{b, row}); {
-			case !sh.isCurrent(at.doc()):
+			case at.doc().Reading < last[key(at.doc())] || !isCurrent(at.doc()):
 			case at.doc().GoesOn || at.firstMessage() > 1:
 				parts = append(parts, at)
 			default:
