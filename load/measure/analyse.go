@@ -146,7 +146,7 @@ func Analyse(p *plan.Plan, peers []plan.PeerID, outages []plan.Span, dir string)
 			}
 		case Carried:
 			carried[o.Peer] = append(carried[o.Peer], o)
-		case Delivery, Granted, Stopped:
+		case Delivery, Granted, Stopped, PartStored:
 			seen[o.Peer] = append(seen[o.Peer], o)
 		}
 	})
@@ -244,8 +244,9 @@ func (a *analysis) newDevice(id plan.PeerID, seen []Observation) *device {
 			d.wipes = append(d.wipes, p.Faults[f].From)
 		}
 	}
+	var parts []map[Tag]*Observation
 	for range len(d.wipes) + 1 {
-		d.arrivals = append(d.arrivals, map[plan.WriteID]*Observation{})
+		d.arrivals, parts = append(d.arrivals, map[plan.WriteID]*Observation{}), append(parts, map[Tag]*Observation{})
 	}
 	slices.SortStableFunc(seen, func(a, b Observation) int { return cmp.Compare(a.At, b.At) })
 	for i, o := range seen {
@@ -254,19 +255,27 @@ func (a *analysis) newDevice(id plan.PeerID, seen []Observation) *device {
 			d.granted[o.At] = o
 		case o.Kind == Stopped:
 			d.stopped[o.ID] = o.At
+		case o.Kind == PartStored:
+			stored := parts[d.stretch(o.At)]
+			stored[o.Item] = cmp.Or(stored[o.Item], &seen[i])
 		case arrivals[plan.WriteID(o.ID)] == nil:
 			arrivals[plan.WriteID(o.ID)] = &seen[i]
 		}
 	}
 	for i, arrivals := range d.arrivals {
-		d.arrivals[i] = a.lineage.whole(arrivals)
+		d.arrivals[i] = a.lineage.whole(arrivals, parts[i])
 	}
 	return d
 }
 
 func (d *device) arrivalsAt(t time.Duration) map[plan.WriteID]*Observation {
+	return d.arrivals[d.stretch(t)]
+}
+
+// stretch counts the wipes up to a time.
+func (d *device) stretch(t time.Duration) int {
 	stretch, _ := slices.BinarySearch(d.wipes, t+1)
-	return d.arrivals[stretch]
+	return stretch
 }
 
 func (d *device) analyse() {

@@ -47,6 +47,8 @@ const (
 	Named
 	// WriteExcused follows a WriteFailed that the workload itself brought about.
 	WriteExcused
+	// PartStored is the Item being stored with its ID blobs, if it is a part or a first version that follows one. Other is the part before it.
+	PartStored
 )
 
 // Asked is the ID of a Sent observation that was not a push of a live write.

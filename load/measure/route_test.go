@@ -55,7 +55,7 @@ func TestWriteIsDeliveredWithTheChunksThatItKeeps(t *testing.T) {
 			l.note(Observation{Kind: Delivery, ID: int32(w), Item: Tag(100 + w)})
 			arrivals[w] = &Observation{At: time.Duration(writes - w)} // The newest comes first.
 		}
-		whole := l.whole(arrivals)
+		whole := l.whole(arrivals, nil)
 		var writers [places]plan.WriteID
 		for w := range plan.WriteID(writes) {
 			place, _ := content.Kept(w)
@@ -66,6 +66,33 @@ func TestWriteIsDeliveredWithTheChunksThatItKeeps(t *testing.T) {
 		}
 		if replaced := slices.Min(writers[:]) > 0; replaced != (base == workload.Latest) {
 			t.Errorf("%s: the last version has the chunks of %v", base, writers)
+		}
+	}
+}
+
+func TestAWriteWaitsOnlyForThePartsThatItKeeps(t *testing.T) {
+	const version, ownAt, firstAt = 3, 5, 99
+	for _, c := range []struct {
+		name string
+		// blobs are those of two parts and the first version, which come at 10, 20 and 30.
+		blobs [version]int32
+		want  time.Duration
+	}{
+		{"one part has them", [...]int32{26, 2, 2}, 10},
+		{"two parts have them", [...]int32{25, 1, 4}, 20},
+		{"the version has one", [...]int32{20, 5, 5}, firstAt},
+		{"some blobs are pages", [...]int32{27, 2, 2}, firstAt},
+	} {
+		p := &plan.Plan{Docs: []plan.Doc{{Kept: 26, Writes: []plan.WriteID{0, 1}}}, Writes: []plan.Write{{Blobs: 30}, {Blobs: 4}}}
+		l, stored := newLineage(plan.NewContent(p, check.Marker)), map[Tag]*Observation{}
+		for i, blobs := range c.blobs {
+			o := Observation{Kind: PartStored, ID: blobs, Item: Tag(i + 1), Other: Tag(i), At: time.Duration(10 * (i + 1))}
+			stored[o.Item] = &o
+			l.note(o)
+		}
+		l.note(Observation{Kind: Delivery, Item: version})
+		if whole := l.whole(map[plan.WriteID]*Observation{0: {At: firstAt}, 1: {At: ownAt}}, stored); whole[1].At != c.want || whole[0].At != firstAt {
+			t.Errorf("%s: the writes count as delivered at %d and %d", c.name, whole[0].At, whole[1].At)
 		}
 	}
 }

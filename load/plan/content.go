@@ -129,6 +129,15 @@ func (c *Content) Kept(w WriteID) (before, after int) {
 	return before, doc.Kept - before
 }
 
+// Prefix returns how many chunks a write keeps from the start of its document's first version, and how many that has. Both are 0 if writes build on the latest.
+func (c *Content) Prefix(w WriteID) (kept, of int) {
+	if c.plan.Workload.Writes.BuildsOn == workload.Latest {
+		return 0, 0
+	}
+	doc := c.plan.Docs[c.plan.Writes[w].Doc]
+	return doc.Kept, int(c.plan.Writes[doc.Writes[0]].Blobs)
+}
+
 // Sources returns the earlier writes whose chunks a write's version keeps. base
 // gives the write that one was built on, or None if that is not known.
 func (c *Content) Sources(w WriteID, base func(WriteID) WriteID) (sources []WriteID) {

@@ -113,6 +113,7 @@ func (m *member) traceHeld(a replicate.Audit) {
 		o.Kind, o.Other = measure.Arrived, measure.TagOf(a.Peer)
 		m.traffic.bytes[Useful].Add(int64(len(a.Item.Raw) + a.Item.PayloadSize()))
 	case replicate.AuditItem:
+		m.tracePart(o, a.Item)
 		if o.Kind = measure.Stored; len(a.Item.Parents) > 0 {
 			o.Other = measure.TagOf(a.Item.Parents[0])
 		}
@@ -120,6 +121,16 @@ func (m *member) traceHeld(a replicate.Audit) {
 		return
 	}
 	if a.Item.Kind == item.Version {
+		m.observed.Add(o)
+	}
+}
+
+func (m *member) tracePart(o measure.Observation, it *item.Item) {
+	o.Kind, o.ID = measure.PartStored, int32(len(it.Blobs))
+	if len(it.Needs) > 0 {
+		o.Other = measure.TagOf(it.Needs[0])
+	}
+	if it.Kind == item.Part || len(it.Needs) > 0 && len(it.Parents) == 0 {
 		m.observed.Add(o)
 	}
 }
