@@ -125,7 +125,7 @@ func (v *Vault) itemAdded(it *item.Item, payload []byte, early bool) {
 		s.noteSalvage(it)
 	case item.Version:
 		s.noteSalvage(it)
-		v.recent.put(it, payload)
+		v.recent.put(it, payload, v.config.Now())
 		s.mark(it.Resource, change{version: it.ID})
 		s.versionAdded(it)
 		s.copyChanged(it)

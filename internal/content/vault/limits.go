@@ -34,9 +34,10 @@ const spellPause = 5 * time.Minute
 
 // Caps on memory, and on the work that another member can cause.
 const (
-	// The latest small versions stay in memory, with their blobs.
+	// The latest small versions stay in memory, with their blobs. A new one pushes out those older than recentFor, which have been read by then.
 	maxRecentVersion = 160 << 10
 	maxRecentBytes   = 1 << 20
+	recentFor        = 3 * time.Second
 	// maxOpenedBytes bounds the concurrent versions that stay open. It holds about 2,000 small ones.
 	maxOpenedBytes = 16 << 20
 	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use and the largest. It holds about 350,000 documents.

@@ -2,7 +2,9 @@ package vault
 
 import (
 	"math"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -14,6 +16,9 @@ import (
 type recent struct {
 	mu          sync.Mutex
 	live, heads shelf
+	// headsOf lists the entries of heads by their document, and looks counts the calls of keepHeads.
+	headsOf map[item.ResourceID][]*recentEntry
+	looks   uint64
 }
 
 type recentEntry struct {
@@ -21,6 +26,9 @@ type recentEntry struct {
 	payload []byte
 	// opened is its manifest, once something has needed that.
 	opened *version
+	// came is when a live one did, and look is the last in which a head was among the leading ones.
+	came time.Time
+	look uint64
 }
 
 // size takes a manifest to be as large as its item, which may share its memory with its blobs.
@@ -32,19 +40,23 @@ type shelf struct {
 	bytes, limit int
 }
 
-func (s *shelf) init(limit int) {
+func (s *shelf) init(limit int, removed func(*recentEntry)) {
 	s.limit = limit
-	s.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ item.ID, e *recentEntry) { s.bytes -= e.size() }) // Only a size below 1 fails.
+	s.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ item.ID, e *recentEntry) { // Only a size below 1 fails.
+		s.bytes -= e.size()
+		removed(e)
+	})
 }
 
-func (s *shelf) put(e *recentEntry) {
+func (s *shelf) put(e *recentEntry) (added bool) {
 	if e.size() > maxRecentVersion || s.Contains(e.item.ID) {
-		return
+		return false
 	}
 	s.Add(e.item.ID, e)
 	for s.bytes += e.size(); s.bytes > s.limit; {
 		s.RemoveOldest()
 	}
+	return true
 }
 
 func (s *shelf) drop(id Scope) {
@@ -57,20 +69,32 @@ func (s *shelf) drop(id Scope) {
 
 func (r *recent) lock() {
 	if r.mu.Lock(); r.live.LRU == nil {
-		r.live.init(maxRecentBytes)
-		r.heads.init(maxOpenedBytes)
+		r.live.init(maxRecentBytes, func(*recentEntry) {})
+		r.heads.init(maxOpenedBytes, r.unlistHead)
+		r.headsOf = map[item.ResourceID][]*recentEntry{}
+	}
+}
+
+func (r *recent) unlistHead(e *recentEntry) {
+	resource := e.item.Resource
+	r.headsOf[resource] = slices.DeleteFunc(r.headsOf[resource], func(other *recentEntry) bool { return other == e })
+	if len(r.headsOf[resource]) == 0 {
+		delete(r.headsOf, resource)
 	}
 }
 
 // put follows a new version. It keeps none that is large or that comes without its blobs.
-func (r *recent) put(it *item.Item, payload []byte) {
+func (r *recent) put(it *item.Item, payload []byte, now time.Time) {
 	r.lock()
 	defer r.mu.Unlock()
+	for _, e, some := r.live.GetOldest(); some && now.Sub(e.came).Abs() > recentFor; _, e, some = r.live.GetOldest() {
+		r.live.RemoveOldest()
+	}
 	for _, parent := range it.Parents {
 		r.heads.Remove(parent)
 	}
 	if payload != nil || len(it.Blobs) == 0 {
-		r.live.put(&recentEntry{item: it, payload: payload})
+		r.live.put(&recentEntry{item: it, payload: payload, came: now})
 	}
 }
 
@@ -114,13 +138,22 @@ func (r *recent) opened(id item.ID, open func() (*version, error)) (ver *version
 	return ver, nil
 }
 
-// keepHeads keeps concurrent versions open, until others build on them.
+// keepHeads keeps the leading heads of one document open in place of its earlier ones, until others build on them.
 func (r *recent) keepHeads(heads []*version) {
 	r.lock()
 	defer r.mu.Unlock()
+	resource := heads[0].item.Resource
+	r.looks++
 	for _, ver := range heads {
-		if !r.heads.Contains(ver.item.ID) {
-			r.heads.put(&recentEntry{item: ver.item, opened: ver})
+		if e, kept := r.heads.Peek(ver.item.ID); kept {
+			e.look = r.looks
+		} else if e = (&recentEntry{item: ver.item, opened: ver, look: r.looks}); r.heads.put(e) {
+			r.headsOf[resource] = append(r.headsOf[resource], e)
+		}
+	}
+	for _, e := range slices.Backward(r.headsOf[resource]) { // A removal moves only the later ones.
+		if e.look != r.looks {
+			r.heads.Remove(e.item.ID)
 		}
 	}
 }

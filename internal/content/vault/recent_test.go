@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/internal/sync/item"
 )
@@ -46,6 +47,34 @@ func TestAVersionThatWasOpenedAsItWasErasedIsNotShown(t *testing.T) {
 		r.owner.recent.keepHeads([]*version{ver}) // A slow reader ends only now.
 		if _, err := r.owner.Stat(r.root, named.Resource, named.Version); !errors.Is(err, ErrNotFound) {
 			t.Errorf("the erased version gives %v", err)
+		}
+	})
+}
+
+func TestOnlyTheHeadsThatAreLookedAtStayOpen(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		base := r.owner.put(r.root, "story", "text")
+		for n := range 3 * maxVersionsTried {
+			ok(r.owner.Put(t.Context(), r.root, Write{Resource: base.Resource, Parents: []item.ID{base.Version}}, strings.NewReader(strconv.Itoa(n))))
+			ok(r.owner.Stat(r.root, base.Resource, item.ID{}))
+		}
+		r.settle()
+		r.owner.recent.lock()
+		defer r.owner.recent.mu.Unlock()
+		if open := r.owner.recent.heads.Len(); open != maxVersionsTried {
+			t.Errorf("%d heads are open", open)
+		}
+	})
+}
+
+func TestAVersionLeavesMemoryOnceItIsNoLongerNew(t *testing.T) {
+	story(t, func(t *testing.T, r *newsroom) {
+		held := func(e Entry) bool { it, _ := r.owner.recent.get(e.Version); return it != nil }
+		old := r.owner.put(r.root, "old", "text")
+		time.Sleep(time.Minute)
+		first, second := r.owner.put(r.root, "first", "text"), r.owner.put(r.root, "second", "text")
+		if held(old) || !held(first) || !held(second) {
+			t.Errorf("in memory: the old one %v, the new ones %v and %v", held(old), held(first), held(second))
 		}
 	})
 }

@@ -410,7 +410,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 		return Entry{}, err
 	}
 	if !e.bulk {
-		e.s.v.recent.put(ver.item, written.Last.Payload)
+		e.s.v.recent.put(ver.item, written.Last.Payload, e.s.v.config.Now())
 	}
 	if e.s.wrote(ver); e.outdated && e.s.hasHorizon() {
 		e.s.later(func(o *owed) { o.topUp = true })
