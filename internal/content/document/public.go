@@ -100,5 +100,16 @@ func OpenPublic(version *item.Item) (Publication, KeyName, error) {
 	if err != nil {
 		p, err = verify(version.Resource, proof, true)
 	}
-	return p, KeyName{seal.Commitment(version.Sealed), [32]byte(version.Sealed[32:])}, err
+	return p, keyNameOf(version), err
+}
+
+// ReopenPublic reads a version that OpenPublic has accepted before. It checks no signature.
+func ReopenPublic(version *item.Item) (*Manifest, Serial, KeyName, error) {
+	body := version.Sealed[item.KeyNameSize+ed25519.SignatureSize:]
+	m, err := parseManifest(body[8:], version.ID, true)
+	return m, Serial(binary.BigEndian.Uint64(body)), keyNameOf(version), err
+}
+
+func keyNameOf(version *item.Item) KeyName {
+	return KeyName{seal.Commitment(version.Sealed), [32]byte(version.Sealed[32:])}
 }

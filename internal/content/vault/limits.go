@@ -40,6 +40,8 @@ const (
 	recentFor        = 3 * time.Second
 	// maxOpenedBytes bounds the concurrent versions that stay open. It holds about 2,000 small ones.
 	maxOpenedBytes = 16 << 20
+	// maxProofs is how many public versions are remembered as checked, in about 2 MB.
+	maxProofs = 50_000
 	// maxIndexBytes bounds the path and note indexes of all scopes but the one in use and the largest. It holds about 350,000 documents.
 	maxIndexBytes = 128 << 20
 	// maxStale is how many changed documents a path index leaves for its next user.

@@ -80,6 +80,7 @@ type Vault struct {
 	spaces map[authority.SpaceID][]*scope
 
 	recent  recent
+	proofs  proofs
 	writing await.Locks[turn]
 	chores  chores
 	rereads rereads

@@ -111,8 +111,7 @@ func (s *scope) openVersion(it *item.Item) (*version, error) {
 	if it.Stub {
 		return nil, ErrStub
 	} else if s.public {
-		p, name, err := document.OpenPublic(it)
-		return &version{p.Manifest, it, p.Serial, name}, err
+		return s.v.proofs.open(it)
 	}
 	ver := &version{item: it}
 	return ver, s.unseal(it, func(key seal.Opener) (err error) {
