@@ -14,6 +14,8 @@ import (
 // inbound is what a shapedConn has taken from its socket, and the peer has yet to read.
 type inbound struct {
 	unread *bytes.Buffer
+	// borrowedFor counts the bytes that have gone into it since it left the pool.
+	borrowedFor int
 	// crossed is how much of unread has crossed the downlink, and flow describes the rest.
 	crossed int
 	flow    flow
@@ -90,9 +92,10 @@ func (s *shapedConn) expect(data []byte, now time.Time) {
 			continue
 		}
 		if s.unread == nil {
-			s.unread = unreadBuffers.Get().(*bytes.Buffer)
+			s.unread, s.borrowedFor = unreadBuffers.Get().(*bytes.Buffer), 0
 		}
 		s.unread.Write(body)
+		s.borrowedFor += len(body)
 		for part := range slices.Chunk(body, down.queue.pieceSize()) {
 			down.expect(&s.flow, piece{size: len(part), at: now.Add(arrivesIn), endsRecord: s.records.endIn(part), free: free})
 		}
@@ -145,7 +148,9 @@ func (s *shapedConn) take(p []byte) int {
 	}
 	n := copy(p, s.unread.Next(min(len(p), s.crossed)))
 	if s.crossed -= n; s.unread.Len() == 0 {
-		unreadBuffers.Put(s.unread)
+		if s.unread.Cap() <= largeRead || s.borrowedFor > smallRead { // Pings alone would keep every large one in the pool for good.
+			unreadBuffers.Put(s.unread)
+		}
 		s.unread = nil
 	}
 	s.port.count(n)
