@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"harborline/internal/identity"
 )
@@ -85,17 +86,61 @@ func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.Pe
 	if m.config.Avoid != nil { // A peer further down may know the other identity, so only a failure lets it move up.
 		hedge = math.MaxInt64
 	}
-	cards, err := canvass[identity.Card]{
-		peers: peers[:min(len(peers), n+spareHosts)],
+	peers = peers[:min(len(peers), n+spareHosts)]
+	offers, directory := make([]offer, len(peers)), m.directory.view()
+	for rank, peer := range peers {
+		offers[rank].rank = rank
+		if l := directory.find(peer.Key); l != nil {
+			offers[rank].provider = l.provider()
+		}
+	}
+	best := func(made []*offer) []*offer {
+		slices.SortFunc(made, func(a, b *offer) int { return a.rank - b.rank })
+		return made[:min(n, len(made))]
+	}
+	made, err := canvass[*offer]{
+		peers: peers,
 		width: n,
-		try: func(ctx context.Context, peer Seed) (identity.Card, error) {
-			return m.hostCard(ctx, peer, owners)
+		try: func(ctx context.Context, peer Seed) (o *offer, err error) {
+			o = &offers[slices.Index(peers, peer)]
+			o.card, err = m.hostCard(ctx, peer, owners)
+			o.failed.Store(err != nil)
+			return o, err
 		},
+		enough: func(made []*offer) bool { return len(made) >= n && !worthWaiting(best(made), offers) },
 	}.run(ctx, hedge)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoHosts, err)
 	}
+	var cards []identity.Card
+	for _, o := range best(made) {
+		cards = append(cards, o.card)
+	}
 	return cards, nil
+}
+
+// offer is a peer's answer to whether it would host a space, or the place for that.
+type offer struct {
+	rank     int
+	provider Provider
+	card     identity.Card
+	failed   atomic.Bool
+}
+
+// worthWaiting reports whether a peer that has yet to answer outranks a chosen one, and would spread them over providers better.
+func worthWaiting(chosen []*offer, all []offer) bool {
+	var providers []Provider
+	for _, o := range chosen {
+		providers = append(providers, o.provider)
+	}
+	for _, o := range chosen {
+		for rank := range o.rank {
+			if slow := &all[rank]; !slices.Contains(chosen, slow) && !slow.failed.Load() && slow.provider.Count(providers)+1 < o.provider.Count(providers) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // candidates returns whom to ask, in order. A seed that hosts for a list comes first, being most

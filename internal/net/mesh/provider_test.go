@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/internal/base/codec"
+	"harborline/internal/identity"
 )
 
 // rented gives four in ten of some peers to one provider, and ever fewer to three others.
@@ -90,5 +92,25 @@ func TestAnAdvertHasOneEncodingAndGrowsOnlyByWhatItHas(t *testing.T) {
 		if raw[0]++; codec.Unmarshal(append(raw, 0x60), new(advert)) == nil {
 			t.Errorf("%+v has a second encoding", a)
 		}
+	}
+}
+
+func TestASlowHostDoesNotGiveWayToASecondOfAnotherProvider(t *testing.T) {
+	t.Parallel()
+	hasty := steady
+	hasty.hedge = 10 * time.Millisecond
+	w := newWorld(t, 1, hasty)
+	slow := w.hosts[0]
+	for range 2 {
+		w.host(func(c *Config) { c.Policy = func() Policy { return Policy{Room: -1, Provider: "near"} } })
+	}
+	w.converge()
+	d := w.device(newDevice())
+	eventually(t, "the device to know every peer", func() bool { return d.Status().Live == len(w.hosts) })
+	until := time.Now().Add(30 * hasty.hedge)
+	w.block(func(from, to *peer) bool { return from == slow && to == d && time.Now().Before(until) })
+	cards := must(d.ProposeHosts(t.Context(), []identity.PersonID{d.person()}, [32]byte{}, 2, nil))(t)
+	if len(cards) != 2 || !slices.ContainsFunc(cards, func(c identity.Card) bool { return c.Person == slow.person() }) {
+		t.Errorf("proposed %v", cards)
 	}
 }
