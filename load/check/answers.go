@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -127,7 +126,7 @@ func (x *exam) put(ctx context.Context) {
 // whenever it is called. A difference stands if the peer's records were the same before and after the question, or if they do not come to rest.
 func (m *machine) examine(exams []*exam, put func(*exam)) (tally, error) {
 	found := tally{}
-	putAll := func() { inParallel(exams, 2*runtime.GOMAXPROCS(0), func(x *exam, _ tally) { put(x) }) }
+	putAll := func() { inParallel(exams, askers(), func(x *exam, _ tally) { put(x) }) }
 	putAll()
 	for deadline, last := time.Now().Add(stall), false; len(exams) > 0; putAll() {
 		if err := m.read(); err != nil {

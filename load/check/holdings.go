@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"time"
 
@@ -199,7 +198,7 @@ func (e *ending) readBack(ctx context.Context) tally {
 	rand.Shuffle(len(e.reads), func(i, j int) { e.reads[i], e.reads[j] = e.reads[j], e.reads[i] })
 	slices.SortStableFunc(e.reads, func(a, b readBack) int { return cmp.Compare(flagIf(b.first, 1), flagIf(a.first, 1)) })
 	stop := time.Now().Add(readBudget)
-	return inParallel(e.reads, 2*runtime.GOMAXPROCS(0), func(r readBack, found tally) {
+	return inParallel(e.reads, askers(), func(r readBack, found tally) {
 		if time.Now().After(stop) {
 			return
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"runtime"
 	"time"
 
 	"harborline/load/check/model"
@@ -49,3 +50,6 @@ const (
 
 // maxErasedSought is how many erased versions are looked for on each peer's disk.
 const maxErasedSought = 8
+
+// askers is how many peers are questioned at once. It is more than the cores, since a peer that is behind waits for seconds before it answers.
+func askers() int { return max(16, 2*runtime.GOMAXPROCS(0)) }
