@@ -35,6 +35,9 @@ func (j *joiner) branch(side, other []item.ID) branch {
 // lostBase reports whether the version from which a and b went apart is gone, and whether b is the side of whoever removed it:
 // the only one that they had seen or, failing that, the only one with their work.
 func (j *joiner) lostBase(a, b []item.ID) (lost, byB bool) {
+	if !j.Node.Eraser.Any(j.scope.Space, j.scope.ID) { // Every writer asks after each write, and a branch can be all of the history.
+		return false, false
+	}
 	ofA := j.branch(a, b)
 	if len(ofA.afterGaps) == 0 {
 		return false, false
