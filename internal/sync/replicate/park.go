@@ -50,14 +50,20 @@ func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
 	s := c.space
 	if c.link.parkedBytes+sizeOf(m) > maxParkedBytes || p.byID[m.Item.ID] != nil {
 		sc := s.byScope[m.Item.Scope]
-		if old := p.byID[m.Item.ID]; old == nil {
+		switch old := p.byID[m.Item.ID]; {
+		case old == nil:
 			c.compare.book(sc.main, retryEvery)
 			c.compare.book(sc.sealed, retryEvery)
 			p.dropped(c, sc)
-		} else if old.from.closed {
+		case old.from.closed:
 			p.release(old)
 			p.add(c, m, missing)
-		} else if m.Flags&protocol.Live != 0 {
+		case old.message.Flags&^m.Flags&protocol.Bare != 0: // Its sender takes the blobs for delivered.
+			p.release(old)
+			if p.add(c, m, missing); p.byID[m.Item.ID] != nil {
+				p.byID[m.Item.ID].live = old.live || old.message.Flags&protocol.Live != 0
+			}
+		case m.Flags&protocol.Live != 0:
 			old.live = true
 		}
 		return
