@@ -115,7 +115,7 @@ func (g *gauge) take(now time.Time, r reading, foreign time.Duration) {
 	sure := float64(r.bytes) / (max(r.took, offeredFor, time.Microsecond) + g.unevenness()/2).Seconds()
 	// A fast probe is soon over, and is long enough if a usual one would have been.
 	long := paced || r.held && g.doubtful(now) && seconds(r.bytes, probeGain*g.capacity()) >= shortestReading
-	passed := long && r.probe && (sure > agreement*g.estimate || sure > g.estimate && r.growth < minGrowth)
+	passed := long && r.probe && r.queue < foreign+jamQueue && (sure > agreement*g.estimate || sure > g.estimate && r.growth < minGrowth)
 	if g.fall.best = max(g.fall.best, min(sure, float64(r.bytes)/shortestReading.Seconds())); agreement*g.fall.best >= g.estimate {
 		g.fall = fall{}
 	}

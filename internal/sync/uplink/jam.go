@@ -95,6 +95,8 @@ type watch struct {
 	past   tally
 	pastAt time.Time
 	trial  *trial
+	// measuredAt is when a trial last bore out its capacity.
+	measuredAt time.Time
 	// foreign is the delay that a failed trial has left unexplained. It falls with the echoes.
 	foreign time.Duration
 }
@@ -119,6 +121,11 @@ func (w *watch) vouch(m *mark, bytes int) {
 	m.sent = w.sent - w.unvouched
 }
 
+// draining reports whether a jam has lately begun. At the full pace its queue would stay, and no probe can be read behind it.
+func (w *watch) draining(now time.Time) bool {
+	return len(w.jam.paths) == minPaths && now.Sub(w.jam.until) < jamAfter && now.Sub(w.jam.since) < longestHold && w.overtaken < mostOvertaken
+}
+
 // end closes the present jam.
 func (w *watch) end() {
 	if sum := w.past.plus(&w.jam); sum != w.past {
@@ -141,14 +148,16 @@ func (w *watch) fallen(now time.Time, g *gauge) bool {
 		w.past = tally{}
 	}
 	sum, least := w.past.plus(&w.jam), jamAfter
-	if g.agreed > 0 && !g.doubtful(now) {
+	if now.Sub(w.measuredAt) < mostPatience { // The probes that follow a trial make short jams of their own.
+		least = longJam
+	} else if g.agreed > 0 && !g.doubtful(now) {
 		least *= 2
 	}
 	switch {
 	case apart || sum == w.past || sum.took < least:
 		return false
 	case w.jam.growth >= drainTime && w.jam.until.Sub(w.jam.since)-w.jam.first >= longJam:
-		return !g.full || probeGain*sum.rate() < g.estimate
+		return !g.full || sum.rate() < g.estimate
 	}
 	return !g.full || steepFall*sum.rate() < g.estimate
 }
@@ -170,6 +179,7 @@ func (s *Scheduler) watchEcho(now time.Time, from *Path, m mark, queue time.Dura
 				return
 			}
 			w.jam, w.past, w.trial = jam{}, tally{}, nil
+			w.measuredAt, s.gauge.bold = now, boldest
 		}
 		w.promptAt, w.promptSent = m.at, m.sent
 		w.end()
@@ -177,18 +187,17 @@ func (s *Scheduler) watchEcho(now time.Time, from *Path, m mark, queue time.Dura
 		if m.at.After(w.jam.until) { // The uplink may have been idle in between.
 			w.end()
 		}
-		if w.jam.take(from, m, queue); w.fallen(now, &s.gauge) {
+		w.jam.take(from, m, queue)
+		if w.jam.growth = max(w.jam.growth, s.overdue.watched(now, m)); w.fallen(now, &s.gauge) {
 			w.trial = &trial{since: now, before: s.gauge, sent: w.sent - w.unvouched}
 			s.gauge, s.brake = gauge{}, brake{}
 			s.hold(now)
 		}
-	case !m.at.After(t.since) && now.Sub(t.since) >= longestHold: // Turns have begun again, so later echoes will be late in any case.
-		w.trial = nil
 	case !m.at.After(t.since):
 		w.jam.take(from, m, queue)
 		t.late = 0
 		s.hold(now)
-	case m.at.Sub(w.jam.until) >= jamAfter && (w.jam.owed(t.sent) < w.jam.bytes/8 || m.at.Sub(w.jam.until) >= longestHold):
+	case m.at.Sub(w.jam.until) >= max(jamAfter, w.jam.until.Sub(w.jam.since)/2) && (w.jam.owed(t.sent) < w.jam.bytes/8 || m.at.Sub(w.jam.until) >= longestHold):
 		if t.late, t.prompt = t.late+1, 0; t.late >= trialEchoes {
 			s.gauge, s.ahead = t.before, 0
 			w.jam, w.past, w.trial, w.foreign = jam{}, tally{}, nil, w.foreign+queue
@@ -201,8 +210,8 @@ func (s *Scheduler) hold(now time.Time) {
 	w := &s.watch
 	rate := w.past.with(&w.jam).rate()
 	if w.jam.owed(w.trial.sent) < w.jam.bytes/8 { // The last echoes may be those of slow receivers.
-		rate = max(rate, s.gauge.estimate)
+		rate = max(rate, min(s.gauge.estimate, agreement*rate))
 	}
 	s.gauge.restart(now, rate)
-	s.ahead = max(min(float64(w.jam.owed(w.sent)), s.gauge.estimate*(longestHold-now.Sub(w.trial.since)).Seconds()), 0)
+	s.ahead = max(min(float64(w.jam.owed(w.sent)), s.gauge.estimate*longestHold.Seconds()), 0)
 }

@@ -10,6 +10,9 @@ const (
 	// lateAfter is how long a small write keeps its right to go first. One that has waited
 	// longer is part of more than the uplink can carry, and must not hold up other spaces.
 	lateAfter = 300 * time.Millisecond
+	// On a slow uplink, two or three writes that chance brings together take that long. So it may also wait for lateBehind bytes, up to latest.
+	lateBehind = 3 << 20
+	latest     = time.Second
 	// What does not go first shares the rest of the uplink by these weights.
 	fellowWeight   = 256
 	upstreamWeight = 64
@@ -114,6 +117,8 @@ const (
 	idleProbeEvery = 2 * time.Second
 	// Each probe in a row that raises the capacity adds boldGain to the next.
 	boldGain = 0.3
+	// The first after a jam is as fast as after boldest of them, since a passing delay looks like a jam too.
+	boldest = 4
 	// A capacity that has had no sample for staleAfter is doubtful.
 	staleAfter = 2 * mostPatience
 	// The capacity is the median of sampleCount samples. It falls far only after fallAfter.
@@ -128,6 +133,10 @@ const (
 	// A mark follows each vouchBytes on all paths together, or an eighth of that after vouchEvery.
 	vouchBytes = 256 << 10
 	vouchEvery = 250 * time.Millisecond
+	// Turns pause for up to longestPause once overdueBytes have had no echo, and the first of those echoes are late by overdueAfter.
+	overdueBytes = 3 * vouchBytes
+	overdueAfter = 150 * time.Millisecond
+	longestPause = time.Second
 	// In a jam every echo is late by jamQueue. It counts if that grows by jamGrowth.
 	jamQueue  = 50 * time.Millisecond
 	jamGrowth = 100 * time.Millisecond

@@ -21,6 +21,7 @@ type Scheduler struct {
 	gauge   gauge
 	brake   brake
 	watch   watch
+	overdue overdue
 	burst   *burst
 	// crowdedAt is when a burst last had minPaths spare senders.
 	crowdedAt time.Time
@@ -170,6 +171,9 @@ func (s *Scheduler) Next() time.Time {
 // call gives turns for as long as the router has room. One sender is awake already.
 func (s *Scheduler) call(now time.Time, awake *Sender) {
 	for s.settle(now); len(s.waiting) > 0; {
+		if s.next = s.overdue.pause(now, s.watch.sent, s.gauge.doubtful(now)); !s.next.IsZero() {
+			return
+		}
 		best := 0
 		for i, other := range s.waiting {
 			if s.queue.Before(other.request, s.waiting[best].request) {
@@ -227,7 +231,7 @@ func (s *Scheduler) few(now time.Time) bool { return now.Sub(s.crowdedAt) >= dra
 
 // probing reports whether a probe is under way, or due.
 func (s *Scheduler) probing(now time.Time) bool {
-	return s.watch.trial == nil && (!s.burst.over(now) && s.burst.probe || !now.Before(s.gauge.probeAt))
+	return s.watch.trial == nil && (!s.burst.over(now) && s.burst.probe || !now.Before(s.gauge.probeAt) && (!s.gauge.full || !s.watch.draining(now)))
 }
 
 // charge counts bytes for the less, the faster their class may go.
@@ -242,6 +246,8 @@ func (s *Scheduler) charge(now time.Time, bytes int, class Class) {
 		gain = s.gauge.gain()
 	case !class.first():
 		gain = spareGain * s.brake.factor(now)
+	case s.watch.draining(now):
+		gain = 1 - mostTrim
 	}
 	s.settle(now)
 	if s.ahead += float64(bytes) / gain; !s.gauge.full { // What was not paced may have left long ago.
@@ -264,7 +270,10 @@ func (s *Scheduler) Wrote(now time.Time, from *Sender, bytes int, class Class, w
 	from.paid = 0
 	if marked || measures {
 		if from.Mark(now); !from.near() {
-			s.watch.vouch(&from.marks[len(from.marks)-1], bytes)
+			m := &from.marks[len(from.marks)-1]
+			if s.watch.vouch(m, bytes); m.vouches > 0 {
+				s.overdue.await(&from.Path, m)
+			}
 		}
 	}
 	if measures {
@@ -336,6 +345,7 @@ func (s *Scheduler) Echo(now, heard time.Time, from *Sender) (trip time.Duration
 	}
 	base := from.base
 	m, trip := from.echo(heard)
+	s.overdue.echo(&from.Path, m, trip-from.base)
 	s.far = s.far || !from.near()
 	if m.flight >= firstWindow/partsPerWindow {
 		s.swift = trip-from.base <= seconds(m.flight, swiftRate)
