@@ -21,9 +21,21 @@ const (
 	leastGain = 0.04
 	// tolerance is the share of the wait that a new shape must save, if readers have to move for it.
 	tolerance = 0.2
+	// Patience is how long a shape that saves less than pressingGain must stay better. Chance alone moves the loads, and other hosts are moving too.
+	Patience     = 2 * time.Second
+	pressingGain = 0.45
+	// A host can serve fewReaders more for that long.
+	fewReaders = 2
 	// An uplink is full once live writes take this share of it. A change in that share is news from newsShare.
 	full      = 0.6
 	newsShare = 0.1
+	// It is overfull, and cannot wait to be relieved, from this share, and flooded from flood.
+	overfull = 0.8
+	flood    = 1.5
+	// reserve is the share of its uplink that the host of a crowd keeps from other spaces.
+	reserve = 0.25
+	// hopedUse is the most of its uplink that a relay is presumed to use, until it has answered.
+	hopedUse = 0.15
 	// otherSpacesWeight is how much more the bytes of other spaces count, whose writes' sizes are not known.
 	otherSpacesWeight = 2
 	// noticeable is the factor by which a measurement must change before anyone acts on it.
@@ -31,6 +43,8 @@ const (
 	// narrowBelow and broadAbove are in bytes a second.
 	narrowBelow = 30e6 / 8
 	broadAbove  = 45e6 / 8
+	// swift is about the most that a host can be seen to send while carriers have most of its readers.
+	swift = 200e6 / 8
 	// mostCredit is how many times faster than most a carrier is believed to be.
 	mostCredit = 3
 	// overrating is the factor by which the estimates of equal uplinks differ.
@@ -56,8 +70,11 @@ const (
 	fastest = 100e9 / 8
 	// urgentWrite is the largest write that someone is taken to be waiting for. Larger ones are files.
 	urgentWrite = 64 << 10
-	// A lull is strange once it has lasted strangeGaps usual gaps between writes, and shortestLull. Beyond longestLull it says nothing.
+	// A lull is strange once it has lasted strangeGaps usual gaps between writes: shortestLull at least, and longestLull at most.
+	// It says nothing unless there were fewestBeats writes in about the last pulseSpan.
 	strangeGaps  = 5
 	shortestLull = 300 * time.Millisecond
-	longestLull  = 2 * time.Second
+	longestLull  = 1200 * time.Millisecond
+	fewestBeats  = 2
+	pulseSpan    = 2 * time.Second
 )

@@ -26,6 +26,20 @@ func (l Load) use(t Traffic, copies int) float64 {
 	return (float64(l.Copies+copies)*t.Rate + l.Taken) / l.Capacity
 }
 
+// Flooded reports whether some copies of each write are so much more than the uplink can carry that chance does not explain it.
+func (l Load) Flooded(t Traffic, copies int) bool { return float64(copies)*t.Rate > flood*l.Capacity }
+
+// WithReserve returns the load that a peer reports which hosts a crowd of its own. When a relay or another host fails, those readers fall back on it.
+func (l Load) WithReserve() Load {
+	l.Taken += reserve * cmp.Or(l.Capacity, narrowBelow)
+	return l
+}
+
+// Deters reports whether a load is enough to keep readers away, so that its end would be news.
+func (l Load) Deters(t Traffic) bool {
+	return l.Taken+float64(l.Copies)*t.Rate > newsShare*max(l.Capacity, broadAbove)
+}
+
 // Differs reports whether a host that has been told another load should hear of this one.
 func (l Load) Differs(told Load) bool {
 	return differ(l.Capacity, told.Capacity) || differ(float64(l.Copies), float64(told.Copies)) || differ(float64(l.StandingBy), float64(told.StandingBy)) ||
@@ -35,7 +49,7 @@ func (l Load) Differs(told Load) bool {
 func differ(a, b float64) bool { return a > b*noticeable || b > a*noticeable }
 
 // believed returns the carriers with the loads to count on. One that has not found its limit, or has not answered, counts as a usual one.
-// Every host would chase one that overrates its uplink, so a claim to be faster than most is discounted.
+// Every host would chase one that overrates its uplink, so a claim to be faster than most is discounted. A quiet space ignores it, since nothing would test it in time.
 // Quiet spaces often wake together, so each keeps away from the carriers that stand by for more readers than the others do.
 func (p Problem) believed() []Carrier {
 	list := slices.Clone(p.Carriers)
@@ -56,9 +70,13 @@ func (p Problem) believed() []Carrier {
 		c := &list[i]
 		if c.Stage != Ready && heard > 0 {
 			c.Load = Load{Taken: sum.Taken / float64(heard), Copies: sum.Copies / heard, StandingBy: sum.StandingBy / heard}
+			if c.Taken+float64(c.Copies)*p.Rate > hopedUse*usual { // Otherwise a host that knows only full relays would never call another.
+				c.Taken, c.Copies = hopedUse*usual, 0
+			}
 		}
 		c.Capacity = min(cmp.Or(c.Capacity, usual), max(usual, c.Capacity/overrating), mostCredit*usual)
 		if p.Rate == 0 {
+			c.Capacity = min(c.Capacity, usual)
 			c.Copies += max(0, c.StandingBy-least)
 		}
 	}

@@ -48,17 +48,17 @@ func faded(d, span time.Duration) float64 { return math.Exp(-max(d, 0).Seconds()
 // Pulse tells a reader when the writes of a busy space have stopped so suddenly that its path may be cut.
 type Pulse struct {
 	at time.Time
-	// writes counts the recent ones, and fades over longestLull.
+	// writes counts the recent ones, and fades over pulseSpan.
 	writes float64
 }
 
 // Beat counts one write, and returns when a lull after it would be strange, or zero for never.
 func (p *Pulse) Beat(now time.Time) time.Time {
-	p.writes, p.at = 1+p.writes*faded(now.Sub(p.at), longestLull), now
-	if p.writes < strangeGaps {
+	p.writes, p.at = 1+p.writes*faded(now.Sub(p.at), pulseSpan), now
+	if p.writes < fewestBeats {
 		return time.Time{}
 	}
-	return now.Add(max(shortestLull, time.Duration(float64(longestLull)*strangeGaps/p.writes)))
+	return now.Add(min(max(shortestLull, time.Duration(float64(pulseSpan)*strangeGaps/p.writes)), longestLull))
 }
 
 // Steady is wary of the readings of an uplink's capacity. One that is too high draws readers that the uplink cannot serve.

@@ -90,7 +90,7 @@ func (p Problem) ranked(least Stage) (order []int) {
 		if c.Host || c.Readers > 0 { // It gets every write anyway.
 			readiness = float64(Ready + 1)
 		}
-		if rank[i] = c.passOn(p.Traffic, int(math.Sqrt(float64(p.Readers)))) * (1 - readinessGain*readiness); c.Stage >= least {
+		if rank[i] = c.passOn(p.Traffic, int(math.Sqrt(float64(p.Readers)))) * (1 - readinessGain*readiness); c.Stage >= least && (!c.Doubted || c.Readers > 0) {
 			order = append(order, i)
 		}
 	}
@@ -106,7 +106,7 @@ func (p Problem) fill(s Shape, carriers []int, kept int) Shape {
 		own := p.Own.seconds(p.Traffic, relays+kept+1)
 		taker, soonest := -1, HostWeight*own
 		for _, i := range carriers {
-			if at := p.Carriers[i].seconds(p.Traffic, s[i]+1); at < soonest {
+			if at := p.Carriers[i].seconds(p.Traffic, s[i]+1); at < soonest && (!p.Carriers[i].Doubted || s[i] < p.Carriers[i].Readers) {
 				taker, soonest = i, at
 			}
 		}

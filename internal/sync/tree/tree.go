@@ -9,6 +9,7 @@ package tree
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type Carrier struct {
 	Hop   time.Duration
 	Host  bool
 	Stage Stage
+	// Doubted is set while it may be out of reach. It gets no more readers.
+	Doubted bool
 }
 
 // Problem is one host's part of one space.
@@ -39,6 +42,8 @@ type Problem struct {
 	Traffic
 	// Own counts the copies for the other hosts, which get them whether they carry or not.
 	Own Load
+	// Unmeasured is set if its capacity is only the most that it has been seen to send.
+	Unmeasured bool
 	// Readers counts them all, and Kept those whose place is with the host.
 	Readers, Kept int
 	// Carriers that are equally quick are in order of preference.
@@ -68,6 +73,10 @@ type Tree struct {
 	idleSince time.Time
 	// tooSlow is what its uplink was taken to carry when it last was not.
 	tooSlow float64
+	// guessed is set while readers have the places that they got when the space was quiet, and no carrier counted as fast.
+	guessed bool
+	// beatenSince is set while another shape would be better than the present one.
+	beatenSince time.Time
 }
 
 // Outgrown reports whether the traffic or the host's uplink has changed enough for another look since it last said so.
@@ -84,7 +93,11 @@ func (t *Tree) Grow(now time.Time, p Problem) (next Shape, call []int) {
 	if p.Own.Capacity == 0 {
 		return p.bare(), nil
 	}
+	if p.Unmeasured && p.Own.Capacity >= swift && !p.standsBy() { // Only the copies for all its readers would show how much more it can do.
+		p.Own.Capacity *= 2
+	}
 	p.Carriers = p.believed()
+	t.guessed = t.guessed || p.Rate == 0
 	expected := p
 	if p.standsBy() {
 		if expected.Size = urgentWrite; p.Traffic == (Traffic{}) {
@@ -110,10 +123,34 @@ func (t *Tree) Grow(now time.Time, p Problem) (next Shape, call []int) {
 	if len(best.used()) > len(present.used()) && present.carried() > 0 { // Growth has an end, so it need not be held back.
 		gain = leastGain
 	}
-	if p.beats(best, present, gain) {
+	if t.guessed && p.Rate > 0 && p.favoursFast(best, present) && p.beats(best, present, leastGain) {
+		t.guessed, t.beatenSince = false, time.Time{}
 		return best, call
 	}
-	return present, call
+	if !p.beats(best, present, gain) {
+		t.beatenSince = time.Time{}
+		return present, call
+	}
+	if t.beatenSince = cmp.Or(t.beatenSince, now); now.Sub(t.beatenSince) < Patience && !p.presses(best, present) {
+		return present, call
+	}
+	t.guessed, t.beatenSince = p.Rate == 0, time.Time{}
+	return best, call
+}
+
+// favoursFast reports whether a shape gives more readers to a carrier that is much faster than the host.
+func (p Problem) favoursFast(s, present Shape) bool {
+	return slices.ContainsFunc(s.used(), func(i int) bool { return s[i] > present[i] && p.Carriers[i].Capacity > overrating*p.Own.Capacity })
+}
+
+// Waiting reports whether a better shape has yet to prove that it lasts.
+func (t *Tree) Waiting() bool { return !t.beatenSince.IsZero() }
+
+// presses reports whether a better shape cannot wait: it takes most readers off the host, relieves an overfull uplink, or saves much of the wait.
+func (p Problem) presses(s, present Shape) bool {
+	wait, _ := p.cost(s)
+	was, use := p.cost(present)
+	return wait < was*(1-pressingGain) || use > overfull || s.carried()-present.carried() > max(fewReaders, p.Readers-s.carried())
 }
 
 // present returns the shape in which nobody moves, and the readers that have no place get one.

@@ -182,3 +182,54 @@ func TestCongestionDoesNotMakeAHostNarrow(t *testing.T) {
 		t.Errorf("narrow is %v, not %v", got, want)
 	}
 }
+
+func TestNobodyMovesForALoadThatSoonPasses(t *testing.T) {
+	tr, p := &Tree{}, problem(busy, 60, 10)
+	before := step(tr, 0, &p)
+	p.Carriers[0].Taken = 0.2 * uplink
+	if after := step(tr, time.Second, &p); !slices.Equal(before, after) {
+		t.Errorf("%v became %v at once", before, after)
+	}
+	if after := step(tr, time.Second+Patience, &p); after[0] >= before[0] {
+		t.Errorf("the load lasts, and %v becomes %v", before, after)
+	}
+}
+
+func TestACarrierThatMayBeCutOffKeepsItsReadersAndGetsNoMore(t *testing.T) {
+	tr, p := &Tree{}, problem(busy, 40, 6)
+	before := step(tr, 0, &p)
+	p.Readers, p.Carriers[0].Doubted = 80, true
+	if after := step(tr, time.Second, &p); after[0] != before[0] {
+		t.Errorf("%v became %v", before, after)
+	}
+}
+
+// A capacity of zero is one that is not known, so the least claim is a byte a second.
+func TestACarrierThatClaimsNothingGetsNobody(t *testing.T) {
+	p := problem(busy, 60, 1)
+	p.Carriers[0].Capacity = 1
+	if s := step(&Tree{}, 0, &p); s.carried() > 0 {
+		t.Errorf("the shape is %v", s)
+	}
+}
+
+func TestACarrierThatOverratesItselfGetsLittleMore(t *testing.T) {
+	for rate, claim := range map[float64]float64{44e3: 145 * mbit, 0: 600 * mbit} {
+		p := problem(Traffic{Size: 44e3, Rate: rate}, 80, 7)
+		p.Carriers[6].Capacity = claim
+		if s := step(&Tree{}, 0, &p); s[6] > s[0]+1 {
+			t.Errorf("at a rate of %v the shape is %v", rate, s)
+		}
+	}
+}
+
+func TestAHostThatKnowsOnlyAFullRelayCallsOthers(t *testing.T) {
+	p := problem(busy, 40, 8)
+	p.Carriers[0].Taken = 2 * uplink
+	for i := range p.Carriers[1:] {
+		p.Carriers[1+i] = Carrier{Hop: p.Carriers[0].Hop}
+	}
+	if _, call := (&Tree{}).Grow(start, p); len(call) < 4 {
+		t.Errorf("it calls %v", call)
+	}
+}
