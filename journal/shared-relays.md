@@ -1,7 +1,5 @@
 # Several busy spaces on the same relays
 
-These changes are not in the product. A fresh seed did not confirm their gains, and two new tests failed with them. `experiments/sharedrelays/readers-stay.patch` has them.
-
 ## The problem
 
 [The tree](stable-paths.md) had been measured with one space. On real TCP, with two spaces on 24 community peers and three cores, it collapsed. That run was short of CPU, so its times mean little, but its log showed two faults.

@@ -69,3 +69,33 @@ func TestAReaderThatLosesAllItsSourcesSoonFindsTheLastHost(t *testing.T) {
 		t.Errorf("a write took %v", took)
 	}
 }
+
+func TestAReaderWhoseRelayGoesOnSoonNoticesTheLossOfItsPrimary(t *testing.T) {
+	w, s := newStory(t, 40, 6)
+	s.breaks()
+	primary, readers := s.primary(), s.readers[1:]
+	for _, reader := range readers {
+		w.net.link(reader, primary, false)
+	}
+	s.flow(1500*time.Millisecond, 10_000)
+	for _, reader := range readers {
+		if (newsroom{space: s.space}).primaryOf(reader) == primary {
+			t.Fatalf("%s still relies on it", reader)
+		}
+	}
+}
+
+func TestAWriteIsStillLiveAfterTwoHostsHaveFailedToSaveIt(t *testing.T) {
+	w, s := newStory(t, 6, 0)
+	s.flow(time.Second, 1000, s.readers...)
+	author := s.readers[0]
+	for _, source := range (newsroom{space: s.space}).status(author).Peers {
+		w.net.link(author, w.byID[source.Device], !source.Connected)
+	}
+	w.onSend = func(from, _ *peer, m protocol.Message) {
+		if m, ok := m.(*protocol.Item); ok && from == author && m.Flags&protocol.WantReceipt != 0 && m.Flags&protocol.Live == 0 {
+			t.Errorf("it is sent with the flags %b", m.Flags)
+		}
+	}
+	s.edit(1500*time.Millisecond, s.readers...)
+}

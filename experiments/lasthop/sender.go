@@ -165,7 +165,7 @@ func (s *sender) takeTurn(now time.Time, l *link, frames [][]byte) (_ [][]byte, 
 	r := uplink.Request{Class: uplink.CatchUp, Flow: &s.flow}
 	if len(l.live) > 0 {
 		b := l.live[0]
-		r.Class, r.Serial, r.Bytes = uplink.OfSmallWrite(false, now.Sub(b.queuedAt)), b.serial, b.bytes
+		r.Class, r.Serial, r.Bytes = s.uplink.After(uplink.Small, now.Sub(b.queuedAt), true), b.serial, b.bytes
 	} else if l.backlog {
 		r.Bytes = len(zeros)
 	}

@@ -24,6 +24,9 @@ type asking struct {
 	received uint64
 	// trailing is set while versions that the primary has named are long in coming.
 	trailing bool
+	// movedUntil is the end of the last change of carriers, and moving is set until then.
+	movedUntil time.Time
+	moving     bool
 	// starved is set from when every host is slow and more is waiting, until all has come.
 	starved bool
 	// unread counts the times that a reader's blobs were given up.
@@ -45,6 +48,10 @@ func (a *asking) tick() {
 	s := a.space
 	a.resumeLending()
 	defer a.neighbours.watch(s)
+	if a.moving && s.due(a.movedUntil) {
+		a.moving = false
+		a.table.Overtake(s.routes.primary, a.movedUntil)
+	}
 	if !s.due(a.table.Next()) {
 		return
 	}
@@ -65,7 +72,9 @@ func (a *asking) tick() {
 	if primary := s.routes.primary; len(ready.Missed) > 0 && primary != nil {
 		primary.link.liveness.suspect()
 		s.routes.liveSource().link.liveness.suspect()
-		s.routes.doubtCarrier(ready.Missed[primary])
+		if hinted := ready.Missed[primary]; hinted.After(a.movedUntil) {
+			s.routes.doubtCarrier(hinted)
+		}
 	}
 	for _, r := range ready.Items {
 		if !ready.Missed[r.To].IsZero() {
@@ -194,6 +203,8 @@ func (a *asking) patience(c *channel) time.Duration {
 	switch {
 	case s.host:
 		return min(lv.hedgeTime(stall), wants.OverdueAfter)
+	case c == primary && s.routes.liveSource() == primary && s.n.now.Sub(a.movedUntil) < parkFor: // Its marks may have been slow to come.
+		return lv.hedgeTime(stall)
 	case primary != nil && (primary.isBehind() || primary.compare.listing()) && s.n.now.Sub(s.routes.fedAt) < parkFor:
 		return queuedPatience
 	case primary == nil || s.n.now.Sub(s.routes.fedAt) >= lv.hedgeTime(feedPatience):
@@ -260,6 +271,12 @@ func (a *asking) onHint(c *channel, m *protocol.Hint) {
 	s.wakeAt(a.table.Next())
 }
 
+// moved follows a change of carriers. The next source starts with what is new, so what the primary
+// has named by the end of the change is not queued anywhere, however well that source advances.
+func (a *asking) moved(primary *channel) {
+	a.moving, a.movedUntil = true, a.space.wakeIn(primary.link.liveness.hedgeTime(feedOverlap))
+}
+
 // leftCarrier sees to it that a host is asked again for the blobs that were to come by a relay. One that works may yet send them.
 func (a *asking) leftCarrier(host *channel, carrier identity.DeviceID, failed bool) {
 	switch s := a.space; {
@@ -285,6 +302,9 @@ func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
 		a.table.Pass(e.id, a.space.routes.primary)
 	}
 	was := a.remove(e.id, e.scope, from)
+	if from != nil && from.feed.fromCarrier() && !was.Hinted {
+		a.space.routes.expectMark()
+	}
 	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.whole() && e.size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
 		late = append(late, usual)
 	}

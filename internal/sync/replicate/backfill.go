@@ -84,7 +84,7 @@ func (sb *spaceBlobs) listed(e *entry, live, coming bool) {
 		blobs.Coming = true
 		s.asking.table.Want(s.n.now, blobs, wants.Live)
 	}
-	if !live || !sb.hurry([]*entry{e}, wants.Live) {
+	if !live && !sb.space.routes.missedInFailover(e) || !sb.hurry([]*entry{e}, wants.Live) {
 		sb.want()
 	}
 }

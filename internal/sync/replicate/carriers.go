@@ -35,6 +35,30 @@ func (st *steering) testCarriers() {
 	}
 }
 
+// testAll tests the idle carriers and the readers, once another host or two relays are out of reach. Those that are cut off too must be given no readers, and take no places.
+func (st *steering) testAll(readers []*channel) {
+	s, stalled := st.space, 0
+	for _, c := range s.channels {
+		if (c.host || c.feed.taken.made) && !c.link.well() && c.link.liveness.wellSince.After(st.testedAt.Add(deadAfter)) {
+			if stalled++; c.host {
+				stalled++
+			}
+		}
+	}
+	if stalled < 2 {
+		return
+	}
+	st.testedAt = s.n.now
+	for _, c := range s.channels {
+		if c.feed.taken.made {
+			c.link.liveness.suspect()
+		}
+	}
+	for _, c := range readers {
+		c.link.liveness.suspect()
+	}
+}
+
 // judgeCarriers shuns a carrier that has just failed more readers than it serves, if the others serve most of theirs.
 // What fails everywhere is not the carriers' fault, and the host needs them most just then.
 func (st *steering) judgeCarriers(readers []*channel, working map[identity.DeviceID]bool) {
@@ -150,6 +174,7 @@ func (st *steering) describe(k *carrier) bool {
 		return false // The two feeds differ until the hosts are in step.
 	case c != nil && c.feed.taken.answered: // A stall may be only a lost packet, and the host covers for it meanwhile.
 		k.Stage, k.Load, k.Hop = tree.Ready, loadOf(c.feed.taken.load), c.link.liveness.distance()/2
+		k.Doubted = !c.canCarry() || c.link.liveness.echoAt.Before(st.testedAt)
 		return c.canCarry() || c.link.liveness.stalled && within(coverFor, c.link.liveness.wellSince)
 	case k.Host:
 		return c.canCarry()

@@ -110,7 +110,7 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 	for len(q.lanes[lane]) > 0 {
 		o, verdict := q.lanes[lane][0], gate.Drop
 		switch {
-		case lane == largeLane && c.pushBack.holds(o), c.space.outbox.awaitsWarning(lane, o.entry):
+		case lane == largeLane && c.pushBack.holds(o), o.backfill && c.feed.spared() && c.feed.between() && l.writer.offsetOf(lane, o) == 0, c.space.outbox.awaitsWarning(lane, o.entry):
 			return nil
 		case q.lacksFirstPiece(o) && o.entry == nil:
 		case q.lacksFirstPiece(o):
@@ -217,7 +217,7 @@ func (q *sendQueue) awaited(o *outgoing) bool {
 func (q *sendQueue) classOfSmall(o *outgoing) uplink.Class {
 	c := q.channel
 	s, now := c.space, c.link.n.now
-	class := uplink.OfSmallWrite(c.feed.forwards(), now.Sub(o.queuedAt))
+	class := c.link.n.uplink.After(c.feed.class(), now.Sub(o.queuedAt), s.steering.floods || !s.host && !s.relaying)
 	if class == uplink.Late && c.link.writer.path.Waiting() {
 		s.lateUntil = later(s.lateUntil, now.Add(lateLasts))
 	}

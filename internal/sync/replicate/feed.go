@@ -7,6 +7,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // A reader may take live versions from a carrier that its primary host names: a relay, or another
@@ -40,6 +41,18 @@ type formerFeed struct {
 	until   time.Time
 }
 
+// awaitedMark is a time by which more than so many bytes should have come from the primary.
+type awaitedMark struct {
+	by       time.Time
+	received uint64
+}
+
+// carrierDoubt is a carrier that has sent nothing since a version was hinted at. Its own copy may only be queued on the host.
+type carrierDoubt struct {
+	carrier       identity.DeviceID
+	hinted, until time.Time
+}
+
 // goesByFeed reports whether an item is of the sort that carriers pass on.
 func goesByFeed(m *protocol.Item) bool {
 	return m.Flags&(protocol.Live|protocol.Bare) == protocol.Live && m.Item.Kind.Carried()
@@ -64,6 +77,16 @@ func (c *channel) canCarry() bool {
 // usesRelay reports whether this is a reader's channel to a primary that has handed it to a relay.
 func (fd *feed) usesRelay() bool {
 	return fd.channel.opener && fd.channel.space.graph.IsRelay(fd.feeding.using)
+}
+
+// namesAFeed reports whether the other end is a primary whose carrier has sent versions since some time. Its own few bytes may be queued behind those.
+func (l *Link) namesAFeed(since time.Time) bool {
+	for _, c := range l.channels {
+		if c.opener && c.feed.feeding.using != nobody && c.space.routes.fedAt.After(since) {
+			return true
+		}
+	}
+	return false
 }
 
 // supplier returns the channel on which to ask for what an item from this one needs.
@@ -175,10 +198,18 @@ func (fd *feed) useCarrier(carrier, failed identity.DeviceID) {
 		fd.feeding.asked = carrier
 	}
 	fd.channel.send(controlLane, &protocol.FeedFrom{Carrier: carrier, Failed: failed})
+	if was != carrier && fd.channel == s.routes.primary {
+		s.asking.moved(fd.channel)
+	}
 	if was != nobody && was != carrier {
 		s.asking.leftCarrier(fd.channel, was, was == failed)
 		s.routes.formerFeed = formerFeed{s.routes.openedTo(was), s.n.now.Add(feedOverlap)}
 	}
+}
+
+// missedInFailover reports whether an item that a device has only been told of is probably a new write, which it missed as it changed hosts.
+func (rt *routes) missedInFailover(e *entry) bool {
+	return rt.space.n.now.Sub(rt.failedOverAt) < deadAfter && e.age() < 4*fewRepairs
 }
 
 // notePulse follows a live version's arrival on a device.
@@ -187,24 +218,73 @@ func (rt *routes) notePulse() {
 	rt.space.wakeAt(rt.lullAt)
 }
 
-// tickPulse tests a device's sources when a busy space falls silent. A partition may have taken every host that would say so.
-func (rt *routes) tickPulse() {
-	if !rt.space.due(rt.lullAt) {
-		return
+// expectMark follows a version that has come by a carrier before the primary has named it. A relay that other hosts feed too hides the loss of the primary.
+func (rt *routes) expectMark() {
+	if c := rt.primary; c != nil && rt.mark.by.IsZero() {
+		rt.mark = awaitedMark{rt.space.wakeIn(markEvery + c.link.liveness.hedgeTime(feedPatience)), c.link.port.Received()}
 	}
-	rt.lullAt = time.Time{}
-	for _, c := range rt.space.channels {
-		if c.opener && c.mode != protocol.Quiet {
-			c.link.liveness.ping(routinePingWait / 2)
+}
+
+// missesMark reports, once, that the primary has said nothing since then.
+func (rt *routes) missesMark() bool {
+	was := rt.mark
+	if !rt.space.due(was.by) {
+		return false
+	}
+	rt.mark = awaitedMark{}
+	return rt.primary != nil && rt.primary.link.port.Received() == was.received
+}
+
+// tickPulse tests a device's primary when a busy space falls silent, and its other sources if that is slow to answer.
+// A partition may have taken every host that would say so.
+func (rt *routes) tickPulse() {
+	s := rt.space
+	rt.tickDoubt()
+	if rt.missesMark() || s.due(rt.lullAt) {
+		if rt.lullAt = (time.Time{}); rt.primary != nil {
+			rt.testOthersAt = s.wakeIn(rt.primary.link.liveness.hedgeTime(minHedge))
+			rt.primary.link.liveness.ping(routinePingWait / 2)
 		}
 	}
+	if !s.due(rt.testOthersAt) {
+		return
+	}
+	rt.testOthersAt = time.Time{}
+	for _, c := range s.channels {
+		if lv := &c.link.liveness; rt.primary != nil && !rt.primary.link.liveness.pongBy.IsZero() && c.opener && c.mode != protocol.Quiet {
+			lv.ping(routinePingWait/2 - minHedge)
+			rt.chooseAt(lv.pingedAt.Add(lv.hedgeTime(minHedge)))
+		}
+	}
+}
+
+// mayBeCutOff reports whether as many hosts as a device keeps are slow to answer a test. It then dials all the others, without waiting to be sure.
+func (rt *routes) mayBeCutOff() bool {
+	slow := 0
+	for _, c := range rt.space.channels {
+		if lv := &c.link.liveness; c.host && !lv.pongBy.IsZero() && c.link.n.reached(lv.pingedAt.Add(lv.hedgeTime(minHedge))) {
+			slow++
+		}
+	}
+	return slow >= hostsPerDevice
 }
 
 // doubtCarrier follows a version that has not come in time, though the primary has hinted at it, and so has given it to the carrier.
 // A carrier that has sent anything since is kept: the version fell into a change of carriers, or the carrier is only busy.
 func (rt *routes) doubtCarrier(hinted time.Time) {
-	if fd := &rt.primary.feed; fd.feeding.using != nobody && rt.fedAt.Before(hinted) {
-		fd.useCarrier(nobody, fd.feeding.using)
+	if using := rt.primary.feed.feeding.using; using != nobody && rt.fedAt.Before(hinted) && (rt.doubt.carrier != using || !rt.fedAt.Before(rt.doubt.hinted)) {
+		rt.doubt = carrierDoubt{using, hinted, rt.space.wakeIn(doubtFor)}
+	}
+}
+
+// tickDoubt gives up on a carrier that has still sent nothing.
+func (rt *routes) tickDoubt() {
+	d := rt.doubt
+	if !rt.space.due(d.until) {
+		return
+	}
+	if rt.doubt = (carrierDoubt{}); rt.primary != nil && rt.primary.feed.feeding.using == d.carrier && rt.fedAt.Before(d.hinted) {
+		rt.primary.feed.useCarrier(nobody, d.carrier)
 		rt.space.reroute()
 	}
 }
@@ -215,4 +295,15 @@ func (fd *feed) forwards() bool {
 	c := fd.channel
 	s := c.space
 	return c.host && (!s.host || s.routes.sharesHosts() || s.steering.width.Narrow()) || slices.Contains(s.steering.carrying, c.link.peer)
+}
+
+// class returns that of a small live write for the other end. The copy with the most hops to go is the most urgent.
+func (fd *feed) class() uplink.Class {
+	switch c := fd.channel; {
+	case !fd.forwards():
+		return uplink.Small
+	case c.host && c.space.host:
+		return uplink.Across
+	}
+	return uplink.Onward
 }

@@ -46,11 +46,56 @@ func (fd *feed) onReadersFeed(m *protocol.FeedFrom) {
 // cover has the host push to a reader for as long as its carrier does not work, beginning with what may have been lost there.
 func (fd *feed) cover(works bool) {
 	c := fd.channel
-	if works {
-		fd.feeding.using = fd.steered.listens
-	} else if fd.feeding.using != nobody {
+	switch covered := fd.feeding.using == nobody; {
+	case works && covered:
+		if fd.feeding.using = fd.steered.listens; fd.relay() != nil {
+			c.leaveToRelay()
+		}
+	case !works && !covered:
 		fd.feeding.using = nobody
 		c.follower.wake()
+	}
+}
+
+// between reports whether a reader's place is with a relay, and it is fed by none just now.
+func (fd *feed) between() bool {
+	return fd.feeding.using == nobody && fd.channel.space.graph.IsRelay(fd.feeding.asked)
+}
+
+// spared reports whether the host sends a reader only listings, since it is one of a crowd that will soon have relays.
+func (fd *feed) spared() bool {
+	s := fd.channel.space
+	return s != nil && s.n.now.Before(s.steering.spared[fd.channel])
+}
+
+// leaveBlobs turns a live write that is about to be queued into a listing. The reader is owed the blobs, and its relay takes that over.
+func (fd *feed) leaveBlobs(o *outgoing) {
+	c := fd.channel
+	if !c.mayList(o) || !o.entry.carried() || o.flags&protocol.Live == 0 {
+		return
+	}
+	if c.list(o); o.message != nil {
+		o.message = &protocol.Item{Flags: o.flags, Item: o.item()}
+	}
+	if c.queue.add(storedLane, blobsOf(o.entry)); fd.relay() != nil {
+		c.leaveToRelay()
+	}
+}
+
+// spare starts or ends that. It lasts for spareFor at most, and not again until the reader has had a place.
+func (fd *feed) spare(crowd bool) {
+	c, s := fd.channel, fd.channel.space
+	until := s.steering.spared[c]
+	switch {
+	case fd.spared() && !fd.steered.kept:
+		s.steering.lookIn(until.Sub(s.n.now))
+	case !until.IsZero():
+		if c.wake(); !fd.between() {
+			delete(s.steering.spared, c)
+		}
+	case crowd && fd.between():
+		put(&s.steering.spared, c, s.n.now.Add(spareFor))
+		s.steering.lookIn(spareFor)
 	}
 }
 

@@ -106,7 +106,7 @@ func (lv *liveness) ping(wait time.Duration) {
 func (lv *liveness) streaming() bool {
 	before := lv.beforePong
 	lv.beforePong = lv.link.port.Received()
-	return lv.beforePong-before >= movingBytes
+	return lv.beforePong-before >= movingBytes || lv.beforePong > before && lv.link.namesAFeed(lv.pingedAt)
 }
 
 // onPong takes the answer to any Ping as proof that both directions work, so a link

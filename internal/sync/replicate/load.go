@@ -29,6 +29,8 @@ type commitment struct {
 	taken float64
 	// standingBy counts the copies that a relay is ready to send in spaces that are quiet.
 	standingBy int
+	// crowds counts those that it hosts, and has called relays for.
+	crowds int
 }
 
 // commitments is the sum over all of a node's spaces, as of a recent moment.
@@ -46,14 +48,15 @@ func (st *steering) others() commitment {
 		for _, s := range n.order {
 			s.steering.commit()
 			all.taken, all.standingBy = all.taken+s.steering.committed.taken, all.standingBy+s.steering.committed.standingBy
+			all.crowds += s.steering.committed.crowds
 		}
 	}
-	return commitment{max(0, all.taken-st.committed.taken), max(0, all.standingBy-st.committed.standingBy)}
+	return commitment{max(0, all.taken-st.committed.taken), max(0, all.standingBy-st.committed.standingBy), all.crowds - st.committed.crowds}
 }
 
 func (st *steering) commit() {
 	traffic := st.traffic.Traffic(st.space.n.now)
-	if st.committed = (commitment{}); traffic != (tree.Traffic{}) {
+	if st.committed = (commitment{crowds: min(1, len(st.relays))}); traffic != (tree.Traffic{}) {
 		st.committed.taken = traffic.Rate * float64(st.copies())
 	} else if st.space.relaying {
 		st.committed.standingBy = st.copies()
@@ -67,7 +70,7 @@ func (st *steering) copies() int {
 		if c.opener && c.feed.takesFeed() || c.feed.isReader() && c.feed.feeding.using == nobody {
 			own++
 		}
-		if c.feed.given != nil && c.host && c.link.well() {
+		if c.feed.given != nil && c.host && c.link.well() && !c.feed.bookerIsGone() {
 			booked += int(c.feed.given.copies)
 		}
 	}
@@ -75,6 +78,12 @@ func (st *steering) copies() int {
 		own *= tree.HostWeight
 	}
 	return int(own) + booked
+}
+
+// bookerIsGone reports whether a host has been silent for longer than it leaves a relay untested. A relay tests nobody itself.
+func (fd *feed) bookerIsGone() bool {
+	c, lv := fd.channel, &fd.channel.link.liveness
+	return c.space.relaying && lv.silent() && c.link.n.now.Sub(lv.heardAt) > pingAfter+tickEvery
 }
 
 // load describes this node's uplink, and what other spaces take of it.
@@ -87,7 +96,12 @@ func (st *steering) load() tree.Load {
 // reportLoad tells the hosts that have booked this node what has changed.
 func (st *steering) reportLoad() {
 	s := st.space
-	load, copies := st.load(), st.copies()
+	load, copies, traffic := st.load(), st.copies(), st.traffic.Traffic(s.n.now)
+	st.reportAt = time.Time{}
+	st.floods = load.Flooded(traffic, copies)
+	if st.others().crowds > 0 {
+		load = load.WithReserve()
+	}
 	for _, c := range s.channels {
 		b := c.feed.given
 		if b == nil || !c.host {
@@ -97,6 +111,9 @@ func (st *steering) reportLoad() {
 			m := &protocol.Load{Capacity: uint64(load.Capacity), Taken: uint64(load.Taken), Copies: uint32(load.Copies), StandingBy: uint32(load.StandingBy)}
 			b.load, b.answered = *m, true
 			c.send(controlLane, m)
+		}
+		if loadOf(b.load).Deters(traffic) { // A relay with no readers gets no writes, and would never say that it has room again.
+			st.reportAt = s.wakeIn(loadEvery)
 		}
 	}
 }

@@ -23,7 +23,8 @@ type outbox struct {
 }
 
 type hedge struct {
-	entry    *entry
+	entry *entry
+	// at is zero once a second peer has been asked. The write is then kept only for a new primary.
 	sent, at time.Time
 }
 
@@ -64,7 +65,9 @@ func (o *outbox) hedgeLater(e *entry) {
 func (o *outbox) noteReceipt(e *entry, by *channel) {
 	s := o.space
 	if i := slices.IndexFunc(o.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
-		by.link.liveness.observeRoundTrip(s.n.now.Sub(o.hedges[i].sent))
+		if h := o.hedges[i]; !h.at.IsZero() {
+			by.link.liveness.observeRoundTrip(s.n.now.Sub(h.sent))
+		}
 		o.hedges = slices.Delete(o.hedges, i, i+1)
 	}
 	if e.replicated() && len(o.list) > 0 && o.list[0] == e {
@@ -105,7 +108,7 @@ func (o *outbox) tick() {
 
 // arrived follows the word that a write has reached a peer, which has yet to put it on its disk.
 func (o *outbox) arrived(e *entry) {
-	if i := slices.IndexFunc(o.hedges, func(h hedge) bool { return h.entry == e }); i >= 0 {
+	if i := slices.IndexFunc(o.hedges, func(h hedge) bool { return h.entry == e && !h.at.IsZero() }); i >= 0 {
 		o.hedges[i].at = e.scope.s.wakeIn(minHedge)
 	}
 }
@@ -119,8 +122,9 @@ func (o *outbox) tickHedges() {
 			h.at = o.movingUntil(h)
 		}
 		if s.due(h.at) {
-			late = append(late, h.entry)
-		} else {
+			late, h.at = append(late, h.entry), time.Time{}
+		}
+		if !h.at.IsZero() || s.n.now.Sub(h.sent) < deadAfter && !h.entry.erased {
 			waiting = append(waiting, h)
 		}
 	}

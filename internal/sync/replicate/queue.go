@@ -148,6 +148,12 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 		c.lag.leaveToComparison(o.entry.set())
 		return
 	}
+	if lane == liveLane && o.listable && c.feed.spared() {
+		if o.unfinished() {
+			return
+		}
+		c.feed.leaveBlobs(o)
+	}
 	if o.leaveOutCopies(); lane == liveLane && (!o.small() || c.pushBack.mayBeHeld(o) || slices.ContainsFunc(q.lanes[largeLane], o.follows)) {
 		lane = largeLane
 	}

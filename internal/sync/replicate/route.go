@@ -23,11 +23,17 @@ type routes struct {
 	// primary is the host that a device takes pushes from.
 	primary    *channel
 	formerFeed formerFeed
+	doubt      carrierDoubt
+	mark       awaitedMark
+	// failedOverAt is when it last left a primary that had failed.
+	failedOverAt time.Time
 	// fedAt is when a carrier was last seen to send content.
 	fedAt time.Time
 	// lullAt is when the pulse of live versions will have stopped, or zero.
 	lullAt time.Time
-	pulse  tree.Pulse
+	// testOthersAt is when the primary should have answered the test that follows, or zero.
+	testOthersAt time.Time
+	pulse        tree.Pulse
 	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
 	hopeful bool
 	// seeds were named by a link or a notice.
@@ -251,7 +257,7 @@ func (rt *routes) toHosts() bool {
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
 		need = len(candidates) // An owner seeds every host, and is its witness.
-	case s.fresh.DoubtsDisk(), s.needed():
+	case s.fresh.DoubtsDisk(), s.needed(), rt.mayBeCutOff():
 		need = len(candidates)
 	case s.graph != nil && rt.takesShortcuts():
 		need = len(candidates)
@@ -323,7 +329,7 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 			}
 		}
 	case old != nil && old != best && len(good) > 0:
-		rt.primary = good[0]
+		rt.primary, rt.failedOverAt = good[0], s.n.now
 		s.n.stats.Failovers++
 	case best != nil:
 		rt.primary = best

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/tree"
+	"harborline/internal/sync/uplink"
 )
 
 // A host that is too slow for its readers hands some of them to carriers: the other hosts, and the relays
@@ -20,7 +21,11 @@ type steering struct {
 	at time.Time
 	// sampledAt is when a write last had the uplink read and the carriers tested.
 	sampledAt time.Time
-	tree      tree.Tree
+	// reportAt is when a carrier next reads its load if no write comes, or zero.
+	reportAt time.Time
+	// testedAt is when a carrier's failure last had all the others tested, and the readers.
+	testedAt time.Time
+	tree     tree.Tree
 	// width says whether devices are told to prefer another host.
 	width tree.Width
 	// carrying are the carriers that readers use, or have been asked to.
@@ -30,7 +35,11 @@ type steering struct {
 	neededAt time.Time
 	// shunned are carriers that have failed, and until when they are left alone.
 	shunned map[identity.DeviceID]time.Time
+	// spared has until when the host leaves some readers' blobs to relays that they have yet to reach.
+	spared  map[*channel]time.Time
 	traffic tree.Gauge
+	// floods is set if, at the last write, the space's copies were far more than the uplink can carry.
+	floods bool
 	// committed is the space's part of the node's commitments.
 	committed commitment
 	capacity  tree.Steady
@@ -76,7 +85,7 @@ func (st *steering) noteReader(c *channel) {
 func (st *steering) noteCarrier(c *channel) {
 	if slices.Contains(st.carrying, c.link.peer) {
 		st.lookIn(0)
-	} else if !st.at.IsZero() && (c.host || c.opener) {
+	} else if !st.at.IsZero() && (c.host || c.opener || c.feed.isReader()) {
 		st.lookIn(gatherAnswers)
 	}
 }
@@ -84,16 +93,20 @@ func (st *steering) noteCarrier(c *channel) {
 func (st *steering) tick() {
 	s := st.space
 	now := s.n.now
+	if s.due(st.reportAt) {
+		st.reportLoad()
+	}
 	if !s.due(st.at) {
 		return
 	}
 	st.at = time.Time{}
 	maps.DeleteFunc(st.shunned, func(_ identity.DeviceID, until time.Time) bool { return s.n.reached(until) })
-	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.feed.isReader() })
+	maps.DeleteFunc(st.spared, func(c *channel, _ time.Time) bool { return c.closed })
+	readers := slices.DeleteFunc(slices.Clone(s.channels), func(c *channel) bool { return !c.feed.isReader() || !c.link.well() })
 	problem := tree.Problem{Readers: len(readers)}
 	if s.host {
 		problem.Own, problem.Traffic = st.own(), st.traffic.Traffic(now)
-		problem.Own.Copies = len(s.graph.Hosts()) - 1
+		problem.Own.Copies, problem.Unmeasured = len(s.graph.Hosts())-1, st.load().Capacity == 0
 	}
 	if problem.Crowded() || len(st.carrying) > 0 || slices.ContainsFunc(readers, func(c *channel) bool { return c.feed.steered.listens != nobody }) {
 		st.neededAt = now
@@ -113,6 +126,10 @@ func (st *steering) grow(problem tree.Problem, readers []*channel) {
 		}
 	}
 	st.judgeCarriers(readers, working)
+	if st.testAll(readers); st.testedAt.Equal(st.space.n.now) {
+		st.lookIn(2 * gatherAnswers)
+		return
+	}
 	carriers := st.carriers(readers)
 	for _, k := range carriers {
 		problem.Carriers = append(problem.Carriers, k.Carrier)
@@ -123,6 +140,9 @@ func (st *steering) grow(problem tree.Problem, readers []*channel) {
 		}
 	}
 	shape, call := st.tree.Grow(st.space.n.now, problem)
+	if st.tree.Waiting() {
+		st.lookIn(tree.Patience/4 + time.Duration(st.space.n.jitter.Int64N(int64(tree.Patience/2))))
+	}
 	for _, i := range call {
 		st.call(carriers[i], carriers)
 	}
@@ -135,10 +155,16 @@ func (st *steering) grow(problem tree.Problem, readers []*channel) {
 		if c.feed.taken.made {
 			c.feed.book(uint32(copies[c]))
 		}
-		if c.feed.isReader() {
-			c.feed.askToUse(sources[c])
-			c.feed.cover(working[c.feed.steered.listens])
+	}
+	between := 0
+	for _, c := range readers {
+		c.feed.askToUse(sources[c])
+		if c.feed.cover(working[c.feed.steered.listens]); c.feed.between() {
+			between++
 		}
+	}
+	for _, c := range readers {
+		c.feed.spare(problem.Own.Capacity > 0 && float64(between)*problem.Size > problem.Own.Capacity*crowdTakes.Seconds())
 	}
 	st.orderCopies(readers)
 }
@@ -176,13 +202,10 @@ func (st *steering) orderCopies(readers []*channel) {
 		}
 	}
 	turn := func(c *channel) int {
-		switch {
-		case c.feed.forwards():
-			return 0
-		case !c.host && !c.opener:
-			return 1
+		if !c.feed.forwards() && (c.host || c.opener) {
+			return int(uplink.Late)
 		}
-		return 2
+		return int(c.feed.class())
 	}
 	slices.SortStableFunc(st.space.channels, func(a, b *channel) int { return turn(a) - turn(b) })
 }

@@ -165,8 +165,15 @@ const (
 	reviewTreeEvery = 5 * time.Second
 	// While writes flow, a carrier's load is read and a silent carrier is tested every sampleEvery.
 	sampleEvery = 150 * time.Millisecond
+	// loadEvery is how often a carrier that has said it is busy sees whether it still is.
+	loadEvery = 500 * time.Millisecond
 	// coverFor is how long a host pushes to the readers of a carrier that has stalled, before it gives them another.
 	coverFor = 400 * time.Millisecond
+	// Readers that are between relays are a crowd if one write to them all takes crowdTakes, as long as a move. They then get only listings, for up to spareFor.
+	crowdTakes = 250 * time.Millisecond
+	spareFor   = 1500 * time.Millisecond
+	// doubtFor is how long a carrier that answers may go on sending nothing, once a version is missed.
+	doubtFor = 500 * time.Millisecond
 	// callPatience is how long a relay may take to get ready, before another is called too.
 	callPatience = time.Second
 	// commitmentsLast is how long a sum of all spaces' loads is good for.

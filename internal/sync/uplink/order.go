@@ -11,11 +11,13 @@ type Class uint8
 
 // The classes, most urgent first.
 const (
-	// Onward is a small live write for a peer that will pass it on.
-	Onward Class = iota
+	// Across is a small live write for another host, whose relays have yet to get it.
+	Across Class = iota
+	// Onward is one for any other peer that will pass it on.
+	Onward
 	// Small is a small live write for a reader.
 	Small
-	// Late is either of those once it has waited for too long.
+	// Late is any of those once it has waited for too long.
 	Late
 	// Fellow is all that another host lacks. Until it has a write's ancestors, none of its relays and readers gets that write.
 	Fellow
@@ -28,15 +30,12 @@ const (
 	classCount
 )
 
-// OfSmallWrite returns the class of a small live write.
-func OfSmallWrite(passedOn bool, waited time.Duration) Class {
-	switch {
-	case waited >= lateAfter:
+// After returns the class of a small live write that has waited so long. With floods set, its space is known to bring more than the uplink can carry.
+func (s *Scheduler) After(class Class, waited time.Duration, floods bool) Class {
+	if waited >= latest || waited >= lateAfter && (floods || !s.gauge.full || waited >= seconds(lateBehind, s.gauge.estimate)) {
 		return Late
-	case passedOn:
-		return Onward
 	}
-	return Small
+	return class
 }
 
 // first reports whether the class goes before all that follow it. The others share what is left.
@@ -45,7 +44,7 @@ func (c Class) first() bool { return c < Late }
 var weights = [classCount]float64{Late: lateWeight, Fellow: fellowWeight, Upstream: upstreamWeight, Large: largeWeight, CatchUp: catchUpWeight}
 
 // Flow is what one space has had of a Queue. The zero value has had nothing.
-type Flow struct{ finish [classCount]float64 }
+type Flow struct{ finish [classCount - Late]float64 }
 
 // Request is a wish to send some bytes.
 type Request struct {
@@ -68,12 +67,12 @@ func (q *Queue) Before(a, b Request) bool {
 	return cmp.Or(cmp.Compare(q.start(a), q.start(b)), cmp.Compare(a.Class, b.Class)) < 0
 }
 
-func (q *Queue) start(r Request) float64 { return max(q.virtual, r.Flow.finish[r.Class]) }
+func (q *Queue) start(r Request) float64 { return max(q.virtual, r.Flow.finish[r.Class-Late]) }
 
 // Serve counts a request against its flow.
 func (q *Queue) Serve(r Request) {
 	if !r.Class.first() {
 		q.virtual = q.start(r)
-		r.Flow.finish[r.Class] = q.virtual + float64(r.Bytes)/weights[r.Class]
+		r.Flow.finish[r.Class-Late] = q.virtual + float64(r.Bytes)/weights[r.Class]
 	}
 }

@@ -300,6 +300,9 @@ func (b *blobRows[P]) hasRoom(a *account[P], urgency Urgency) bool {
 	if urgency < Live && len(b.accounts) == 1 && b.open == 1 {
 		return true
 	}
+	if urgency >= Live && a.relayed() && a.load(urgency) < 2*firstWindow { // A backlog that its relay has no room for narrows the window.
+		return true
+	}
 	return a.load(urgency) < a.window &&
 		(urgency >= Live || !slices.ContainsFunc(b.accounts, func(other *account[P]) bool { return other != a && other.load(Live) > 0 }))
 }
