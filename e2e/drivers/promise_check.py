@@ -791,7 +791,7 @@ class Run:
             for resource in {d["resource"] for e, out in listed if e["code"] == 200 for d in out or []}:
                 e, out = self.call(owner, "audit", "GET", "history", query=dict(q, resource=resource))
                 for v in out if e["code"] == 200 else []:
-                    versions[v["version"]] = {k: v.get(k) for k in ("parents", "set_aside", "device", "locked")}
+                    versions[v["version"]] = {k: v.get(k) for k in ("parents", "set_aside", "device", "locked", "action")}
                     if v["version"] not in known:
                         e, chunks = self.call(owner, "audit", "GET", "chunks", query=dict(q, resource=resource, version=v["version"]))
                         scope_of.update({c["blob"]: s for c in chunks} if e["code"] == 200 else {})
@@ -894,6 +894,11 @@ class Judge:
         self.rules = {s: Rules(lines) for s, lines in self.records.items()}
         self.cases, self.found = collections.Counter(), collections.defaultdict(list)
         self.by_version = {w["version"]: w for w in self.writes if "version" in w}
+        for e in self.events:
+            if e["op"] in ("get", "audit") and "version" in e:
+                e["version"] = self.repeated(e["version"])
+            elif e["op"] == "ls" and "hot" in e:
+                e["hot"] = [(path, self.repeated(version), aside) for path, version, aside in e["hot"]]
         self.saved = {s: self.prefix((w["t1"], 1 << w["id"]) for w in self.writes if w["scope"] == s and w.get("state") in ("saved", "replicated"))
                       for s in SCOPES}
         self.cold = sum(1 << w["id"] for w in self.writes if w["path"] not in HOT)
@@ -1149,6 +1154,12 @@ class Judge:
                         self.flag('"in sync" though long cut off from everyone', e, text)
                     else:
                         self.flag('"in sync" without old saved writes whose holders were away', e, text, True)
+
+    def repeated(self, version):
+        """The version whose bytes one must have. Peers join heads unasked, and random bytes never merge, so a join repeats its first parent."""
+        while (v := self.end["versions"].get(version, {})).get("action") in ("merged", "conflicted") and len(v["parents"] or []) > 1 and version not in self.by_version:
+            version = v["parents"][0]
+        return version
 
     def ancestors(self, version):
         out, todo = set(), [version]
