@@ -14,16 +14,19 @@ var errForgedVote = errors.New("a vote is not signed by its voter")
 
 // voteFlow is one channel's exchange of votes. Hosts pass on every vote. A device gets
 // them only when something is in doubt, so an ordinary cut costs it nothing.
+//
+// The two ends may learn at different times that one has become a host, or has stopped being one. So a request is never
+// forgotten: whoever has asked gets every vote while this end takes it for a host. A peer asks anew when it becomes one.
 type voteFlow struct {
 	channel *channel
-	// asked is set while this end's WantVotes stands, and answered once one has been answered.
+	// asked is set while this end's WantVotes awaits its answer, and answered once one has had it.
 	asked, answered bool
-	// wanted is set while the other end's stands, and owed until it has been answered.
+	// askedAsHost is set if this end has asked since it last became a host.
+	askedAsHost bool
+	// wanted is set once the other end has asked, and owed until it has been answered.
 	wanted, owed bool
-	// has is the latest serial of each voter that the other end is known to have.
-	has map[identity.DeviceID]uint64
-	// brought are the voters of which this end, as a device, has sent the latest vote alone. The other end may lack earlier ones.
-	brought map[identity.DeviceID]bool
+	// has is the latest serial of each voter that the other end is known to have. Up to through, it lacks none.
+	has, through map[identity.DeviceID]uint64
 	// explained is how many records were void when the other end was last sent the votes that show it.
 	explained int
 	// marked are the records that the other end has said are void.
@@ -63,7 +66,8 @@ func (f *voteFlow) collect() {
 	if s == nil || s.graph == nil || !c.records.heard || c.membership == authority.Stranger {
 		return
 	}
-	if !f.asked && (c.answered() || c.records.keptOut != nil) && f.worthAsking() {
+	f.askedAsHost = f.askedAsHost && s.host
+	if (s.host || !f.asked) && !f.askedAsHost && (c.answered() || c.records.keptOut != nil) && f.worthAsking() {
 		f.ask()
 	}
 	if c.membership != authority.Member || !c.records.allSent() {
@@ -72,8 +76,19 @@ func (f *voteFlow) collect() {
 	if !s.host && c.host {
 		f.bring()
 	}
-	if f.wanted {
+	if f.awaited() {
 		f.answer()
+	}
+}
+
+// awaited reports whether the other end is to be sent new votes.
+func (f *voteFlow) awaited() bool { return f.owed || f.wanted && f.channel.host }
+
+// noteHad follows a vote's passing in either direction.
+func (f *voteFlow) noteHad(v *votes.Vote) {
+	put(&f.has, v.Voter, max(f.has[v.Voter], v.Serial))
+	if v.Follows <= f.through[v.Voter] {
+		put(&f.through, v.Voter, max(f.through[v.Voter], v.Serial))
 	}
 }
 
@@ -84,8 +99,7 @@ func (f *voteFlow) bring() {
 	for _, voter := range s.voting.book.Voters() {
 		v := s.voting.book.Latest(voter)
 		if v.Serial > f.has[voter] && (voter == s.n.self || s.voting.carried != (authority.RecordID{}) && v.Covers(s.graph, s.voting.carried)) {
-			put(&f.has, voter, v.Serial)
-			put(&f.brought, voter, true)
+			f.noteHad(v)
 			list = append(list, v)
 		}
 	}
@@ -127,19 +141,19 @@ func (f *voteFlow) ask() {
 			m.After = append(m.After, mark)
 		}
 	}
-	f.asked = true
+	f.asked, f.askedAsHost = true, c.space.host
 	c.put(m)
 }
 
 func (f *voteFlow) onWantVotes(m *protocol.WantVotes) {
+	if f.wanted { // It may have asked as a device then, with no use for earlier votes.
+		clear(f.through)
+	}
 	f.wanted, f.owed = true, true
 	for _, mark := range m.After {
-		if f.brought[mark.Voter] && f.channel.host && f.channel.space.host { // Hosts owe each other every vote.
-			delete(f.brought, mark.Voter)
-			delete(f.has, mark.Voter)
-		}
 		if f.channel.space.graph.Membership(mark.Voter) != authority.Stranger { // Made-up voters would take memory without end.
 			put(&f.has, mark.Voter, max(f.has[mark.Voter], mark.Serial))
+			put(&f.through, mark.Voter, max(f.through[mark.Voter], mark.Serial))
 		}
 	}
 	f.channel.wake()
@@ -162,7 +176,7 @@ func (f *voteFlow) answer() {
 	var list []*votes.Vote
 	if c.host {
 		for _, voter := range book.Voters() {
-			after := book.After(votes.Mark{Voter: voter, Serial: f.has[voter]})
+			after := book.After(votes.Mark{Voter: voter, Serial: f.through[voter]})
 			list = append(list, after[:min(len(after), protocol.MaxVotes)]...)
 		}
 	} else {
@@ -177,10 +191,13 @@ func (f *voteFlow) answer() {
 		c.wake()
 	}
 	for _, v := range list {
-		put(&f.has, v.Voter, v.Serial)
+		f.noteHad(v)
+		if c.host { // This end may lack the one before it too.
+			put(&f.through, v.Voter, v.Serial)
+		}
 	}
 	f.put(list, f.owed && !more)
-	f.wanted, f.owed = c.host, f.owed && more
+	f.owed = f.owed && more
 }
 
 // put sends votes in frames of a bounded size.
@@ -224,15 +241,13 @@ func (f *voteFlow) onVotes(m *protocol.Votes, verified []*votes.Vote) error {
 	size := 0
 	for _, v := range verified {
 		size += v.Size()
-		if !c.host || v.Follows <= f.has[v.Voter] {
-			put(&f.has, v.Voter, max(f.has[v.Voter], v.Serial))
-		}
+		f.noteHad(v)
 	}
 	if person, _ := s.graph.PersonOf(c.link.peer); size > 0 && !c.host && !s.rations.spend(person, size) {
 		return errOverBudget
 	}
 	if m.Answer {
-		f.asked, f.answered = s.host, true
+		f.asked, f.answered = false, true
 		c.wake()
 	}
 	s.voting.take(verified)

@@ -224,7 +224,7 @@ func (vo *voting) take(list []*votes.Vote) {
 	s.pending.countVotes()
 	s.evidence.reconsider()
 	for _, c := range s.channels {
-		if c.votes.wanted || c.host && !s.host {
+		if c.votes.awaited() || c.host && !s.host {
 			c.wake()
 		}
 	}
