@@ -8,6 +8,16 @@ import (
 )
 
 func TestAnAuthorWhoHasLostTheStoreReadsWhileTheirOwnHistoryComesBack(t *testing.T) {
+	t.Run("in one run", func(t *testing.T) { playOwnHistoryComingBack(t, func(*peer) {}) })
+	t.Run("with a restart", func(t *testing.T) {
+		playOwnHistoryComingBack(t, func(author *peer) {
+			author.w.run(2 * time.Second)
+			author.restartWithAll()
+		})
+	})
+}
+
+func playOwnHistoryComingBack(t *testing.T, meanwhile func(author *peer)) {
 	w, a := newOldRoom(t, 3)
 	w.must(a.grant(a.owner, a.newcomer, a.root, authority.Write))
 	w.run(5 * time.Second)
@@ -16,6 +26,7 @@ func TestAnAuthorWhoHasLostTheStoreReadsWhileTheirOwnHistoryComesBack(t *testing
 	}
 	a.newcomer = a.ben
 	a.ben.wipe()
+	meanwhile(a.ben)
 	w.within(4*time.Second, "he has a listing", a.listed)
 	for range 10 {
 		if w.run(300 * time.Millisecond); !a.listed() {

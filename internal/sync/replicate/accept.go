@@ -196,7 +196,6 @@ func (s *space) welcome(e *entry, from *channel, live bool) {
 		d.announceChange()
 	}
 	if e.own() {
-		e.returned = from != nil
 		s.outbox.track(e)
 	} else if s.judges() && !e.signer.live {
 		s.evidence.reconsider()

@@ -62,12 +62,19 @@ const (
 	offered
 )
 
+// sentBack is added to that byte for this node's own item, if it came from another peer.
+const sentBack byte = 0x80
+
 // append stores an item, with its arrival if this node may have to vouch for it. That is so for what came through
 // a host too, which may have had no room for it, or be dismissed before it has passed it on.
 func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error) {
 	s, it := as.space, st.item
 	n := s.n
 	st.direct = from != nil && !s.host && !from.host && !from.delivery().fromCarrier()
+	var origin byte
+	if st.returned = from != nil && it.Author == n.self; st.returned {
+		origin = sentBack
+	}
 	sc := s.byScope[it.Scope]
 	if (it.Kind == item.Version || it.Kind == item.Vouch) && !sc.signer(it).live && !sc.signer(it).cutsStored {
 		sc.signer(it).cutsStored = true
@@ -81,7 +88,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 		if from == nil && it.Kind == item.Version && it.Author == n.self && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.well() }) {
 			how, st.counted = offered, true
 		}
-		st.ref, err = n.disk.append(append(st.meta(), how), it.Raw, payload)
+		st.ref, err = n.disk.append(append(st.meta(), how|origin), it.Raw, payload)
 		return err
 	}
 	as.settle()
@@ -89,7 +96,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	if st.counted = true; st.direct {
 		how = datedDirect
 	}
-	b := binary.BigEndian.AppendUint64(append(st.meta(), how), uint64(as.leased))
+	b := binary.BigEndian.AppendUint64(append(st.meta(), how|origin), uint64(as.leased))
 	b = a.date.AppendTo(binary.BigEndian.AppendUint64(b, uint64(a.clock.UnixNano())))
 	if st.ref, err = n.disk.append(b, it.Raw, payload); err == nil {
 		a.ref = st.ref
@@ -211,6 +218,7 @@ func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) 
 		return
 	}
 	how := r.Uint8()
+	st.returned, how = how&sentBack != 0, how&^sentBack
 	if st.direct, st.counted = how == datedDirect, how != undated; how == undated || how == offered {
 		return
 	}

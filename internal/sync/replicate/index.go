@@ -223,7 +223,7 @@ func (s *space) insert(st stored) *entry {
 		d.thaw()
 	}
 	e := &entry{id: it.ID, ref: st.ref, seq: sc.nextSeq(it.Kind), rank: it.Rank, scope: sc, signer: sc.signer(it),
-		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, counted: st.counted, merged: it.Merged, stub: it.Stub}
+		rawSize: st.rawSize, size: st.size, kind: it.Kind, holding: st.holding, direct: st.direct, counted: st.counted, returned: st.returned, merged: it.Merged, stub: it.Stub}
 	if e.stub {
 		sc.stubs.list = append(sc.stubs.list, e)
 	}

@@ -105,8 +105,8 @@ type stored struct {
 	rawSize, size uint32
 	// holding is inline or bare.
 	holding holding
-	// direct and counted are as in an entry.
-	direct, counted bool
+	// direct, counted and returned are as in an entry.
+	direct, counted, returned bool
 }
 
 func meta(tag metaTag, space authority.SpaceID, room int) []byte {
