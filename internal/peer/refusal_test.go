@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/wire"
 	"harborline/internal/peer"
@@ -307,5 +308,69 @@ func TestARefusalNamesWhatHasNotArrived(t *testing.T) {
 			d.wantRefusal("desk/inquiry", client.CodeUnavailable, "desk has not been compared")
 			d.mustPut("desk")
 		},
+	})
+}
+
+// grantBehindALongRun makes Ben an admin with no notice, and returns two groups for him once he knows that he lacks records. He has heard only of the first.
+func (d *desk) grantBehindALongRun() (known, unknown string, lift func()) {
+	known = d.newGroup()
+	d.ana.Write(known+":story", "secret", client.Saved)
+	d.admit(client.Read)
+	lift = d.network.Throttle(10_000)
+	quietly := func(card, scope string, level client.Level) {
+		must(d.ana.Grant(d.Context(), client.GrantRequest{Who: card, Scope: scope, Level: level, Quiet: true}))(d.T)
+	}
+	for range 300 {
+		quietly(identity.NewDevice(identity.NewRecovery()).Card().String(), "desk", client.Read)
+	}
+	unknown = must(d.ana.CreateGroup(d.Context(), "desk/later"))(d.T).Scope
+	for _, scope := range []string{"desk", known, unknown} {
+		quietly(d.ben.Self.Card, scope, client.Admin)
+	}
+	space := must(authority.ParseSpaceID(d.space))(d.T)
+	until(d.T, "word of the records", func() bool { return !d.ben.Running.Arrival.Node.RecordFreshness(space).State.UpToDate() })
+	return known, unknown, lift
+}
+
+func TestADeviceThatLacksRecordsGivesNoFlatRefusal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each request waits for the records")
+	}
+	t.Parallel()
+	d := newDesk(t)
+	known, unknown, lift := d.grantBehindALongRun()
+	ctx := d.Context()
+	only := func(_ any, err error) error { return err }
+	var all sync.WaitGroup
+	for name, request := range map[string]func() error{
+		"a read":             func() error { return only(d.ben.ReadAll(ctx, testnet.Doc(known+":story"), "")) },
+		"a write":            func() error { return d.put("desk") },
+		"a new group's name": func() error { return d.put("desk/later") },
+		"a new group's ID":   func() error { return d.put(unknown) },
+		"a grant": func() error {
+			return only(d.ben.Grant(ctx, client.GrantRequest{Who: identity.NewDevice(identity.NewRecovery()).Card().String(), Scope: "desk", Level: client.Read, Quiet: true}))
+		},
+	} {
+		all.Go(func() {
+			err := request()
+			if code := client.CodeOf(err); (code == client.CodeForbidden || code == client.CodeNotFound) && !strings.Contains(err.Error(), "may be out of date") {
+				t.Errorf("%s: %s: %v", name, code, err)
+			}
+		})
+	}
+	all.Wait()
+	lift()
+	d.ben.AwaitText(known+":story", "secret")
+}
+
+func TestAnOfflineRefusalSaysHowOldItMayBe(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.admit(client.Read)
+	d.ana.Stop()
+	d.host.Stop()
+	until(t, "a refusal that says so", func() bool {
+		err := d.put("desk")
+		return client.CodeOf(err) == client.CodeForbidden && strings.Contains(err.Error(), "may be out of date")
 	})
 }

@@ -132,8 +132,10 @@ func (s *Service) Revoke(ctx context.Context, req schema.RevokeRequest) (schema.
 	case errors.Is(refusal, authority.ErrNotFound):
 		return out, schema.Errorf(schema.CodeNotFound, "there is nothing to revoke: you see no live grant to them on %s or below", s.Catalog.ScopePath(target.scope)).
 			WithHint("`harborline who` lists everyone with access")
+	case refusal != nil:
+		return out, s.Names.Arrival.Explain(refusal, space)
 	default:
-		return out, refusal
+		return out, nil
 	}
 }
 

@@ -3,9 +3,11 @@ package arrival
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
 	"harborline/internal/app/home"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/self"
@@ -97,7 +99,7 @@ type Search struct {
 // least is the least lack that could hide what is searched for.
 func (s Search) least() lack {
 	if s.ByID {
-		return LacksGrant
+		return lacksGrant
 	}
 	return lacksNames
 }
@@ -110,7 +112,7 @@ func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *
 		// In the order in which things come, so that none slips between two questions.
 		before, looked := *missed, time.Now()
 		mail = a.checkMail(asked)
-		coming := mail == mesh.MailAwaited || a.onItsWay(before.Space, before.least())
+		coming := mail == mesh.MailAwaited || a.onItsWay(before)
 		if missed = look(); missed == nil || !coming && *missed == before {
 			break
 		}
@@ -122,17 +124,56 @@ func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *
 }
 
 // onItsWay reports whether records or names are due in a space, or in [catalog.AnySpace]: since
-// a start, or since a link or a notice. It is so for a few seconds after each.
-func (a *Waiter) onItsWay(space authority.SpaceID, least lack) bool {
-	for e := range a.unmet(space, least) {
+// a start, or since a link or a notice. It is so for a few seconds after each, and for as long as records are being fetched.
+func (a *Waiter) onItsWay(s Search) bool {
+	for e := range a.unmet(s.Space, s.least()) {
 		if !e.overdue() {
 			return true
 		}
 	}
-	if space == catalog.AnySpace {
-		return a.Node.Opening() || a.awaitsOffers()
+	if s.Space == catalog.AnySpace {
+		return a.Node.Opening() || a.awaitsOffers() || a.fetchesRecords(s)
 	}
-	return a.Node.RecordFreshness(space).Opening
+	return a.Node.RecordFreshness(s.Space).Opening || a.fetchesRecords(s)
+}
+
+// searched returns the spaces whose records could have what is missed. A space's name is in none.
+func (a *Waiter) searched(s Search) []authority.SpaceID {
+	switch {
+	case s.Space != catalog.AnySpace:
+		return []authority.SpaceID{s.Space}
+	case s.ByID:
+		return a.Node.Spaces()
+	}
+	return nil
+}
+
+// fetchesRecords reports whether records are on their way to where a search looks, or its one space is about to find out.
+func (a *Waiter) fetchesRecords(s Search) bool {
+	return slices.ContainsFunc(a.searched(s), func(space authority.SpaceID) bool {
+		report := a.Node.RecordFreshness(space)
+		soon := report.RecordsLate || report.State == freshness.Connecting && space == s.Space && !a.isAlone()
+		return report.State == freshness.FetchingRecords || soon && a.isMembersDevice(space)
+	})
+}
+
+// isMembersDevice reports whether this is a person's device that a space's peers keep up to date.
+func (a *Waiter) isMembersDevice(space authority.SpaceID) bool {
+	return a.Role != mesh.RoleCommunity && a.Catalog.Membership(space) == authority.Member
+}
+
+// Retry repeats an act that this device's records forbid, once those that it is fetching have come.
+func (a *Waiter) Retry(space authority.SpaceID, act func() error) error {
+	forbids := func(err error) bool { return err != nil && describe.Error(err).Code == schema.CodeForbidden }
+	err := act()
+	if forbids(err) && a.fetchesRecords(Search{Space: space}) {
+		a.AwaitReport(vault.Scope{Space: space, ID: RecordsOnly}, time.Now().Add(JoinWait), func(r freshness.Report) bool { return Settled(r) && !r.RecordsLate })
+		err = act()
+	}
+	if forbids(err) {
+		return a.Explain(err, space)
+	}
+	return err
 }
 
 // awaitsOffers reports whether this is a community peer that has just started with an empty or restored

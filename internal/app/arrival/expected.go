@@ -36,7 +36,7 @@ type lack uint8
 const (
 	lacksNothing lack = iota
 	lacksNames
-	LacksGrant
+	lacksGrant
 	lacksSpace
 )
 
@@ -75,7 +75,7 @@ func (a *Waiter) lackOf(e *expectation) lack {
 		}
 		return lacksSpace
 	}
-	lacks := LacksGrant
+	lacks := lacksGrant
 	if a.Catalog.HoldsGrant(e.space, e.grant) {
 		if lacks = lacksNames; a.Catalog.KnowsNames(e.space) {
 			return lacksNothing

@@ -1,6 +1,7 @@
 package arrival
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,7 @@ import (
 
 // ExplainSearch returns refusal, with the reason to doubt it if there is one.
 func (a *Waiter) ExplainSearch(refusal error, s Search, mail mesh.Mail) error {
-	if err := a.DoubtUnmet(refusal, s.Space, s.least()); err != nil {
+	if err := a.doubtUnmet(refusal, s.Space, s.least()); err != nil {
 		return err
 	}
 	if s.Space == catalog.AnySpace && mail != mesh.MailRead {
@@ -35,6 +36,30 @@ func (a *Waiter) ExplainSearch(refusal error, s Search, mail mesh.Mail) error {
 			return doubt(refusal, "%s has not been compared with another peer since the start", a.Catalog.ScopePath(catalog.RootOf(status.Space)))
 		}
 	}
+	return a.qualify(refusal, s)
+}
+
+// Explain is ExplainSearch for a refusal for want of access in a space that is here.
+func (a *Waiter) Explain(refusal error, space authority.SpaceID) error {
+	return cmp.Or(a.doubtUnmet(refusal, space, lacksGrant), a.qualify(refusal, Search{Space: space}))
+}
+
+// qualify treats a refusal like any answer from records that are not current: there is none
+// while they are being fetched, and otherwise it says how old it may be.
+func (a *Waiter) qualify(refusal error, s Search) error {
+	if a.fetchesRecords(s) {
+		return doubt(refusal, "it has yet to get the latest changes of access")
+	}
+	for _, space := range a.searched(s) {
+		if report := a.Node.RecordFreshness(space); !report.State.UpToDate() && a.isMembersDevice(space) {
+			old := *describe.Error(refusal)
+			old.Message += "; that may be out of date, since " + Reasons[report.State]
+			if last := a.LastSync(space, report); !last.IsZero() {
+				old.Message += " (last in sync on " + last.Local().Format("2006-01-02 at 15:04 MST") + ")"
+			}
+			return &old
+		}
+	}
 	return refusal
 }
 
@@ -47,8 +72,8 @@ func mayBeOld(status replicate.SpaceStatus) bool {
 	return status.Membership == authority.Member && status.Freshness.AsOf.IsZero() && len(status.Peers) > 0
 }
 
-// DoubtUnmet returns refusal with what has not arrived, or nil if nothing is expected.
-func (a *Waiter) DoubtUnmet(refusal error, space authority.SpaceID, least lack) error {
+// doubtUnmet returns refusal with what has not arrived, or nil if nothing is expected.
+func (a *Waiter) doubtUnmet(refusal error, space authority.SpaceID, least lack) error {
 	for e, lacks := range a.unmet(space, least) {
 		if space == catalog.AnySpace && least == lacksNames && e.stale() {
 			continue // Or one dead link would keep every mistyped name from being not found.
@@ -60,7 +85,7 @@ func (a *Waiter) DoubtUnmet(refusal error, space authority.SpaceID, least lack) 
 			}
 			return doubt(refusal, "the space %.12s has not arrived: no peer in its link has been reached and admitted this device", e.space).
 				WithHint("this peer keeps trying until `harborline join --cancel %.12s`, and `harborline status` shows how far it is", e.space)
-		case LacksGrant:
+		case lacksGrant:
 			return doubt(refusal, "a new grant in %s has not arrived", a.Catalog.ScopePath(catalog.RootOf(e.space)))
 		case lacksNames, lacksNothing:
 			return doubt(refusal, "the names in the space %.12s have not arrived", e.space)

@@ -143,7 +143,7 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, opts schema.WriteOp
 	}
 	entry, err := s.writeIn(progress.Patient(ctx, opts.Timeout), in, doc, opts, pin, store)
 	if errors.Is(err, vault.ErrForbidden) {
-		err = cmp.Or(s.Names.Require(in, authority.Write), err)
+		err = cmp.Or(s.Names.RequireNow(in, authority.Write), err)
 	}
 	if err != nil {
 		return schema.Written{}, locate.About(doc, err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
@@ -26,11 +25,13 @@ func (r *Resolver) PermittedScope(text string) (vault.Scope, error) {
 
 // RequirePublic refuses a space's publications to a device that is not given them, and would take them for none.
 func (r *Resolver) RequirePublic(space authority.SpaceID) error {
-	if r.Catalog.Vault.HoldsPublic(space) {
-		return nil
-	}
-	return schema.Errorf(schema.CodeForbidden, "only a space's admins, and those who read it with its history, are shown its publications").
-		WithHint("read one by its link, with `harborline follow LINK`")
+	return r.Arrival.Retry(space, func() error {
+		if r.Catalog.Vault.HoldsPublic(space) {
+			return nil
+		}
+		return schema.Errorf(schema.CodeForbidden, "only a space's admins, and those who read it with its history, are shown its publications").
+			WithHint("read one by its link, with `harborline follow LINK`")
+	})
 }
 
 // ReadableScope is permittedScope for a question that needs those documents to be here.
@@ -56,6 +57,11 @@ func (r *Resolver) awaitScope(text string) (scope vault.Scope, fresh schema.Fres
 // Require fails, and says what this device has instead, unless it has a level on a scope.
 func (r *Resolver) Require(scope vault.Scope, wanted authority.Level) error {
 	r.Arrival.AwaitLevel(r.Life.Ctx, scope, wanted)
+	return r.RequireNow(scope, wanted)
+}
+
+// RequireNow is Require for a request that has already waited for a grant.
+func (r *Resolver) RequireNow(scope vault.Scope, wanted authority.Level) error {
 	level, err := r.Catalog.LevelIn(scope)
 	if err != nil || level >= wanted {
 		return err
@@ -69,7 +75,7 @@ func (r *Resolver) Require(scope vault.Scope, wanted authority.Level) error {
 	if r.Catalog.Membership(scope.Space) == authority.Former { // The space was named by ID, or just before its name was forgotten.
 		err = r.errRevoked(cmp.Or(r.Catalog.LastName(scope.Space), scope.Space.String()))
 	}
-	return cmp.Or(r.Arrival.DoubtUnmet(err, scope.Space, arrival.LacksGrant), err)
+	return r.Arrival.Explain(err, scope.Space)
 }
 
 // CheckOpen refuses a group that is closed to this device, once no grant to it is on its way.
@@ -87,5 +93,8 @@ func (r *Resolver) CheckOpen(ctx context.Context, scope vault.Scope) error {
 		return nil
 	}
 	r.Arrival.AwaitLevel(ctx, scope, authority.Read)
-	return check()
+	if err := check(); err != nil {
+		return r.Arrival.Explain(err, scope.Space)
+	}
+	return nil
 }

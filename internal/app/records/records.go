@@ -44,6 +44,10 @@ type Ledger struct {
 // build runs under the node's lock. The records are not yet durable on return.
 // An error means that none was added, unless it is of [client.CodeTimeout].
 func (l *Ledger) Change(space authority.SpaceID, build func(*authority.Graph) ([]*authority.Record, error)) error {
+	return l.Names.Arrival.Retry(space, func() error { return l.change(space, build) })
+}
+
+func (l *Ledger) change(space authority.SpaceID, build func(*authority.Graph) ([]*authority.Record, error)) error {
 	defer l.LockChanges()()
 	records, err := catalog.InGraph(l.Node, space, build)
 	if err != nil || len(records) == 0 {

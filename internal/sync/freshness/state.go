@@ -58,6 +58,8 @@ type Report struct {
 	Unproven bool
 	// HistoryToCome is set while documents are known from a preview. What needs all their history must wait.
 	HistoryToCome bool
+	// RecordsLate is set in a report on the records while a host that has them all is late in sending them.
+	RecordsLate bool
 }
 
 // Scope is what a copy remembers about one of its scopes.
@@ -97,7 +99,11 @@ func (c *Copy) RecordReport(s Situation) Report {
 	default:
 		state = c.unanswered(s)
 	}
-	return c.report(s, state)
+	r := c.report(s, state)
+	r.RecordsLate = state == CutOff && s.anyHost(func(p Peer) bool {
+		return p.Progress > Calling && p.says(protocol.RecordsLate) && p.says(protocol.Current|protocol.Lagging)
+	})
+	return r
 }
 
 func (c *Copy) report(s Situation, state State) Report {
