@@ -32,3 +32,50 @@ func TestAHostThatIsBackDoesNotHearAgainWhatItShowedWhileDismissed(t *testing.T)
 		t.Errorf("%d verdicts have become %d, and the edit is late: %t", before, verdicts(), edit.lateOn(d.owner))
 	}
 }
+
+// healBut ends a partition, but for the ways between one peer and some others.
+func (n *network) healBut(p *peer, others ...*peer) {
+	n.heal()
+	for _, other := range others {
+		n.cut[[2]*peer{p, other}], n.cut[[2]*peer{other, p}] = true, true
+	}
+}
+
+// editLateAndReplace has a host that is cut off save an edit 3 s after its author's removal. Then one of the hosts is replaced.
+func (n bureau) editLateAndReplace(saver, replaced *peer) *write {
+	w := n.w
+	w.run(20 * time.Second)
+	w.net.split(saver, n.ada, n.ben)
+	n.cut(n.ada)
+	w.run(3 * time.Second)
+	edit := n.edit()
+	w.must(n.grant(n.owner, n.spare[0], n.root, authority.Hold))
+	w.run(2 * time.Second)
+	w.must(n.remove(n.owner, replaced, n.root))
+	w.run(5 * time.Second)
+	return edit
+}
+
+func TestASaverThatFirstReachesANewHostWaitsForOneThatVoted(t *testing.T) {
+	w, n := newBureau(t, 3)
+	edit := n.editLateAndReplace(n.hosts[0], n.hosts[1])
+	w.net.healBut(n.hosts[0], n.hosts[2])
+	w.net.split(n.ada)
+	w.run(2 * time.Second)
+	w.net.heal()
+	if w.run(time.Minute); !edit.lateOn(n.owner) {
+		t.Errorf("the edit is not late; it is disputed: %t", edit.disputedOn(n.owner))
+	}
+}
+
+func TestADismissedSaverShowsItsDateAfterHandingOverToDevices(t *testing.T) {
+	w, n := newBureau(t, 3)
+	edit := n.editLateAndReplace(n.hosts[0], n.hosts[0])
+	n.ada.crash() // She has the date too.
+	w.net.healBut(n.hosts[0], n.hosts[1], n.hosts[2], n.spare[0])
+	w.run(10 * time.Second)
+	w.net.heal()
+	if w.run(time.Minute); !edit.lateOn(n.owner) {
+		t.Errorf("the edit is not late; it is disputed: %t", edit.disputedOn(n.owner))
+	}
+}

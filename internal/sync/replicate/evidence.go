@@ -120,6 +120,9 @@ func (ev *evidence) nameWhatIsHandedOver() (begun bool) {
 			continue
 		}
 		sc.handOver.named, begun = true, true
+		for _, r := range ev.list { // The dates go too, even if the items have been erased by the time that a host is reached.
+			r.spare = r.spare && !slices.ContainsFunc(s.entries(r.IDs), (*entry).leavesWithHolder)
+		}
 		var list []item.ID
 		for _, e := range sc.entries {
 			if e.kind == item.Version && (e.supported && (e.direct || !e.builtOn) || e.awaitsVerdict()) && e.leavesWithHolder() {

@@ -26,7 +26,7 @@ type outcome struct {
 	entry   *entry
 	// late is set if it is dated after a cut, and open if another vote or comparison may yet show that it came first.
 	late, open bool
-	// early is set if a host that is in reach has yet to be heard.
+	// early is set if a host has yet to be heard.
 	early bool
 }
 
@@ -78,11 +78,14 @@ func (h *hearing) adjourns(outcomes []outcome) (waits bool) {
 	return waits
 }
 
-// awaitsVote reports whether a ballot lacks the vote of a host whose clock has just been compared.
+// awaitsVote reports whether a ballot lacks the vote of a host whose clock has just been compared, or the comparison with one that is still a host.
+// A judge can have its lease from newer hosts alone.
 func (h *hearing) awaitsVote(b clocks.Ballot) bool {
 	return slices.ContainsFunc(b.Hosts, func(host clocks.Host) bool {
-		_, inReach := h.present.Offsets[host]
-		return inReach && !slices.ContainsFunc(b.Votes, func(v clocks.Vote) bool { return v.Host == host })
+		if _, inReach := h.present.Offsets[host]; !inReach {
+			return slices.Contains(clocksOf(h.space.graph.Hosts()), host)
+		}
+		return !slices.ContainsFunc(b.Votes, func(v clocks.Vote) bool { return v.Host == host })
 	})
 }
 
