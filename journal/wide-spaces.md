@@ -63,7 +63,8 @@ These are single runs on three cores of a busy machine.
 We expected the last two kinds to be most of the cost. With 280 people and 90 to 113 devices online the profile was flat: a device spent 14% on signatures and 14% in system calls.
 The first row was found by accident, in a workload that had been scaled down badly.
 
-With these changes that workload's median delivery was 62, 91 and 68 ms on three seeds, and the cut of the 30,000 grants was in force everywhere after 636, 1,215 and 703 ms. Only the first seed was run before them. Every check passed. But p99 delivered was 144 ms, 1,738 ms and never: on the third seed four writes count as undelivered, which has not been traced.
+With these changes that workload's median delivery was 62, 91 and 68 ms on three seeds, and the cut of the 30,000 grants was in force everywhere after 636, 1,215 and 703 ms. Only the first seed was run before them. Every check passed. But p99 delivered was 144 ms, 1,738 ms and never: on the third seed four writes counted as undelivered.
+They were public, and the tool wrongly expected them on the devices of someone who reads only a group. A later run of that seed has none, and its records give four under the old rule.
 
 Not mended:
 
@@ -84,4 +85,4 @@ Neither gave a report, so there are no latencies, and the target is not shown to
 | Deliveries a second after the wave | 2,400 to 3,900 | 7,600 to 14,600 |
 | Memory, GB | 16 to 22 | 20 to 25 |
 
-So CPU still doubles, and the rise begins with the kill. The first check of convergence took 244 s, and found a peer that was refused a saved version for want of read access. Neither has been traced.
+So CPU still doubles, and the rise begins with the kill. The first check of convergence took 244 s, and found a peer that was refused a saved version for want of read access. The rise has not been traced. [The refusal has](bugs/flat-refusal-while-behind.md).

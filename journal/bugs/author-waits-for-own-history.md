@@ -4,4 +4,4 @@
 - **Cause.** A document is not shown from a preview if this device has a head of its own, since the host may lack that. Old versions that the host was sending back counted as such.
 - **Fix.** One that came from a host counts as a colleague's would. The first read then took 0.33, 0.31 and 0.26 s.
 - **Test.** `TestAnAuthorWhoHasLostTheStoreReadsWhileTheirOwnHistoryComesBack`.
-- **Left.** The store does not say that a version was sent back, so after a restart meanwhile the wait returns. Going by rank instead would hide an unsent edit that was made on a restored backup.
+- **After a restart** the wait returned, since the store did not say that a version had been sent back. One bit of its entry now does, and the test has that case too, which fails without it. Going by rank instead would hide an unsent edit that was made on a restored backup.
