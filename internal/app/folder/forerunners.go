@@ -17,10 +17,10 @@ import (
 // forerunner is a document that has had other files in one of this device's folders. It is good for one batch.
 type forerunner struct {
 	vault.Doc
-	there    revival.Scope
-	now      vault.Entry
-	outlines []revival.Outline
-	// unanswered are those that are left after the user's answers. They are for questions that rest on the outline alone.
+	there revival.Scope
+	now   vault.Entry
+	kept  *outlines
+	// unanswered are the outlines that are left after the user's answers. They are for questions that rest on the outline alone.
 	unanswered []revival.Outline
 	// unread is why its current version is not known.
 	unread error
@@ -28,19 +28,22 @@ type forerunner struct {
 	own, erased bool
 	// taken is set unless all its former files went by such changes.
 	taken bool
+	// cleared is set if the folder no longer asks because of words that could not be read in them.
+	cleared bool
 }
 
 // forerunnerOf returns nil for a document that can raise no question: the user's own change is all that could be undone.
 func (f *folder) forerunnerOf(r *record, in vault.Scope) *forerunner {
-	d := &forerunner{Doc: vault.Doc{Scope: in, Resource: r.Resource}, there: f.revivalIn(in), outlines: r.Outlines.All}
+	d := &forerunner{Doc: vault.Doc{Scope: in, Resource: r.Resource}, there: f.revivalIn(in), kept: r.Outlines}
 	d.now, d.unread = d.there.Vault.Stat(in, r.Resource, item.ID{})
 	d.own, d.erased = isOwnChange(d.now, f.Holder(in.Space).Device), f.hasErasure(d.Doc)
 	if d.taken = r.Outlines.Taken || d.erased || !d.own; !d.taken {
-		if doc, _ := d.there.Node.Reader.Document(in.Space, r.Resource); doc.Versions == 2 || !slices.ContainsFunc(d.outlines, revival.Outline.IsOfWords) {
+		if doc, _ := d.there.Node.Reader.Document(in.Space, r.Resource); doc.Versions == 2 || !slices.ContainsFunc(d.kept.All, revival.Outline.IsOfWords) {
 			return nil
 		}
 	}
-	d.unanswered = r.Outlines.after(f.index.outlinesOf(r.Resource))
+	answers := f.index.outlinesOf(r.Resource)
+	d.unanswered, d.cleared = r.Outlines.after(answers), answers.Cleared >= r.Outlines.Unread
 	return d
 }
 
@@ -66,7 +69,7 @@ func (f *folder) traceOutlines(batch []*upload) {
 	var read []*upload
 	var shapes []func() revival.Matcher
 	each(f.disk, batch, false, func(u *upload, in dir, base string) error {
-		if !slices.ContainsFunc(keys(indexes), func(x *index) bool { return x.outlinesOtherThan(u.target().Resource) }) {
+		if !slices.ContainsFunc(keys(indexes), func(x *index) bool { return x.bearsOn(u.target().Resource) }) {
 			return nil
 		}
 		file, err := u.sample(in, base)
@@ -85,7 +88,11 @@ func (f *folder) traceOutlines(batch []*upload) {
 			before[i] = sync.OnceValue(func() revival.Matcher { return f.shapeOf(u.was)() })
 		}
 	})
+	unread := slices.DeleteFunc(slices.Clone(under(revival.Unread.Key())), func(d *forerunner) bool { return !d.taken })
 	await.Range(len(read), workers, func(i int) {
+		if read[i].shape.MayHaveWords() {
+			read[i].unread = unread
+		}
 		read[i].tooMany = !read[i].pickForerunners(before[i], under, maxComparisons/len(batch))
 		read[i].err = cmp.Or(read[i].err, f.ctx.Err())
 	})
@@ -123,7 +130,7 @@ func (u *upload) pickForerunners(before func() revival.Matcher, under func(reviv
 	seen := set[*forerunner]{}
 	for _, key := range u.shape.Keys() {
 		for _, d := range under(key) {
-			if !seen.has(d) && d.Resource != u.target().Resource && slices.ContainsFunc(d.outlines, func(o revival.Outline) bool {
+			if !seen.has(d) && d.Resource != u.target().Resource && slices.ContainsFunc(d.kept.All, func(o revival.Outline) bool {
 				return u.shape.MayComeFrom(o) && (u.was == nil || !before().MayComeFrom(o))
 			}) {
 				if u.forerunners = append(u.forerunners, d); len(u.forerunners) > most {
@@ -162,10 +169,12 @@ func (f *folder) askOfForerunners(u *upload, file *revival.File) *revival.Questi
 		}
 	}
 	switch d := u.uncompared; {
-	case d == nil, u.was != nil && u.was.Doubts == u.doubts:
+	case d == nil && len(u.unread) == 0:
 		return nil
 	case dragged && f.revivalIn(u.original.scope).Equals(file, u.original.Resource, item.ID{}):
 		return nil
+	case d == nil, u.was != nil && u.was.Doubts == u.doubts:
+		return f.askOfUnread(u, file)
 	case d.erased:
 		return &revival.Question{Reason: revival.MayBeErased}
 	default:

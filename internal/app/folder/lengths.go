@@ -62,6 +62,7 @@ func (x *index) copyLengths(from *index, scope vault.Scope) {
 		if kept := x.outlinesOf(r.Resource); len(r.Outlines.All) > 0 {
 			x.put(record{Kind: outlined, Resource: r.Resource, From: scope, Outlines: &outlines{
 				All: slices.Concat(kept.All, r.Outlines.All), At: max(kept.At, r.Outlines.At), Taken: kept.Taken || r.Outlines.Taken,
+				Unread: max(kept.Unread, r.Outlines.Unread),
 			}})
 		}
 	}

@@ -25,6 +25,9 @@ type outlines struct {
 	Cuts     cuts          `cbor:"5,keyasint"`
 	// Taken is set once something that cannot be compared has gone from it, other than by the user's own change.
 	Taken bool `cbor:"6,keyasint,omitzero"`
+	// Unread is when a file last went whose words could not all be read, in Unix nanoseconds. Cleared is that time once this folder asks no more.
+	Unread  int64 `cbor:"7,keyasint,omitzero"`
+	Cleared int64 `cbor:"8,keyasint,omitzero"`
 }
 
 func (x *index) outlinesOf(resource item.ResourceID) outlines {
@@ -69,12 +72,12 @@ func (x *index) outlinedUnder(key revival.Run) (found []*record) {
 
 var leastRecord record
 
-// outlinesOtherThan reports whether any but one document has some. Any goroutine may call it.
-func (x *index) outlinesOtherThan(resource item.ResourceID) bool {
+// bearsOn reports whether any outlines matter to a save of some document. Any goroutine may call it.
+func (x *index) bearsOn(resource item.ResourceID) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	all := x.records[outlined]
-	return len(all) > 1 || len(all) == 1 && all[key(resource[:])] == nil
+	return len(all) > 1 || len(all) == 1 && (all[key(resource[:])] == nil || x.outlinesOf(resource).Unread != 0)
 }
 
 // keepSorts notes what cannot be compared of a file that is going.
@@ -86,11 +89,15 @@ func (f *folder) keepSorts(resource item.ResourceID, sorts []revival.Sort) {
 			kept.All = append(slices.Clip(kept.All), revival.Outline{Kind: sort})
 		}
 	}
-	if len(sorts) > 0 && !kept.Taken {
+	unread := slices.Contains(sorts, revival.Unread) && (kept.unreadIsOld() || !kept.Taken)
+	if len(sorts) > 0 && !kept.Taken || unread {
 		now, _ := f.vault().Stat(f.scope, resource, item.ID{}) // What cannot be read is not known to be the user's.
-		kept.Taken = !isOwnChange(now, f.device())
+		own := isOwnChange(now, f.device())
+		if kept.Taken = kept.Taken || !own; unread && (!own || kept.Unread == 0) { // The user's own counts once it is erased.
+			kept.Unread = max(time.Now().UnixNano(), kept.Cleared+1)
+		}
 	}
-	if len(kept.All) > len(was.All) || kept.Taken != was.Taken {
+	if len(kept.All) > len(was.All) || kept.Taken != was.Taken || kept.Unread != was.Unread {
 		f.index.put(record{Kind: outlined, Resource: resource, Outlines: &kept})
 	}
 }
@@ -203,6 +210,7 @@ func (f *folder) noteAllowed(batch []*upload) {
 			own.Cuts.Dropped = false
 			f.index.put(record{Kind: outlined, Resource: u.was.Resource, Outlines: &own})
 		}
+		f.answerUnread(u)
 		for _, d := range u.forerunners {
 			answers := f.index.outlinesOf(d.Resource)
 			answers.Answered, answers.Allowed = time.Now().Unix(), slices.Clone(answers.Allowed)

@@ -58,6 +58,9 @@ type upload struct {
 	// uncompared is one of the documents whose former files it cannot be shown unrelated to, and doubts is a checksum of them all.
 	uncompared *forerunner
 	doubts     uint64
+	// unread are the documents that have lost words which could not be read. If the user has allowed the file, answered is their sum.
+	unread   []*forerunner
+	answered uint64
 	// asked is set if it would bring something back itself, and back is what its hold is to say of that.
 	asked *revival.Question
 	back  *reversal
@@ -365,7 +368,7 @@ func (f *folder) pushed(u *upload) {
 		u.change.err, f.changes[u.key] = u.err, u.change
 		return
 	}
-	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh, Doubts: u.doubts}
+	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh, Doubts: u.doubts, Unread: u.answered}
 	if r.Undid = cmp.Or(u.undid, u.undidBefore()); u.was != nil {
 		r.Anchor = u.was.Anchor
 	}

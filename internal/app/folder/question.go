@@ -205,6 +205,9 @@ func (l *latest) list() []item.ResourceID {
 
 // inherit gives a file's new record what the question needs of its old one, which may be nil. With saved, the user has written the file.
 func (f *folder) inherit(r, was *record, saved bool) {
+	if was != nil && r.Unread == 0 {
+		r.Unread = was.Unread
+	}
 	switch {
 	case saved:
 		if r.Saved, r.Erasures = true, f.revival().Erasures(r.Resource); was != nil && was.Saved {

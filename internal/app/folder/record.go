@@ -63,6 +63,8 @@ type record struct {
 	Outlines *outlines `cbor:"31,keyasint,omitzero"`
 	// Doubts are those of the upload that the user last saved, so they have been answered for.
 	Doubts uint64 `cbor:"32,keyasint,omitzero"`
+	// Unread is the [upload.unreadSum] for which the user has allowed the file.
+	Unread uint64 `cbor:"33,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

@@ -37,6 +37,11 @@ type gapError Gap
 
 func (g gapError) Error() string { return string(g) }
 
+// mediaError is the gap of a file that is a picture or a recording.
+type mediaError struct{ error }
+
+func (m mediaError) Unwrap() error { return m.error }
+
 // Text is what could be read of a file.
 type Text struct {
 	Words string
@@ -47,6 +52,8 @@ type Text struct {
 	Mail *Envelope
 	// HasPictures is set if a [Scanner] may find more.
 	HasPictures bool
+	// OnlyMedia is set if each gap is a whole picture or recording, such as an attachment.
+	OnlyMedia bool
 }
 
 // Envelope is what a list shows of a message. Date is zero if it has none.
@@ -152,12 +159,14 @@ type extraction struct {
 	within      []string
 	unpacked    int64
 	hasPictures bool
+	// missed is set by any gap but a [mediaError].
+	missed bool
 	// wanted, if set, collects the pictures.
 	wanted *pictures
 }
 
 func (e *extraction) result() Text {
-	return Text{e.words.String(), e.gap, clip(e.part, maxPartName), e.mail, e.hasPictures}
+	return Text{e.words.String(), e.gap, clip(e.part, maxPartName), e.mail, e.hasPictures, e.gap != "" && !e.missed}
 }
 
 func clip(text string, size int) string {
@@ -174,6 +183,9 @@ func (e *extraction) write(words string) error {
 
 // note records why a part was not read, unless there is a gap already.
 func (e *extraction) note(part string, err error) {
+	if _, isMedia := errors.AsType[mediaError](err); err != nil && !isMedia {
+		e.missed = true
+	}
 	if err == nil || e.gap != "" {
 		return
 	}
@@ -185,7 +197,9 @@ func (e *extraction) note(part string, err error) {
 func (e *extraction) read(file []byte) error {
 	read, gap := readerFor(file)
 	if gap == NoText && IsPicture(file) {
-		return e.picture(func() []byte { return file })
+		return mediaError{e.picture(func() []byte { return file })}
+	} else if gap == NoText {
+		return mediaError{gapError(gap)}
 	} else if gap != "" {
 		return gapError(gap)
 	}

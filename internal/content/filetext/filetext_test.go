@@ -70,7 +70,7 @@ var examples = map[string]struct {
 	"escapes":                        {zipped("a", `{"a":"to\nGr\u00f8nvold"}`+"\n<p>H&oslash;y"), Text{Words: `a {"a":"to\nGr\u00f8nvold"} <p>H&oslash;y {"a":"to Grønvold"} <p>Høy`}},
 	"a hyphen that does not break":   {zipped("word/document.xml", "<p><t>3</t><noBreakHyphen/><t>4</t></p>"), Text{Words: "3-4"}},
 	"a chart and an object": {
-		zipped("word/document.xml", "<d/>", "word/charts/chart1.xml", "<c><v>Oslo</v></c>", "word/embeddings/a.bin", "\xd0\xcf\x11\xe0"), Text{"Oslo a.bin", UnknownType, "a.bin", nil, false},
+		zipped("word/document.xml", "<d/>", "word/charts/chart1.xml", "<c><v>Oslo</v></c>", "word/embeddings/a.bin", "\xd0\xcf\x11\xe0"), Text{"Oslo a.bin", UnknownType, "a.bin", nil, false, false},
 	},
 	"a slide's master and layout": {
 		zipped("ppt/presentation.xml", "<d/>", "ppt/slides/slide1.xml", "<s><sp><nvSpPr><nvPr><ph/></nvPr></nvSpPr><p>Tides</p></sp></s>",
@@ -84,11 +84,11 @@ var examples = map[string]struct {
 	"a memo":     {"Received: Monday\nFrom the clerk, by hand", Text{Words: "Received: Monday From the clerk, by hand"}},
 	"archives":   {tarball("a.zip", zipped("b.txt", "Tides")), Text{Words: "a.zip b.txt Tides"}},
 	"a scan in an archive": {
-		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg", nil, true},
+		zipped("a.zip", zipped("scan.jpg", "\xff\xd8\xff\xe0"), "b.txt", "Tides"), Text{"a.zip scan.jpg b.txt Tides", NoText, "a.zip: scan.jpg", nil, true, true},
 	},
 	"a cut archive":    {word[:len(word)/2], Text{Gap: Damaged}},
 	"an unknown type":  {"\x00\x01", Text{Gap: UnknownType}},
-	"too many nested":  {nested(maxNesting + 1), Text{strings.Repeat("z ", maxNesting) + "z", TooLarge, strings.Repeat("z: ", maxNesting) + "z", nil, false}},
+	"too many nested":  {nested(maxNesting + 1), Text{strings.Repeat("z ", maxNesting) + "z", TooLarge, strings.Repeat("z: ", maxNesting) + "z", nil, false, false}},
 	"an empty archive": {zipped(), Text{}},
 }
 

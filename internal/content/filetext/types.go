@@ -114,6 +114,12 @@ func IsDocument(file []byte) bool {
 	return slices.Contains([]kind{pdfFile, compoundFile}, kindOf(file))
 }
 
+// IsMedia reports whether a file that starts so is a picture, a recording or a video.
+func IsMedia(file []byte) bool {
+	_, gap := readerFor(file)
+	return gap == NoText
+}
+
 // Medium is something that a file can carry.
 type Medium string
 

@@ -28,11 +28,14 @@ type Shape struct {
 	// sorts are those that its sentences do not account for, and pictures name the files inside it.
 	sorts    []Sort
 	pictures []string
+	// unread is set if it may have writing besides its words.
+	unread bool
 }
 
 // shapeWith returns the shape of a file with some text.
 func (s Sample) shapeWith(t text) Shape {
 	shape, zipped := Shape{layout: t.layout, words: t.words}, bytes.HasPrefix(s.Content, []byte("PK\x03\x04"))
+	shape.unread = t.missed || len(s.Content) > 0 && !t.known && !t.blank && !filetext.IsMedia(s.Content)
 	switch {
 	case len(s.Content) == 0:
 	case (t.known || t.blank) && (zipped || bytes.IndexByte(s.Content, 0) < 0 && !bytes.HasPrefix(s.Content, []byte("%PDF-"))):
@@ -72,6 +75,9 @@ func (s Shape) givingWayTo(next Shape) Parting {
 	if len(p.Cut) > 0 || s.HasWords() && !next.HasWords() {
 		p.Lost = append(p.Lost, prose)
 	}
+	if s.unread {
+		p.Lost = append(p.Lost, Unread)
+	}
 	return p
 }
 
@@ -87,6 +93,9 @@ func (t text) losesTo(next text) bool {
 
 // HasWords reports whether any were found in the file.
 func (s Shape) HasWords() bool { return len(s.sentences) > 0 }
+
+// MayHaveWords reports whether it has some, or writing that could not be read.
+func (s Shape) MayHaveWords() bool { return s.HasWords() || s.unread }
 
 // Run is the lengths of two or three sentences in a row. Beyond the ends of a text they are zero.
 type Run uint64
@@ -118,7 +127,7 @@ func (o Outline) IsOfWords() bool { return o.Kind == sentences }
 // Keys are what to list it under. Whatever may come from it has one of them, since it cannot have a third of the runs among the others.
 func (o Outline) Keys() []Run {
 	if len(o.Runs) == 0 {
-		return []Run{o.Kind.key()}
+		return []Run{o.Kind.Key()}
 	}
 	return o.Runs[:2*len(o.Runs)/3+1]
 }
@@ -128,7 +137,7 @@ func (m Matcher) Keys() []Run {
 	if !m.HasWords() {
 		return nil
 	}
-	return slices.AppendSeq([]Run{sentences.key()}, maps.Keys(m.runs))
+	return slices.AppendSeq([]Run{sentences.Key()}, maps.Keys(m.runs))
 }
 
 // outline takes runs at even steps.

@@ -35,6 +35,7 @@ const (
 	TooMany     = "it may be made from a file that has been changed or deleted, and there are too many of those to compare it with"
 	MayBeStale  = "it may have been made before someone else's change and undo that, since not all of it can be compared"
 	CannotTell  = "it may be made from a file that has been replaced or deleted, and such files cannot be compared"
+	MayBeCopied = "its words may come from a file that has been replaced or deleted, and that could not be read to compare them"
 	GoesBack    = "it is an earlier version, and would undo what has been done since"
 	Replaces    = "it is from before someone else's change, and lacks some of the current text"
 )
@@ -206,10 +207,16 @@ func (s Scope) savedOver(e Edit, version item.ID) (own bool) {
 
 // AskErased applies rule 3 to an edit that may have been made from an erased version.
 func (s Scope) AskErased(ctx context.Context, file *File, e Edit) *Question {
-	if adds, _ := s.compare(ctx, file, e.Resource, e.Over); adds {
+	if s.Adds(ctx, file, e.Resource, e.Over) {
 		return &Question{Reason: MayBeErased, Resource: e.Resource}
 	}
 	return nil
+}
+
+// Adds reports whether a file may have words that a version lacks.
+func (s Scope) Adds(ctx context.Context, file *File, resource item.ResourceID, version item.ID) bool {
+	adds, _ := s.compare(ctx, file, resource, version)
+	return adds
 }
 
 // AskUnrelated applies rules 1 and 3 to a file that is not known to have been made from the text that it would replace.

@@ -21,12 +21,14 @@ const (
 	bulky Sort = "bulky"
 	// prose is what any text has lost with a cut, and closed is a PDF or an old office file that cannot be read, and may be an export of it.
 	prose, closed Sort = "prose", "closed"
+	// Unread is writing that could not be read, and so may be the source of any text.
+	Unread Sort = "unread"
 	// sentences is the sort of a text's outline.
 	sentences Sort = "words"
 )
 
-// key is less than any run.
-func (s Sort) key() Run { return Run(crc32.ChecksumIEEE([]byte(s))) }
+// Key is what the sort is listed under. It is less than any run.
+func (s Sort) Key() Run { return Run(crc32.ChecksumIEEE([]byte(s))) }
 
 // sortsOf returns those of a file that is not read.
 func sortsOf(start []byte) (sorts []Sort) {
@@ -66,13 +68,13 @@ func (m Matcher) SortKeys(replaced func() Matcher) (keys []Run) {
 	for _, sort := range m.sortsBeyond(replaced().Shape, replaced().HasWords() && m.MayComeFrom(replaced().sentences.outline())) {
 		switch sort {
 		case writing:
-			keys = append(keys, writing.key(), bulky.key())
+			keys = append(keys, writing.Key(), bulky.Key())
 		case bulky:
-			keys = append(keys, writing.key())
+			keys = append(keys, writing.Key())
 		case closed:
-			keys = append(keys, prose.key())
+			keys = append(keys, prose.Key())
 		default:
-			keys = append(keys, sort.key())
+			keys = append(keys, sort.Key())
 		}
 	}
 	return keys

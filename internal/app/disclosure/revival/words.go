@@ -27,7 +27,9 @@ type text struct {
 	blank bool
 	// scanned is set if what could not be read is a picture.
 	scanned bool
-	words   []string
+	// missed is set if some of it could not be read that is no picture or recording of its own.
+	missed bool
+	words  []string
 	// names are the words that have a capital within a sentence, and the long numbers.
 	names map[string]bool
 	// shown are those of its words that a reader sees, if it has markup. The others are those of its source.
@@ -60,7 +62,7 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 		}
 		for i, one := range read {
 			t := split(one.Words)
-			if into[i].known {
+			if t.missed = one.Gap != "" && !one.OnlyMedia; into[i].known {
 				into[i].addShown(t)
 				continue
 			}
@@ -100,7 +102,7 @@ func splitSource(content []byte) text {
 
 // addShown adds to the text of a file's source what a reader of it sees.
 func (t *text) addShown(shown text) {
-	if len(shown.words) > 0 {
+	if t.missed = shown.missed; len(shown.words) > 0 {
 		t.words, t.shown = append(t.words, shown.words...), shown.words
 		t.layout = layout{shown.sentences, shown.unwrapped, t.sentences}
 		maps.Copy(t.names, shown.names)

@@ -1,0 +1,48 @@
+package folder
+
+import (
+	"slices"
+	"time"
+
+	"harborline/internal/app/disclosure/revival"
+)
+
+// Any text may have been copied out of a file whose words could not all be read:
+//
+//  1. Once someone else has replaced or deleted such a file, a save that adds words to any file is held.
+//  2. An answer covers that file's later saves, until another such file goes.
+//  3. The first answer that comes over a day later ends the question for the whole folder.
+
+// unreadIsOld reports whether the day is over, or never began.
+func (o outlines) unreadIsOld() bool { return time.Since(time.Unix(0, o.Unread)) > nameFor }
+
+// unreadSum is a checksum of the times at which such files went.
+func (u *upload) unreadSum() (sum uint64) {
+	for _, d := range u.unread {
+		sum += uint64(d.kept.Unread)
+	}
+	return sum
+}
+
+// askOfUnread applies rules 1 and 2. What is made from a held file stays held after rule 3.
+func (f *folder) askOfUnread(u *upload, file *revival.File) *revival.Question {
+	i := slices.IndexFunc(u.unread, func(d *forerunner) bool {
+		judged := d.Resource == u.target().Resource && !u.shape.HasWords() // by [folder.askOfEdit], which knows whether its file was replaced
+		return !judged && (!d.cleared || slices.Contains(u.suspects, d.Resource))
+	})
+	if i < 0 || u.was != nil && (u.was.Unread == u.unreadSum() || !f.revival().Adds(f.ctx, file, u.was.Resource, u.parent())) {
+		return nil
+	}
+	return &revival.Question{Reason: revival.MayBeCopied, Resource: u.unread[i].Resource}
+}
+
+// answerUnread applies rules 2 and 3 to a file that the user has allowed.
+func (f *folder) answerUnread(u *upload) {
+	u.answered = u.unreadSum()
+	for _, d := range u.unread {
+		if answers := f.index.outlinesOf(d.Resource); answers.Cleared < d.kept.Unread && d.kept.unreadIsOld() {
+			answers.Cleared = d.kept.Unread
+			f.index.put(record{Kind: outlined, Resource: d.Resource, Outlines: &answers})
+		}
+	}
+}
