@@ -76,7 +76,8 @@ func TestAWithdrawalThatOnlyTheDevicesFileHadOutlastsARestore(t *testing.T) {
 	putBack := snapshotHome(t, editor)
 	editor.Stop()
 	file := filepath.Join(editor.Config.Home, "invitations.json")
-	withdrawn := bytes.ReplaceAll(must(os.ReadFile(file))(t), []byte(`"open"`), []byte(`"withdrawn"`))
+	unsummed, _, _ := bytes.Cut(must(os.ReadFile(file))(t), []byte("\ncrc32 "))
+	withdrawn := bytes.ReplaceAll(unsummed, []byte(`"open"`), []byte(`"withdrawn"`))
 	if err := os.WriteFile(file, withdrawn, 0o600); err != nil {
 		t.Fatal(err)
 	}

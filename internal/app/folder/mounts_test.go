@@ -71,7 +71,8 @@ func TestADirectoryThatIsGoneAtAnUpgradeIsNotDeletedUnasked(t *testing.T) {
 	_, ann, bob := pair(t, files{"mounted/a": "1", "removed/b": "2", "c": "3"})
 	ann.Stop()
 	settings := filepath.Join(ann.Config.Home, "folders.json")
-	check(t, os.WriteFile(settings, regexp.MustCompile(`("knows_mounts":\s*)true`).ReplaceAll(must(os.ReadFile(settings)), []byte("${1}false")), 0o600))
+	unsummed := regexp.MustCompile(`\ncrc32 .*`).ReplaceAll(must(os.ReadFile(settings)), nil)
+	check(t, os.WriteFile(settings, regexp.MustCompile(`("knows_mounts":\s*)true`).ReplaceAll(unsummed, []byte("${1}false")), 0o600))
 	for _, name := range []string{"mounted", "removed", "c"} {
 		ann.remove(name)
 	}

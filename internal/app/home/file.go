@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,8 +37,23 @@ func Load[T any](h *Home, name string) (*File[T], error) {
 		return nil, errLocked()
 	}
 	value, err := readJSON[T](files, path)
-	return newFile(value, func(value T) error { return save(files, path, encode(value)) }), err
+	return newFile(value, func(value T) error {
+		text := encode(value)
+		if name != CardFile { // That is signed, and other programs may read it.
+			text = withChecksum(text)
+		}
+		return save(files, path, text)
+	}), err
 }
+
+// checksumLine starts a file's last line. Releases up to 0.5.0 wrote none.
+const checksumLine = "\ncrc32 "
+
+func withChecksum(text []byte) []byte {
+	return fmt.Appendf(slices.Clip(text), "%s%08x\n", checksumLine, crc32.ChecksumIEEE(text))
+}
+
+var errChecksum = errors.New("it does not match the checksum in its last line, which must go if you edit it")
 
 func newFile[T any](value T, write func(T) error) *File[T] {
 	f := &File[T]{write: write}
@@ -46,8 +63,10 @@ func newFile[T any](value T, write func(T) error) *File[T] {
 
 func readJSON[T any](files atrest.Files, path string) (value T, err error) {
 	text, err := files.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &value)
+	if body, _, summed := bytes.Cut(text, []byte(checksumLine)); summed && !bytes.Equal(withChecksum(body), text) {
+		err = errChecksum
+	} else if err == nil {
+		err = json.Unmarshal(body, &value)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return value, damaged(path, err)

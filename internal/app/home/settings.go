@@ -109,6 +109,13 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 			WithHint("upgrade harborline; nothing in the home was changed")
 	}
 	h.sealed = version.Format == sealedFormat
+	if !h.sealed { // People edit this file, so it has no checksum. But a damaged name must not pass for a setting that is off.
+		strict := json.NewDecoder(bytes.NewReader(text))
+		strict.DisallowUnknownFields()
+		if err := strict.Decode(new(plainSettings)); err != nil {
+			return damaged(path, err)
+		}
+	}
 	var s Settings
 	if h.sealed && key != nil {
 		if s, err = unsealSettings(text, key); err != nil {
