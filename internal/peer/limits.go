@@ -13,6 +13,8 @@ const (
 	saveSyncTimesEvery = 10 * time.Minute
 	// blurEvery is how long a sealed home that is switched off without warning may show that its list or contacts had just changed.
 	blurEvery = 5 * time.Minute
+	// aliasListEvery is how often, on average, an alias sends its list, and with it what has been read in its inbox.
+	aliasListEvery = 10 * time.Minute
 	// aliasesAllowance is enough for a few aliases to start or stop.
 	aliasesAllowance = 300 * time.Millisecond
 	// defaultReviewEvery is how often a peer reviews its spaces' hosts.

@@ -306,7 +306,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	config.PublicUnder = func(prefix gate.Prefix) []gate.Fingerprint { return p.node.Window().Under(prefix, p.device.ID()) }
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
-		config.OnSync, config.Avoid = nil, p.circle
+		config.OnSync, config.Avoid, config.ResealEvery = nil, p.circle, aliasListEvery
 	} else if p.role == mesh.RoleDevice {
 		config.OnShown = p.noteShown
 		config.UseBridges = settings.Proxy == "" // One that carried an alias too could tell whose it is.

@@ -131,6 +131,7 @@ func (s *Service) MarkRead(ctx context.Context, req schema.MarkReadRequest) (rea
 }
 
 // publish adds to this device's marks. It takes over those of retired devices, so that the list does not grow with them.
+// An alias must not send them just as its reporter does, or their home peers could tell that the two are one.
 func (s *Service) publish(added readState) error {
 	key, retired := ownlist.Key(listEntry, s.Device.ID()), s.readStates()
 	own := retired[key]
@@ -142,11 +143,11 @@ func (s *Service) publish(added readState) error {
 		own.Changes.add(state.Changes, time.Now())
 		own.Threads.add(state.Threads, time.Now())
 	}
-	if err := s.Mesh.Set(key, codec.Marshal(own)); err != nil {
+	if err := s.Mesh.SetQuietly(key, codec.Marshal(own)); err != nil {
 		return err
 	}
 	for key := range retired {
-		s.Mesh.Delete(key)
+		_ = s.Mesh.SetQuietly(key, nil) // only growth can fail
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -62,6 +63,8 @@ type Config struct {
 	Files atrest.Files
 	// Card is the person's card as last known here. The caller keeps it: see OnCard.
 	Card identity.Card
+	// ResealEvery, if set, has the list sent again at random times that are this far apart on average, whether or not it has changed.
+	ResealEvery time.Duration
 
 	// Policy is polled for a community peer's offer. The default is to host anyone, without limit.
 	Policy func() Policy

@@ -26,11 +26,12 @@ type profile struct {
 	// writing keeps the saves in order.
 	writing sync.Mutex
 
-	mu      sync.Mutex
-	card    identity.Card
-	state   profileState
-	size    int  // of state.List
-	unsaved bool // state differs from its file
+	mu       sync.Mutex
+	card     identity.Card
+	state    profileState
+	size     int  // of state.List
+	unsaved  bool // state differs from its file
+	resealAt time.Time
 }
 
 // profileState is the part that is kept on disk.
@@ -198,7 +199,7 @@ func (p *profile) store(key string, e listEntry) error {
 	return nil
 }
 
-func (p *profile) set(key string, e listEntry) error {
+func (p *profile) set(key string, e listEntry, send bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old, existed := p.state.List[key]
@@ -209,10 +210,24 @@ func (p *profile) set(key string, e listEntry) error {
 	if err := p.store(key, e); err != nil {
 		return err
 	}
-	p.state.Published = 0
-	p.changed()
-	p.mesh.resident.wake.Ring()
+	if p.changed(); send {
+		p.state.Published = 0
+		p.mesh.resident.wake.Ring()
+	}
 	return nil
+}
+
+// resealIfDue has the list sent again at the times of [Config.ResealEvery]. They depend on nothing that the user does.
+func (p *profile) resealIfDue(now time.Time) {
+	every := p.mesh.config.ResealEvery
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if every == 0 || now.Before(p.resealAt) {
+		return
+	} else if !p.resealAt.IsZero() {
+		p.state.Published = 0
+	}
+	p.resealAt = now.Add(every/2 + rand.N(every))
 }
 
 // nextSerial returns a number above last. The clock makes it likely to be above any that was lost.
@@ -244,15 +259,24 @@ func (p *profile) unpublished(held func(tag) bool) (parcels []parcel, err error)
 // Set puts a value in the person's list, which their devices share and home peers keep sealed. The
 // last write to a key wins. Setting the value that a key already has costs nothing.
 func (m *Mesh) Set(key string, value []byte) error {
+	return m.set(key, listEntry{Value: bytes.Clone(value)}, true)
+}
+
+// SetQuietly is [Mesh.Set], or with nil [Mesh.Delete]. With [Config.ResealEvery] it causes no traffic, and the change goes with the next list.
+func (m *Mesh) SetQuietly(key string, value []byte) error {
+	return m.set(key, listEntry{Value: bytes.Clone(value), Deleted: value == nil}, m.config.ResealEvery == 0)
+}
+
+func (m *Mesh) set(key string, e listEntry, send bool) error {
 	if key == "" || len(key) > maxKeyLength || !utf8.ValidString(key) {
 		return fmt.Errorf("a key in the list must be 1 to %d bytes of UTF-8", maxKeyLength)
 	}
-	return m.profile.set(key, listEntry{Value: bytes.Clone(value)})
+	return m.profile.set(key, e, send)
 }
 
 // Delete takes a key out of the person's list, on all their devices.
 func (m *Mesh) Delete(key string) {
-	_ = m.profile.set(key, listEntry{Deleted: true}) // only growth can fail
+	_ = m.profile.set(key, listEntry{Deleted: true}, true) // only growth can fail
 }
 
 // List returns a copy of the person's list.

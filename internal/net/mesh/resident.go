@@ -118,6 +118,7 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 			}
 			pingAt = time.Now().Add(jitter(m.timing.ping))
 			m.inbox.retry()
+			m.profile.resealIfDue(time.Now())
 			continue
 		}
 		if l.doubted.Swap(false) && l.ping(ctx) != nil {
