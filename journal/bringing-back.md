@@ -109,6 +109,22 @@ There were three causes. A PDF had no outline. An outline ended a sentence at ea
 The price is that a folder reads each PDF as it goes, and each new one once any file has gone. The parser took 5 s to start on three busy cores, so a batch shares one.
 A comparison with a PDF's history starts it again for each file that is like it: holding eleven copies took 71 to 112 s.
 
+## Words that could not be read
+
+A model tester removed an old Word file and saved its text under a new name. That was sent: the old file had no outline, and its sorts held only other files that cannot be read. The options were weighed by reasoning.
+
+| Option | Why not |
+|---|---|
+| Look for plain words among the bytes | Finding none shows nothing, in a compressed or encrypted file |
+| Ask about every new text for ever, as for pictures | Texts are the daily work. One deleted `.doc` would cost every later note an answer, and people would stop reading the question |
+| Stop after the first answer | An innocent note would clear the way for the editor that still has the old file open |
+| Stop after a day | Whoever was away for that day is never asked |
+| Count pictures and recordings too | They have no words to copy, and a picture desk would hold every story all day |
+| **Ask once about each file that gains words, for a day and then until the next answer** | Chosen |
+
+The parser named only a file's first gap, so a logo in a mail hid an unreadable attachment after it. It now says whether all gaps are pictures or recordings.
+The first build also held an unreadable file that was saved just as its own document was replaced, which an older test caught. The rule for edits already judges that one.
+
 ## Erased files
 
 A device that knows an erased file again can test guesses at it. With a redacted version in hand, a 4-byte hash confirms a guessed name.

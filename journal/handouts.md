@@ -42,3 +42,15 @@ A synced folder's index had the same fault: with its log cut short, a stale text
 
 Only the user can end that, since nothing can show where the forgotten files are. A test flips each byte of a log, cuts it at each length and removes each file. Another tears unsynced writes, which must raise no alarm.
 The header is not synced with each commit. So a power cut together with damage to the entries just before it still looks like a torn write.
+
+### The other files of a home
+
+| File | What damage did | Now |
+|---|---|---|
+| `settings.json`, with no passphrase | One bit in a name turned off `proxy`, `source` or `members_only` | An unknown name is refused. People edit the file, so it has no checksum, and a changed value cannot be told from an edit |
+| The tables, such as `invitations.json` | One bit changed a name, a number or an ID | They end with a checksum, from their next write on |
+| The search index, bundles, the aliases' file, any sealed file | They are authenticated, and have tests of damage | The same |
+| Inbox marks and the mesh's other files | They have checksums, and are fetched again. A lost mark shows an entry as unread | The same |
+| Pins | They are entries of the store. A lost one costs a download | The same |
+
+The first two were shown by tests that flip each bit. The others were only read.

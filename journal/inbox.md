@@ -40,3 +40,15 @@ and every older change would have counted as read. A document's marks are now jo
 | **The person's sealed list** | A confined phone cannot read it, on purpose |
 
 Each device has an entry of its own there, so none overwrites another's. An alias has its marks in its own list, or every device would hold the times at which a source wrote.
+
+## When an alias sends its marks
+
+At first it sent them at once. "Mark all as read" then sent the reporter's list and each alias's in the same instant, to home peers that could compare notes.
+
+| Option | Against |
+|---|---|
+| Keep an alias's marks on one device | A source's message stays unread on the others |
+| Send them after a random delay | Each list still follows one of the reporter's, which adds up over weeks |
+| **Send the alias's list every 5 to 15 minutes, changed or not** | A small message for each alias, and the other devices learn late |
+
+The list is not padded for this, so its size can still show that something was read in those minutes. So can the alias's being online at all, soon after a source wrote.

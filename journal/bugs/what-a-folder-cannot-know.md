@@ -36,4 +36,9 @@ The folder must do the same with both, so [it asks](../bringing-back.md#asking-b
 
 The user allows a picture, and then pastes the removed one into it, or types out what that showed. Either save is sent.
 The first can have the same bytes as more retouching, and the second as a new note. To hold them the folder would have to hold every save, and would no longer sync.
-The same goes for a text that is copied out of a removed scan, an encrypted PDF or another file whose words the folder cannot read.
+
+## Text from a file that could not be read
+
+A colleague deletes an encrypted PDF, and a text is saved. In one history the PDF had those words, and in another it had others. Without the password the device cannot tell the two apart, so it must do the same in both: [it asks](../bringing-back.md#words-that-could-not-be-read).
+That holds for the next save too, and for one a year later. So a folder either asks about every save for ever, and no longer syncs, or at some point goes by an answer that it has had.
+Wherever that point is, a paste just after it is sent. Here it is an answer for the same file, or any answer that is given over a day after the removal. Time alone never ends the question.

@@ -196,11 +196,12 @@ func (e *extraction) note(part string, err error) {
 
 func (e *extraction) read(file []byte) error {
 	read, gap := readerFor(file)
-	if gap == NoText && IsPicture(file) {
+	switch {
+	case gap == NoText && IsPicture(file):
 		return mediaError{e.picture(func() []byte { return file })}
-	} else if gap == NoText {
+	case gap == NoText:
 		return mediaError{gapError(gap)}
-	} else if gap != "" {
+	case gap != "":
 		return gapError(gap)
 	}
 	return read(e, file)
