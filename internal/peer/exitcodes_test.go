@@ -47,6 +47,7 @@ func shown(t *testing.T, d *desk) string {
 // deskThatCanFill returns a desk with a group and a published document, and Ana's disk.
 func deskThatCanFill(t *testing.T) (*desk, *crashfs.Mem) {
 	d, disk := newDesk(t), crashfs.New(2)
+	awaitNames(t, d.ana, d.host)
 	d.ana.Stop()
 	d.ana.Config.FS = disk // She fetches the space again.
 	d.ana.Start().AwaitText("desk:story", "first")

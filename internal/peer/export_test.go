@@ -1,6 +1,10 @@
 package peer
 
-import "harborline/internal/identity"
+import (
+	"harborline/internal/app/catalog"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
 
 // Shunned returns whom the everyday identity, and then each alias, would not ask for a space's new hosts.
 func (p *Peer) Shunned() (byIdentity [][]identity.DeviceID) {
@@ -8,4 +12,16 @@ func (p *Peer) Shunned() (byIdentity [][]identity.DeviceID) {
 		byIdentity = append(byIdentity, q.successors.Shunned())
 	}
 	return byIdentity
+}
+
+// HasNotesOf reports whether the peer holds every note at the roots of another's spaces.
+func (p *Peer) HasNotesOf(other *Peer) bool {
+	for _, space := range other.node.Spaces() {
+		for _, id := range other.node.Reader.Items(space, catalog.RootOf(space).ID, item.Note) {
+			if !p.node.Reader.Holds(space, id) {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -17,6 +17,7 @@ import (
 func TestANoticeIsSentFromAFullDisk(t *testing.T) {
 	t.Parallel()
 	d, disk := newDesk(t), crashfs.New(2)
+	awaitNames(t, d.ana, d.host)
 	d.ana.Stop()
 	d.ana.Config.FS = disk // She fetches the space again, onto a disk that can fill.
 	d.ana.Start().AwaitText("desk:story", "first")

@@ -240,6 +240,7 @@ func TestTheGuardKnowsADownloadAfterTheStoreIsLost(t *testing.T) {
 	n.editor.Write("paper:news.md", "News.", client.Replicated)
 	n.editor.Write("paper/probe:memo.md", memo, client.Replicated)
 	n.editor.AwaitText("paper/probe:memo.md", memo)
+	awaitNames(t, n.editor, n.host)
 	n.editor.Stop()
 	n.host.Stop()
 	must(0, os.RemoveAll(filepath.Join(n.editor.Config.Home, home.StoreDir)))(t)

@@ -27,6 +27,12 @@ func TestAWriteStaysLocalUntilAnotherPeerHasIt(t *testing.T) {
 	must(ana.Await(ctx, "desk", written.Version, client.WriteOptions{Wait: client.Replicated}))(t)
 }
 
+// awaitNames comes before an owner loses its store, since a write can reach a host ahead of its space's name.
+func awaitNames(t *testing.T, owner, host *testnet.Peer) {
+	t.Helper()
+	until(t, "the host to have the spaces' names", func() bool { return host.Running.HasNotesOf(owner.Running) })
+}
+
 func TestWipedPeersBecomeWholeAgain(t *testing.T) {
 	t.Parallel()
 	ctx, hosts := t.Context(), testnet.Community(t, 2)
@@ -34,6 +40,7 @@ func TestWipedPeersBecomeWholeAgain(t *testing.T) {
 	befriend(t, ana, testnet.New(t, peer.InitOptions{Name: "Ben"}))
 	newSpace(t, ana, "desk")
 	written := ana.Write("desk:a", "saved", client.Replicated)
+	awaitNames(t, ana, hosts[0])
 
 	ana.Wipe()
 	ana.Start().AwaitText("desk:a", "saved")
@@ -47,6 +54,7 @@ func TestWipedPeersBecomeWholeAgain(t *testing.T) {
 	ana.AwaitStatus("to attach", attached)
 	ana.Stop()
 	ana.Start().AwaitStatus("to publish its list, as it does on attaching", attached)
+	until(t, "the list to be at a home peer", ana.Running.ListPublished)
 	ana.Wipe("spaces.json", "contacts.json")
 	ana.Start().AwaitText("desk:a", "saved")
 	until(t, "the contact to return", func() bool { return len(must(ana.Contacts(ctx))(t)) == 1 })

@@ -15,6 +15,7 @@ func TestASpaceWhoseNameHasNotArrivedIsNotDenied(t *testing.T) {
 	space := newSpace(t, ana, "desk", hosts...).Space
 	ana.Write("desk:a", "text", client.Replicated)
 	until(t, "the list to be at a home peer", ana.Running.ListPublished)
+	awaitNames(t, ana, hosts[0])
 	ana.Wipe()
 	for _, host := range hosts {
 		host.Stop()

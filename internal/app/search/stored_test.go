@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -76,12 +77,13 @@ func TestTheFirstSearchAfterAStartReadsNothingAgain(t *testing.T) {
 }
 
 func TestErasedWordsLeaveTheDiskThoughNobodySearches(t *testing.T) {
-	t.Parallel()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // One reader makes one file, which outlasts the story's first version.
 	p, ctx := alone(t), t.Context()
 	old := p.Write("desk:story.md", "Told by quillfeather.", client.Local).Version
 	p.Write("desk:marchetti.md", "The whistleblower", client.Local)
 	p.Write("desk:other.md", "The dredger", client.Local)
 	expect(t, p, "dredger", "other.md=The [dredger]")
+	awaitStored(t, p, "quillfeather", true)
 	p.Write("desk:story.md", "Told by a clerk.", client.Local)
 	expect(t, p, "quillfeather", "")
 	awaitStored(t, p, "quillfeather", true)
