@@ -69,6 +69,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A pace below the capacity](pace.md) | With six backlogs, the last hop of a live write is 15 to 41 ms late at p99, against over 250 |
 | [An uplink that suddenly becomes slower](sudden-fall.md) | The fall is found in about a second, and the median delivery after one is 0.6 s, against 3 to 9 |
 | [Lost packets, and fewer marks](stalls-and-marks.md) | A backlog fills nine tenths of a lossy link, against six. Marks were not cut |
+| [Second copies on slow links](second-copies.md) | Slow hosts send 1.2 times what is needed, against 1.3 to 1.4. The heaviest schedules still use most of their minute |
 | [Our own pacer, or credit](pacer-or-credit.md) | Beside backlogs, live writes are 6 ms late with the pacer, and 15 to 300 with credit |
 | [Other hosts and relays carry for a busy host](carriers.md) | A write reaches 90 readers in 203 ms, against 423 from one host, with no more stored copies |
 | [Pieces, and a cache on each relay](delivery.md) | In the simulation the median fell from 177 to 151 ms, and a heal's p90 from 21.9 to 8.9 s |

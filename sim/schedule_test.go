@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +47,11 @@ func TestFaultSchedules(t *testing.T) {
 			runSchedule(t, seed, "with thinning", func(t *testing.T) { playThinning(t, seed) })
 		}
 	}
+}
+
+func runSchedule(t *testing.T, seed uint64, kind string, play func(*testing.T)) {
+	t.Helper()
+	t.Run(strings.TrimSpace(fmt.Sprint(seed, " ", kind)), play)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -27,7 +27,7 @@ Paths now [ride out lost packets](../stalls-and-marks.md), so the link is nearly
 
 With other losses, up to 3.5 MB came twice. The likely cause, which was not traced, is that a parked item is dropped after 10 s while what it needs is still queued.
 
-## Schedule 2334 fails
+## Schedule 2334
 
-With previews from slow hosts, a device's last item leaves its host 0.8 s before the limit, and has not arrived by then. Both hosts send for most of the minute.
-They begin many large items for a device that the other host has begun too. We have not measured how many bytes that wastes, and have no fix. The schedule is listed in `sim/known_test.go`, so it must fail in this way until there is one.
+With previews from slow hosts, a device's last item left its host 0.8 s before the limit, and had not arrived by then. A quarter of what the hosts sent was wasted.
+It was first listed as a known failure, which was wrong: the system had to change. [Second copies](../second-copies.md) has the fix and the margins, and `sim/twice_test.go` the tests.

@@ -32,6 +32,7 @@ type asking struct {
 	// unread counts the times that a reader's blobs were given up.
 	unread     uint64
 	neighbours neighbours
+	gains      gains
 	// lendAt is when to see whether neighbours can be sent more, or zero.
 	lendAt time.Time
 }
@@ -47,6 +48,7 @@ const (
 func (a *asking) tick() {
 	s := a.space
 	a.resumeLending()
+	a.gains.tick(s)
 	defer a.neighbours.watch(s)
 	if a.moving && s.due(a.movedUntil) {
 		a.moving = false
@@ -297,6 +299,7 @@ func (a *asking) need(id item.ID, from *channel, until time.Time) {
 // stored is remove for an item that is here now. A peer that was given up on may be slow, and would fill the link with second copies.
 // So would the usual source, which may have a large item queued though nobody hinted at it.
 func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
+	a.gains.note(e, from)
 	late := a.table.TakeAbandoned(e.id)
 	if from != nil && from.feed.fromCarrier() {
 		a.table.Pass(e.id, a.space.routes.primary)
@@ -305,7 +308,7 @@ func (a *asking) stored(e *entry, from *channel) wants.Removed[*channel] {
 	if from != nil && from.feed.fromCarrier() && !was.Hinted {
 		a.space.routes.expectMark()
 	}
-	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.whole() && e.size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
+	if usual := a.space.routes.liveSource(); len(late)+len(was.Asked) > 0 && usual != nil && e.hasBlobs() && e.size > uplink.SmallWrite && !slices.Contains(late, usual) && !slices.Contains(was.Asked, usual) {
 		late = append(late, usual)
 	}
 	for _, c := range late {

@@ -127,7 +127,13 @@ func (sb *spaceBlobs) came(e *entry, from *channel) {
 	if from != nil && from.neighbourly() {
 		s.n.stats.BytesBorrowed += uint64(e.size)
 	}
+	lapsed := s.asking.table.Lapsed(e.id)
 	urgency, asked := s.asking.table.Came(s.n.now, e.id)
+	for _, c := range lapsed {
+		if c != from && c != asked {
+			c.skip(e.scope, []item.ID{e.id})
+		}
+	}
 	if asked != nil && (from == nil || asked != from && asked != from.feed.supplier()) {
 		asked.skip(e.scope, []item.ID{e.id})
 	}

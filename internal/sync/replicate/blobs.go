@@ -141,6 +141,7 @@ func (sb *spaceBlobs) borrow(e *entry, m *protocol.Item, from *channel) error {
 	n.audit(Audit{Kind: AuditItem, Space: s.id, Scope: e.scope.id, ID: e.id, Item: m.Item, Peer: from.link.peer, Ref: ref})
 	e.announceBlobs()
 	sb.came(e, from)
+	s.asking.gains.note(e, from)
 	n.Budget.grew()
 	if (s.host || s.n.cfg.Community) && sb.absent == 0 {
 		s.wakeChannels()

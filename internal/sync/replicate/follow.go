@@ -267,7 +267,7 @@ func (fl *follower) queue(f *fed) (bytes int) {
 	whole, _ := o.message.(*protocol.Item)
 	piece, _ := o.message.(*protocol.Piece)
 	switch sent := fl.pieces[f.stream]; {
-	case piece != nil && (piece.From != sent || f.stream.done): // The rest goes in one.
+	case piece != nil && (piece.From != sent || f.stream.done || fl.tooLateForPieces(f)): // The rest goes in one.
 		return 0
 	case piece != nil:
 		if len(fl.pieces) > maxStreams {
@@ -292,6 +292,13 @@ func (fl *follower) queue(f *fed) (bytes int) {
 		fl.listLarge()
 	}
 	return 0
+}
+
+// tooLateForPieces reports whether early pieces would save no time. They would leave several versions
+// half sent, and all of that is lost if the reader changes its source.
+func (fl *follower) tooLateForPieces(f *fed) bool {
+	c := fl.channel
+	return c.space.overloaded || c.lag.reasons&lagQueued != 0 || c.link.n.now.Sub(f.queuedAt) >= freshness.LagAfter
 }
 
 // listLarge sends ahead, without their blobs, the large versions that are queued. Small ones that pass them may build on them.

@@ -144,7 +144,12 @@ func (p *parking) retry() {
 			continue
 		}
 		p.forget(pi)
-		if e := p.space.item(pi.message.Item.ID); e != nil && pi.live && pi.message.Flags&protocol.Live == 0 && pi.message.Flags != fedRepair {
+		e := p.space.item(pi.message.Item.ID)
+		if e == nil {
+			continue
+		}
+		p.space.asking.gains.note(e, nil) // Even its sender may have found it lacking meanwhile.
+		if pi.live && pi.message.Flags&protocol.Live == 0 && pi.message.Flags != fedRepair {
 			p.space.blobs.hurry([]*entry{e}, wants.Live)
 			e.announceLacking(true)
 		}

@@ -58,17 +58,17 @@ func (p *promises) onComing(m *protocol.Coming) {
 	c := p.channel
 	s := c.space
 	sc := s.byScope[m.Scope]
-	// A host that is starting must hear all of it from whoever it counts on, and takes turns instead.
-	if sc == nil || !c.shares(sc.main) || !s.host || s.fresh.Phase() != freshness.Running {
+	if sc == nil || !c.shares(sc.main) || !s.host {
 		return
 	}
 	var skipped []item.ID
 	promised := false
 	for _, id := range m.IDs {
 		switch e, other := s.item(id), s.promiser(id); {
-		case e != nil && e.whole():
+		case e != nil && e.scope == sc && e.hasBlobs():
 			skipped = append(skipped, id)
-		case other != nil && other != c:
+		case s.fresh.Phase() != freshness.Running: // A host that is starting must hear all of it from whoever it counts on, and takes turns instead.
+		case other != nil && other != c && other.promises.of(sc.main)[id]:
 			skipped = append(skipped, id)
 			promised = true
 		case c.host && len(p.items[sc.main]) < maxExpected:
@@ -135,6 +135,6 @@ func (q *sendQueue) onSkip(m *protocol.Skip) {
 		}
 	}
 	q.drop(func(o *outgoing) bool {
-		return o.entry != nil && skipped[o.entry.id] && (blobsToo || !o.backfill) && o.flags&protocol.WantReceipt == 0
+		return o.isItem() && skipped[o.id()] && (blobsToo || !o.backfill) && o.flags&protocol.WantReceipt == 0
 	})
 }

@@ -3,6 +3,7 @@ package replicate
 import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/uplink"
 )
 
 // way is how the other end of a channel learns of a newly held item.
@@ -62,6 +63,8 @@ func (c *channel) wayOf(m *protocol.Item, from *channel, inFeed bool) way {
 		return byComparison
 	case onHosts && c.host:
 		return byHint
+	case s.host && c.host && from != nil && it.Kind.Carried() && m.Flags&(protocol.Live|protocol.Bulk) == 0 && sizeOf(m) > uplink.SmallWrite && !s.n.uplink.Swift():
+		return byComparison // This host had to ask for it, so the others may have too.
 	}
 	return byPush
 }

@@ -123,7 +123,7 @@ func (ss *streams) finish(m *protocol.Item, own bool) (*stream, func(*channel) [
 		}
 	}
 	var st *stream
-	if i := ss.find(m.Item.ID); i >= 0 && goesByFeed(m) {
+	if i := ss.find(m.Item.ID); i >= 0 && m.Flags&protocol.Bare == 0 { // The rest may have come by a comparison.
 		st = ss.list[i]
 		st.done = true
 		ss.list = slices.Delete(ss.list, i, i+1)

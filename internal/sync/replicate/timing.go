@@ -78,6 +78,8 @@ const (
 	lackingPatience = parkFor / 2
 	// markEvery gathers the versions that a host names to a reader with a carrier.
 	markEvery = 250 * time.Millisecond
+	// skipEvery gathers the items that a host which is behind need not send.
+	skipEvery = 250 * time.Millisecond
 	// followerLate is the age from which the feed yields to all else that a follower lacks.
 	followerLate = time.Second
 	// fedRepairsEvery is the time over which the repairs in a feed are counted.

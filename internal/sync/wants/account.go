@@ -107,7 +107,13 @@ func (b *blobRows[P]) inspect(now time.Time, r *Ready[P]) {
 		if a.owes[Read] > 0 {
 			r.Silent = append(r.Silent, a.Peer)
 		}
-		b.takeBack(b.askedOf(func(other *account[P]) bool { return other == a }))
+		lapsed := b.askedOf(func(other *account[P]) bool { return other == a })
+		for _, row := range lapsed {
+			if !slices.Contains(row.lapsed, a.Peer) {
+				row.lapsed = append(row.lapsed, a.Peer)
+			}
+		}
+		b.takeBack(lapsed)
 		a.window, a.restUntil = minWindow, now.Add(silentFor)
 	}
 	b.asked = slices.DeleteFunc(b.asked, func(row *blobRow[P]) bool {

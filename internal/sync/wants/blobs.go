@@ -59,6 +59,8 @@ type blobRow[P comparable] struct {
 	remindAt time.Time
 	// recalled is set once it has been taken back from a neighbour. No other is asked.
 	recalled bool
+	// lapsed are the sources that were asked in vain. They may still have the blobs queued.
+	lapsed []P
 	// listed is set while it is among the asked.
 	listed bool
 	// keptUntil is how long it keeps its place with nobody to ask, once its source has gone.
@@ -140,6 +142,14 @@ func (t *Table[P]) Starved() bool {
 	b := &t.blobs
 	return b.open > 0 && len(b.queues[Backlog])+len(b.queues[Current])+len(b.queues[Live]) > 0 &&
 		!slices.ContainsFunc(b.accounts, func(a *account[P]) bool { return a.owed() > 0 && (a.window >= firstWindow || a.relayed()) })
+}
+
+// Lapsed returns the sources that were asked for an item's blobs in vain, and may yet send them.
+func (t *Table[P]) Lapsed(id item.ID) []P {
+	if row := t.blobs.byID[id]; row != nil {
+		return row.lapsed
+	}
+	return nil
 }
 
 // Came follows the arrival of an item's blobs. It returns how urgent they were, and who had been asked.
