@@ -16,7 +16,9 @@ import (
 // which one that a removed person made is not until an admin agrees. A receipt covers
 // a version's ancestors, so the usual case costs one ID for each document.
 //
-// An item is safe once two live holders have it. A dismissed host also waits until most of the hosts have it,
+// An item is safe once two live holders have it. One of them must be a host, if none is known to have it:
+// this node hears of no more removals, so the devices that it takes for live may not be.
+// A dismissed host also waits until most of the hosts have it,
 // and gives them what belongs to no document too, which no device may have fetched yet.
 type handOver struct {
 	// tips are the items that are not safe yet: the latest versions, and a dismissed host's other items.
@@ -26,8 +28,9 @@ type handOver struct {
 	// first is the first holder to have confirmed an item, and known what all the receipts for it have shown.
 	first map[*entry]identity.DeviceID
 	known map[*entry]protocol.Copies
-	// holders have given those receipts.
+	// holders have given those receipts, and hosted are the items for which one was a host.
 	holders []identity.DeviceID
+	hosted  map[*entry]bool
 	// short has, by document, the hosts that need its erased items.
 	short map[*document][]identity.DeviceID
 	// inDoubtOn has those of them that have confirmed an item all the same.
@@ -109,6 +112,9 @@ func (h *handOver) confirmed(e *entry, by *channel, copies protocol.Copies) {
 	if !slices.Contains(h.holders, by.link.peer) {
 		h.holders = append(h.holders, by.link.peer)
 	}
+	if by.knownHost() {
+		put(&h.hosted, e, true)
+	}
 	first, seen := h.first[e]
 	if !seen {
 		put(&h.first, e, by.link.peer)
@@ -135,7 +141,12 @@ func (h *handOver) safe(e *entry) bool {
 	case h.byHost:
 		wanted |= protocol.OnMost
 	}
-	return h.known[e]&wanted == wanted
+	return h.known[e]&wanted == wanted && !h.awaitsHost(e)
+}
+
+// awaitsHost reports whether an item may be on devices alone, in a space that has hosts.
+func (h *handOver) awaitsHost(e *entry) bool {
+	return !h.byHost && !h.hosted[e] && (e.direct || e.own() && e.copies < onMostHosts) && len(e.scope.s.graph.Hosts()) > 0
 }
 
 // done reports whether nothing is left that anyone could take.
@@ -200,9 +211,9 @@ func (sc *scope) tickHandOver() {
 	}
 	h.retry.again(s)
 	tips, rest := ids(h.tips[:min(len(h.tips), confirmsPerRound)]), ids(sc.unconfirmed())
-	holders := 0
+	holders, needsHost := 0, slices.ContainsFunc(h.tips, h.awaitsHost)
 	for _, c := range s.channels {
-		if (holders < 2 || h.byHost || h.isShort(c.link.peer)) && c.usable() && s.holds(c.link.peer, sc) {
+		if (holders < 2 || h.byHost || h.isShort(c.link.peer) || needsHost && c.knownHost()) && c.usable() && s.holds(c.link.peer, sc) {
 			if h.asked = true; c.knownHost() || s.fresh.Serves(s.n.now) { // The gate lets nothing through to any other.
 				holders++
 			}
