@@ -106,17 +106,23 @@ func (s *story) missWrites(count int) (away []*peer, missed []*write) {
 	return away, missed
 }
 
-func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
-	w, s := tellStory(newWorld(t, 1), 3, 130, 12) // So many that no host carries for another.
-	s.capLinks(mbit(100))
-	away, missed := s.missWrites(40)
+// countLargeFrames counts, by sender, the frames from now on that hold a missed write.
+func (s *story) countLargeFrames() map[*peer]int {
 	sent := map[*peer]int{}
-	w.onSend, w.net.withhold = nil, func(from *end, frame []byte) bool {
+	s.w.onSend, s.w.net.withhold = nil, func(from *end, frame []byte) bool {
 		if len(frame) > 50_000 {
 			sent[from.owner]++
 		}
 		return false
 	}
+	return sent
+}
+
+func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
+	w, s := tellStory(newWorld(t, 1), 3, 130, 12) // So many that no host carries for another.
+	s.capLinks(mbit(100))
+	away, missed := s.missWrites(40)
+	sent := s.countLargeFrames()
 	for _, p := range away {
 		p.start()
 	}

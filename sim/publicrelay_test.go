@@ -35,3 +35,26 @@ func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
 	}
 	w.within(time.Second, "they all have the story", storedBy([]*write{published}, newcomers...))
 }
+
+func TestABacklogOfPublicDocumentsGoesByTheRelays(t *testing.T) {
+	w, s := tellStory(newWorld(t, 1), 3, 130, 12)
+	s.capLinks(mbit(100))
+	s.owner.start()
+	away, _ := s.missWrites(0)
+	var missed []*write
+	for i := range 40 {
+		published, err := s.tryWrite(s.owner, s.id.Public(), fmt.Sprint("story", i), 50_000)
+		w.must(err)
+		missed = append(missed, published)
+		w.run(200 * time.Millisecond)
+	}
+	sent := s.countLargeFrames()
+	for _, p := range away {
+		p.start()
+	}
+	w.within(10*time.Second, "all have caught up", storedBy(missed, away...))
+	s.copies = sent
+	if needed := len(away) * len(missed); s.sentBy(s.relays) < needed/2 {
+		t.Errorf("of %d copies, the hosts sent %d and the relays %d", needed, s.sentBy(s.hosts), s.sentBy(s.relays))
+	}
+}

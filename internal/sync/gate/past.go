@@ -57,7 +57,7 @@ func (v View) withholdsEpoch(to identity.DeviceID, epoch *item.Item) bool {
 // or was written since they came. A salvage has old text, so it goes by the versions that it was made for.
 func (v View) isDue(to identity.DeviceID, it *item.Item) bool {
 	if it.Kind != item.Salvage {
-		return v.cameBefore(to, it) || v.Editions != nil && v.Editions.Current(it)
+		return cameBefore(v.Graph, to, it.Heads) || v.Editions != nil && v.Editions.Current(it)
 	} else if v.Editions == nil || it.Blind() {
 		return false
 	}
@@ -72,12 +72,17 @@ func (v View) withdrawnBefore(to identity.DeviceID, it *item.Item) bool {
 	}
 	heads, known := v.Editions.Heads(it)
 	return !known || len(heads) > 0 && !slices.ContainsFunc(heads, func(head *item.Item) bool {
-		return !head.Withdraws() || v.cameBefore(to, head)
+		return !head.Withdraws() || cameBefore(v.Graph, to, head.Heads)
 	})
 }
 
 // cameBefore reports whether an item's author knew of a live grant to a device's person.
-func (v View) cameBefore(to identity.DeviceID, it *item.Item) bool {
-	person, _ := v.Graph.PersonOf(to)
-	return v.Graph.CitesLiveGrant(it.Heads, person)
+func cameBefore(g *authority.Graph, to identity.DeviceID, heads []authority.RecordID) bool {
+	person, _ := g.PersonOf(to)
+	return g.CitesLiveGrant(heads, person)
+}
+
+// DueByRecords reports whether a public version or part with some heads is withheld from a device by no sender, whatever that holds.
+func DueByRecords(g *authority.Graph, to identity.DeviceID, heads []authority.RecordID) bool {
+	return !TakesStubs(g, to) || cameBefore(g, to, heads)
 }

@@ -362,9 +362,9 @@ func (b *backlog) onWantBlobs(m *protocol.WantBlobs) {
 	}
 	for _, id := range c.queue.unqueued(m.IDs, m.Priority) {
 		switch e := c.space.item(id); {
-		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !e.carried()) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
+		case e == nil || !c.shares(e.set()) && (!c.withRelay() || !c.feed.takesFeed() || !c.carries(e)) || blobsOf(e).gone() || len(b.blobs) >= maxQueuedBulk:
 			refused = append(refused, id)
-		case relay != nil && e.carried():
+		case relay != nil && c.carries(e):
 			delete(b.owed, e)
 			forwarded = append(forwarded, id)
 		case m.Priority == protocol.Sooner && !b.owed[e]:

@@ -1,8 +1,11 @@
 package replicate
 
 import (
+	"maps"
 	"slices"
 
+	"harborline/internal/authority"
+	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
@@ -30,10 +33,22 @@ func (fd *feed) relay() *channel {
 	return nil
 }
 
-// carried reports whether an item goes by a relay: it is so recent that others may lack it too.
-// A public one does not, since a relay cannot tell who is due it.
-func (e *entry) carried() bool {
-	return e.kind.Carried() && !e.archived && e.seq > e.scope.recent.from && e.scope.id != e.scope.s.id.Public()
+// carries reports whether an item goes to the other end by a relay: it is so recent that others may lack it too.
+// A public one does only if the records alone make it due, since a relay cannot tell which version is current.
+func (c *channel) carries(e *entry) bool {
+	s, recent := c.space, &e.scope.recent
+	if !e.kind.Carried() || e.archived || e.seq <= recent.from {
+		return false
+	}
+	heads, known := recent.cited[e.seq]
+	return e.scope.id != s.id.Public() || known && gate.DueByRecords(s.graph, c.link.peer, heads)
+}
+
+// noteCited keeps the heads of a new public item, on a host that uses relays.
+func (sc *scope) noteCited(e *entry, it *item.Item) {
+	if s := sc.s; len(s.steering.relays) > 0 && sc.id == s.id.Public() && e.kind.Carried() {
+		put(&sc.recent.cited, e.seq, slices.Clone(it.Heads))
+	}
 }
 
 // recent finds a scope's latest versions and parts: between half of carriedItems and all of it. Keys, which may come by the thousand, do not count.
@@ -41,6 +56,8 @@ type recent struct {
 	// They come after the seq from. The latest count of them come after next.
 	from, next uint64
 	count      int
+	// cited has the authority heads of the public ones, by seq.
+	cited map[uint64][]authority.RecordID
 }
 
 func (r *recent) add(seq uint64) {
@@ -48,7 +65,8 @@ func (r *recent) add(seq uint64) {
 		r.from, r.next = seq-1, seq-1
 	}
 	if r.count++; r.count == carriedItems/2 {
-		*r = recent{from: r.next, next: seq}
+		r.from, r.next, r.count = r.next, seq, 0
+		maps.DeleteFunc(r.cited, func(seq uint64, _ []authority.RecordID) bool { return seq <= r.from })
 	}
 }
 

@@ -71,7 +71,7 @@ func (fd *feed) spared() bool {
 // leaveBlobs turns a live write that is about to be queued into a listing. The reader is owed the blobs, and its relay takes that over.
 func (fd *feed) leaveBlobs(o *outgoing) {
 	c := fd.channel
-	if !c.mayList(o) || !o.entry.carried() || o.flags&protocol.Live == 0 {
+	if !c.mayList(o) || !c.carries(o.entry) || o.flags&protocol.Live == 0 {
 		return
 	}
 	if c.list(o); o.message != nil {

@@ -273,6 +273,7 @@ func (s *space) insert(st stored) *entry {
 	if it.Kind.OfKeys() {
 		sc.keyLinks.add(e, it)
 	}
+	sc.noteCited(e, it)
 	s.account(e, 1)
 	return e
 }

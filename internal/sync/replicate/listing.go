@@ -17,7 +17,7 @@ func (c *channel) mayList(o *outgoing) bool {
 // leavesToRelay reports whether an item should go without its blobs, so that those come by the reader's relay.
 // A host that needs relays for its own readers takes another host's to have one too.
 func (c *channel) leavesToRelay(o *outgoing) bool {
-	return c.mayList(o) && o.entry.carried() &&
+	return c.mayList(o) && c.carries(o.entry) &&
 		(c.feed.relay() != nil || c.mode != protocol.Full && !c.withRelay() && len(c.space.steering.relays) > 0 && c.space.routes.sharesHosts())
 }
 
@@ -26,7 +26,7 @@ func (c *channel) leaveToRelay() {
 	unbegun := func(o *outgoing) bool { return o.lane >= storedLane && c.link.writer.offsetOf(o.lane, o) == 0 }
 	var owed batches[protocol.Priority, item.ID]
 	c.queue.drop(func(o *outgoing) bool {
-		moves := o.backfill && o.entry != nil && o.entry.carried() && unbegun(o)
+		moves := o.backfill && o.entry != nil && c.carries(o.entry) && unbegun(o)
 		if moves && o.lane == storedLane {
 			owed.add(protocol.Soon, o.entry.id)
 		} else if moves {
@@ -35,7 +35,7 @@ func (c *channel) leaveToRelay() {
 		return moves
 	})
 	for _, e := range c.backlog.blobs {
-		if c.backlog.owed[e] && e.carried() {
+		if c.backlog.owed[e] && c.carries(e) {
 			owed.add(protocol.Later, e.id)
 		}
 	}
