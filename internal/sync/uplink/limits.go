@@ -124,6 +124,8 @@ const (
 	// The capacity is the median of sampleCount samples. It falls far only after fallAfter.
 	sampleCount = 5
 	fallAfter   = 1500 * time.Millisecond
+	// While echoes are uneven, a busy uplink is taken to carry at most plateauGain times what it has lately sent.
+	plateauGain = 1.03
 	// minCapacity is 64 kbit/s.
 	minCapacity = 8e3
 )

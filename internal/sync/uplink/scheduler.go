@@ -19,6 +19,7 @@ type Scheduler struct {
 	ahead   float64
 	aheadAt time.Time
 	gauge   gauge
+	plateau plateau
 	brake   brake
 	watch   watch
 	overdue overdue
@@ -363,6 +364,7 @@ func (s *Scheduler) Echo(now, heard time.Time, from *Sender) (trip time.Duration
 			s.judge(now, b)
 		}
 	}
+	s.plateau.check(&s.gauge, s.Load(now).Sending)
 	s.call(now, nil) // The pace may have risen.
 	return trip, true
 }
