@@ -152,3 +152,37 @@ func TestARelayAnswersNobodyFromItsMemory(t *testing.T) {
 		t.Errorf("it sent %d copies that no host had named", s.copies[relay])
 	}
 }
+
+// Its readers would ask for each write that it was not sent, so its requests would never end.
+func TestARelayThatIsLateIsFedWhileItAsksForBlobs(t *testing.T) {
+	w, s := newStory(t, 60, 12)
+	_, old := s.missWrites(20)
+	relay := s.busiest(s.relays)
+	relay.downlink.rate = mbit(8)
+	var asked []item.ID
+	for _, wr := range old {
+		asked = append(asked, wr.entry.Version)
+	}
+	fed := map[item.ID]bool{}
+	w.onSend = func(_, to *peer, m protocol.Message) {
+		if it, isItem := m.(*protocol.Item); isItem && to == relay && it.Flags&protocol.Live != 0 {
+			fed[it.Item.ID] = true
+		}
+	}
+	for i := range 60 {
+		s.writeSized(s.readers[i%20], fmt.Sprint("burst", i), 50_000)
+	}
+	for range 100 {
+		for _, e := range relay.ends {
+			if slices.Contains(s.hosts, e.other.owner) {
+				for number := range protocol.Channel(4) {
+					e.transmit(slices.Concat(protocol.Encode(number+1, &protocol.WantBlobs{Priority: protocol.Soon, IDs: asked})...))
+				}
+			}
+		}
+		w.run(100 * time.Millisecond)
+	}
+	if len(fed) < 60 {
+		t.Errorf("it was sent %d of the 60 writes", len(fed))
+	}
+}

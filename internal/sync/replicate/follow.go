@@ -241,7 +241,7 @@ func (fl *follower) behind() bool {
 }
 
 // refill puts one turn's worth into the live lane, if that is empty. Once the follower is late,
-// all else that it lacks goes first: the feed builds on that, and need never end.
+// all else that it lacks goes first: the feed builds on that, and need never end. A relay needs no parents, and its readers would ask for what it was not sent.
 // Repairs pass a large write only for the sake of a live one behind them.
 func (fl *follower) refill() {
 	c := fl.channel
@@ -253,7 +253,7 @@ func (fl *follower) refill() {
 	for bytes := 0; bytes < uplink.SmallWrite; c.space.feed.Pass(&fl.cursor) {
 		f := fl.next()
 		if f == nil || fl.marked() || len(q.lanes[largeLane]) >= maxQueuedLive || len(q.lanes[largeLane]) > 0 && f.serial > c.space.feed.lastLive ||
-			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || asked || c.backlog.owes()) {
+			c.link.n.now.Sub(f.queuedAt) >= followerLate && (len(q.lanes[largeLane]) > 0 || !c.withRelay() && (asked || c.backlog.owes())) {
 			return
 		}
 		bytes += fl.queue(f)

@@ -57,7 +57,7 @@ const (
 	// returnAfter is how long a preferred host must be well before it is used again.
 	returnAfter = 10 * time.Second
 	// returnSpread is the time over which a crowd goes back.
-	returnSpread = 2 * time.Minute
+	returnSpread = 30 * time.Second
 	// lingerAfterRemoval is how long a removed device listens for a new grant.
 	lingerAfterRemoval = 10 * time.Minute
 )
