@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,5 +78,31 @@ func TestADismissedSaverShowsItsDateAfterHandingOverToDevices(t *testing.T) {
 	w.net.heal()
 	if w.run(time.Minute); !edit.lateOn(n.owner) {
 		t.Errorf("the edit is not late; it is disputed: %t", edit.disputedOn(n.owner))
+	}
+}
+
+func TestACrowdThatWasSentLateEditsCostsFewVerdicts(t *testing.T) {
+	w, s := tellStory(newWorld(t, 1), 3, 64, 0)
+	s.owner.start()
+	w.run(10 * time.Second)
+	leaver := s.readers[0]
+	w.net.split(append([]*peer{s.hosts[0]}, s.readers...)...)
+	w.run(5 * time.Second)
+	w.must(s.remove(s.owner, leaver, s.root))
+	w.run(10 * time.Second)
+	var late []*write
+	for i := range 5 {
+		late = append(late, s.write(leaver, s.root, fmt.Sprint("late", i)))
+	}
+	w.within(5*time.Second, "the crowd has the edits", storedBy(late, s.readers...))
+	w.net.heal()
+	w.run(time.Minute)
+	for _, wr := range late {
+		if !wr.lateOn(s.owner) || !wr.lateOn(s.readers[1]) {
+			t.Error("an edit is not late")
+		}
+	}
+	if got := len(s.owner.node.Reader.Items(s.id, s.root, item.Verdict)); got > 16*len(late) {
+		t.Errorf("%d edits got %d verdicts", len(late), got)
 	}
 }

@@ -18,6 +18,8 @@ type hearing struct {
 	ballots     map[authority.RecordID]clocks.Ballot
 	// proven are the scopes in which something has turned out to be older than a cut.
 	proven []*scope
+	// needless are the receipts that have been heard for good, and get no verdict.
+	needless map[*datedReceipt]bool
 }
 
 // outcome is what one receipt shows of one item, unless that turns out to be in time.
@@ -53,6 +55,7 @@ func (ev *evidence) judge(offsets map[clocks.Host]clocks.Offset) {
 		return
 	}
 	signed := h.rule(dated) && (len(undated) == 0 || s.filled() && h.rule(undated)) // Vouches are fetched last.
+	ev.drop(func(r *datedReceipt) bool { return h.needless[r] })
 	if !signed || s.host && slices.ContainsFunc(slices.Concat(dated, undated), func(o outcome) bool { return o.open }) {
 		ev.askedAt = s.n.now.Add(1)
 	}
@@ -127,7 +130,9 @@ func (h *hearing) rule(outcomes []outcome) bool {
 	var versions []*entry
 	for i, o := range outcomes {
 		sc := o.entry.scope
-		if !sc.inTime()(o.entry) {
+		if o.repeats() {
+			put(&h.needless, o.receipt, !o.open)
+		} else if !sc.inTime()(o.entry) {
 			versions = append(versions, slices.DeleteFunc(o.entry.unsupported(), func(e *entry) bool { return len(o.receipt.verdictsOn(e)) > 0 })...)
 		}
 		if next := outcomes[min(i+1, len(outcomes)-1)]; i+1 < len(outcomes) && next.receipt == o.receipt && next.late == o.late && next.entry.scope == sc {
@@ -139,6 +144,21 @@ func (h *hearing) rule(outcomes []outcome) bool {
 		versions = nil
 	}
 	return true
+}
+
+// verdictCopies is how many of a version's verdicts, times the devices that must store each, are enough.
+const verdictCopies = 256
+
+func (e *entry) hasVerdictsEnough() bool {
+	return len(e.scope.verdicts.on[e.id])*len(e.scope.s.graph.Members()) >= verdictCopies
+}
+
+// repeats reports whether a device's receipt only says what enough verdicts do. Every writer who was sent a late version
+// has a receipt for it, so a verdict for each would cost the square of a space's size.
+func (o outcome) repeats() bool {
+	sc, versions := o.entry.scope, o.entry.unsupported()
+	return len(o.receipt.IDs) == 1 && len(versions) > 0 && !sc.s.graph.IsHost(o.receipt.signer) && !sc.inTime()(o.entry) &&
+		!slices.ContainsFunc(versions, func(e *entry) bool { return !e.hasVerdictsEnough() || !o.late && !e.ruledDisputed() })
 }
 
 // verdictsOn returns those that the receipt has had for a version. One with no date adds nothing to any other word of its signer.
