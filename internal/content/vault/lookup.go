@@ -123,7 +123,7 @@ func (e Entry) whySetAside() error { return setAsideError{e.Dispute()} }
 // OnlySetAside reports whether all of the document's versions are set aside.
 func (e Entry) OnlySetAside() bool { return e.SetAside > 0 && len(e.Heads) == 0 }
 
-// LookupAny is Lookup, but also finds a document that is deleted or wholly set aside.
+// LookupAny is Lookup, but also finds a document that is deleted, damaged or wholly set aside.
 func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
 	entry, _, err := v.lookup(in, name)
 	return entry, err
@@ -131,27 +131,31 @@ func (v *Vault) LookupAny(in Scope, name string) (Entry, error) {
 
 // Lookup describes the current version of the document that is listed under a name.
 func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
-	entry, live, err := v.lookup(in, name)
-	if err == nil && entry.OnlySetAside() {
+	entry, shown, err := v.lookup(in, name)
+	if err != nil {
+		return Entry{}, err
+	} else if entry.OnlySetAside() {
 		return Entry{}, entry.whySetAside()
-	} else if err == nil && !live {
+	} else if err := shown.checkCurrent(); err != nil {
+		return Entry{}, err
+	} else if !shown.live() {
 		return Entry{}, ErrNotFound
 	}
-	return entry, err
+	return entry, nil
 }
 
-func (v *Vault) lookup(in Scope, name string) (_ Entry, live bool, _ error) {
+func (v *Vault) lookup(in Scope, name string) (Entry, view, error) {
 	s, err := v.scope(in)
 	if err != nil {
-		return Entry{}, false, err
+		return Entry{}, view{}, err
 	}
 	shown, _, err := s.lookup(name)
 	if err != nil {
-		return Entry{}, false, err
+		return Entry{}, view{}, err
 	}
 	entry := shown.entry()
 	entry.Path = name
-	return entry, shown.live(), nil
+	return entry, shown, nil
 }
 
 // NameOf returns the name under which a document's current version is listed. That is not its path if another had the path first.

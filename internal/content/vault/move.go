@@ -77,6 +77,8 @@ func (v *Vault) reserve(ctx context.Context, in Scope, path string, resource ite
 func (e *edit) current() error {
 	if e.locked {
 		return errLocked
+	} else if e.damage != nil {
+		return e.damage
 	}
 	return e.listed()
 }

@@ -99,6 +99,8 @@ func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID,
 	return v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
 		if e.locked {
 			return document.Written{}, errLocked
+		} else if e.damage != nil {
+			return document.Written{}, e.damage
 		}
 		if _, err := e.s.item(item.Version, id); err != nil {
 			return document.Written{}, err

@@ -31,6 +31,8 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	shown, err := s.view(resource)
 	if err == nil && shown.setAside {
 		err = shown.entry().whySetAside()
+	} else if err == nil {
+		err = shown.checkCurrent()
 	}
 	if err != nil {
 		return s, nil, Entry{}, err

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -144,6 +145,15 @@ type view struct {
 
 // certain reports whether no key and no repair that is yet to come could change what is shown.
 func (w *view) certain() bool { return !w.locked && w.unread == nil }
+
+// checkCurrent fails if what is shown only stands in for a version that is damaged, and so may have words that were cut since.
+// Once no peer has supplied that, another head will do, but never an earlier version.
+func (w *view) checkCurrent() error {
+	if w.unread == nil || !isAwaited(w.unread) && slices.Contains(w.doc.Heads, w.item.ID) {
+		return nil
+	}
+	return fmt.Errorf("its latest version cannot be read: %w", w.unread)
+}
 
 func (ver *version) movedAway() bool { return ver.Action == document.MovedAway }
 

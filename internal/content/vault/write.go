@@ -102,7 +102,9 @@ type edit struct {
 	// base is nil for a new document.
 	base *version
 	// locked is set if the base is out of date, for want of a key.
-	locked  bool
+	locked bool
+	// damage is set if it may be out of date, since a later version cannot be read.
+	damage  error
 	parents []item.ID
 	// unlisted is set if all the document's versions are set aside, so it has no claim to its path.
 	unlisted bool
@@ -251,7 +253,7 @@ func (e *edit) locate(w *Write) (err error) {
 	if err != nil {
 		return err
 	}
-	if e.base, e.locked = shown.version, shown.locked; w.Unbased {
+	if e.base, e.locked, e.damage = shown.version, shown.locked, shown.checkCurrent(); w.Unbased {
 		history := revisionIDs(e.s.v.node.Reader.History(e.s.Space, w.Resource))
 		e.parents, e.outdated, e.unbased = history[:min(1, len(history))], true, true
 		return nil
