@@ -24,6 +24,9 @@ func ExportNames(docs []schema.Document, place func(path string) string) (files 
 			leftOut = append(leftOut, doc)
 			continue
 		}
+		if doc.Damaged { // The listed version may be an earlier one. Asked for the current one, the peer refuses or gives the right text.
+			doc.Version = ""
+		}
 		files = append(files, Export{doc, name})
 		for dir := path.Dir(name); dir != "." && !taken.has(loosest.key(dir)); dir = path.Dir(dir) {
 			taken.add(loosest.key(dir))

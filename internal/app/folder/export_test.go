@@ -24,3 +24,11 @@ func TestAnExportGivesNoTwoDocumentsNamesThatADriveTakesForOne(t *testing.T) {
 		t.Errorf("the names are %q", names)
 	}
 }
+
+func TestAnExportAsksForNoVersionThatStandsInForADamagedOne(t *testing.T) {
+	docs := []schema.Document{{Path: "sound", Version: "latest"}, {Path: "damaged", Version: "earlier", Damaged: true}}
+	files, _ := folder.ExportNames(docs, func(path string) string { return path })
+	if files[0].Version != "latest" || files[1].Version != "" {
+		t.Errorf("it asks for %q and %q", files[0].Version, files[1].Version)
+	}
+}
