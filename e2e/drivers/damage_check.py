@@ -5,7 +5,7 @@ It needs what promise_check.py needs, has the same settings, and takes two minut
 A bit is flipped, a sector is zeroed or overwritten, or a file is cut short or lost: in the log, its indexes and control file, and the search index.
 The peer is running, or has been killed or stopped. Even seeds run `verify` after each damage. Odd seeds leave it to be found, and verify only at the end.
 """
-import glob, os, sys, time
+import contextlib, glob, os, sys, time
 
 sys.dont_write_bytecode = True
 import ledger
@@ -62,6 +62,21 @@ class Damage(ledger.Ledger):
             with p.busy:
                 self.verify(p)
 
+    def sniper(self):
+        """Random damage seldom meets a read. This zeroes the entry of a document's latest version, and reads the document at once."""
+        rng = self.rng("aim")
+        while not self.stop.wait(5):
+            latest, p = {w["path"]: w for w in self.writes if w["scope"] == "A"}, self.peers["r"]
+            edits = [w for w in latest.values() if w.get("state") == "replicated" and w["path"] != f"d{w['id']}.txt" and w["t1"] < self.now() - ledger.base.WELL - 1]
+            for w in rng.sample(edits, min(1, len(edits))):
+                with p.busy, contextlib.suppress(FileNotFoundError):
+                    for path in glob.glob(p.home + "/store/log/*.log"):
+                        with open(path, "r+b", 0) as f:
+                            if (at := f.read().find(bytes.fromhex(w["version"]))) >= 0:
+                                os.pwrite(f.fileno(), bytes(512), at)
+                                self.faults.append(dict(kind=f"zero write {w['id']} of running", p=p.name, t0=self.now(), t1=self.now()))
+                    self.read(p.name, w)
+
     def play(self):
         self.network(lambda name: ["--budget", "2MB"] * (name == "lt"))
         for s in "A", "A/g":
@@ -75,7 +90,7 @@ class Damage(ledger.Ledger):
             self.go(self.reader, name, 6)
         for name in WRITERS:
             self.go(self.writer, name, list(self.ids))
-        for job in (self.eraser, "A"), (self.commenter, "cm", "A"), (self.damager,), (self.mayhem, self.hosts + self.people):
+        for job in (self.eraser, "A"), (self.commenter, "cm", "A"), (self.damager,), (self.sniper,), (self.mayhem, self.hosts + self.people):
             self.go(*job)
         time.sleep(25)
         self.remove("x", "A")
