@@ -207,13 +207,15 @@ func (lv *liveness) inspect() {
 	if marked := l.writer.path.OldestMark(); !marked.IsZero() && n.now.Sub(later(marked, later(lv.echoAt, n.wokeAt))) >= abandonedAfter {
 		unanswered = abandonedAfter
 	}
+	echoDue := quiet == pingAfter && n.now.Sub(later(lv.echoAt, l.since)) >= pingAfter
 	switch {
 	case min(silence, unanswered) >= lv.deadTime(), max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
 	case quiet > 0 && silence >= time.Duration(lv.patience*float64(quiet)),
+		echoDue && silence > 0, // The same Ping serves as a test.
 		lv.sluggish() && n.now.Sub(lv.pingedAt) >= pingAfter: // To see it recover.
 		lv.ping(routinePingWait)
-	case quiet == pingAfter && n.now.Sub(later(lv.echoAt, l.since)) >= pingAfter:
+	case echoDue:
 		lv.measure()
 	case l.dialed && n.now.Sub(lv.sentAt) >= beatAfter && len(l.control) == 0:
 		l.send(&protocol.Beat{})
