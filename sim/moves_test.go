@@ -95,7 +95,6 @@ func TestAnIdleRelaySaysWhenItHasRoomAgain(t *testing.T) {
 	for _, relay := range s.relays {
 		busy.grantRelay(relay)
 	}
-	w.run(10 * time.Second)
 	told, host := map[*peer]uint64{}, s.primary()
 	w.onSend = func(from, to *peer, m protocol.Message) {
 		if m, ok := m.(*protocol.Load); ok && to == host {
@@ -103,7 +102,7 @@ func TestAnIdleRelaySaysWhenItHasRoomAgain(t *testing.T) {
 		}
 	}
 	most := func() float64 { return float64(slices.Max(append(slices.Collect(maps.Values(told)), 0))) / mbit(100) }
-	busy.flow(3*time.Second, 60_000)
+	busy.flow(13*time.Second, 60_000) // An idle relay first tells of its load when it is booked, at a time that the host draws.
 	if s.edit(time.Second, s.readers...); most() < 0.2 {
 		t.Fatalf("the busiest relay has told of a load of only %.2f", most())
 	}
