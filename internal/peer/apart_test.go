@@ -125,6 +125,7 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 				c.awaitReview(c.ben, 1)
 				_, err := c.ben.Accept(ctx, old, late.Version, confirmed)
 				wantCode(t, err, client.CodeMoved)
+				c.awaitVersion(c.ana, late.Version) // Until then she is asked about the edit before it.
 				must(c.ana.Accept(ctx, old, c.awaitReview(c.ana, 1)[0].Version, client.WriteOptions{}))(t)
 			}
 			c.ana.AwaitText("news/closed:story.md", bothEdit)
