@@ -308,7 +308,7 @@ func (ev *evidence) show() {
 	for _, c := range s.channels {
 		judges := c.host || s.hostless() && s.graph.IsOwner(c.link.peer)
 		for _, r := range ev.list {
-			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && !ev.worthShowing(r) {
+			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && len(ev.unsettled(r)) == 0 {
 				continue
 			} else if c.progress().crowded() {
 				ev.askedAt = s.wakeIn(retryEvery)
@@ -318,11 +318,6 @@ func (ev *evidence) show() {
 			c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: ev.toShow(r)})
 		}
 	}
-}
-
-// worthShowing reports whether a spare receipt may yet change something. One that may get no verdict of its own is shown only once.
-func (ev *evidence) worthShowing(r *datedReceipt) bool {
-	return slices.ContainsFunc(ev.unsettled(r), func(e *entry) bool { return len(r.shownOn) == 0 || !e.hasVerdictsEnough() })
 }
 
 // toShow returns a receipt as it is sent. A judge takes its date and its age for two clocks, but in one that this node gave as a host
