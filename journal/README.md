@@ -162,7 +162,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Records and keys travel once](records-once.md) | 30,000 grants reach everyone in 8 s, where they took 60 |
 | [Wide spaces](wide-spaces.md) | Edits pass a flood of grants, and envelopes travel packed |
 | [Putting the new delivery together](rebuild.md) | In the simulation a burst is delivered in 0.1 s and not in 8 to 12. Parts that passed alone failed together |
-| [Several busy spaces on the same relays](shared-relays.md) | Not merged: a fresh seed did not confirm the gains |
+| [Several busy spaces on the same relays](shared-relays.md) | Readers stay in place, idle relays get used, and failover is sooner. Bursts in one space pay for it |
 | [A hot space on a machine that is short of CPU](hot-space.md) | Keeping concurrent versions open saves over a quarter of the devices' CPU |
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |

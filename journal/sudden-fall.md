@@ -36,7 +36,7 @@ On the bench, with 20 seeds that the tests do not use:
 | 200 to 25 | 38 | 0.84; 1.5 s | 0.68 to 1.06, and once 0.05 |
 | 100 to 5 | 20 | 1.7; 2.8 s | 0.46 to 1.46, and once none |
 
-The two outliers were not traced. A delay that builds up on all paths and is gone within a second is taken for a fall, in 38 of 40 seeds.
+[Later work](shared-relays.md#the-pacer) removed most such outliers. A delay that builds up on all paths and is gone within a second is taken for a fall, in 38 of 40 seeds.
 The estimate is then back after a median of 1 s, and 5.9 s at worst. A comparison on real processes that were short of CPU gave no figures.
 
 ## The reverse
