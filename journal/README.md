@@ -160,6 +160,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
 | [Benchmarks of delivery in the simulation](delivery-benchmarks.md) | A slow start, burst, heal or flood of grants replays exactly, in under a minute on one core |
 | [Records and keys travel once](records-once.md) | 30,000 grants reach everyone in 8 s, where they took 60 |
+| [Counting every disk of a run on many machines](stock.md) | Sketches of under a byte a version; members are questioned at once |
 | [Wide spaces](wide-spaces.md) | Edits pass a flood of grants, and envelopes travel packed |
 | [Putting the new delivery together](rebuild.md) | In the simulation a burst is delivered in 0.1 s and not in 8 to 12. Parts that passed alone failed together |
 | [Several busy spaces on the same relays](shared-relays.md) | Readers stay in place, idle relays get used, and failover is sooner. Bursts in one space pay for it |

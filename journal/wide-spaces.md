@@ -86,3 +86,29 @@ Neither gave a report, so there are no latencies, and the target is not shown to
 | Memory, GB | 16 to 22 | 20 to 25 |
 
 So CPU still doubles, and the rise begins with the kill. The first check of convergence took 244 s, and found a peer that was refused a saved version for want of read access. The rise has not been traced. [The refusal has](bugs/flat-refusal-while-behind.md).
+
+## Again, with a quicker checker
+
+Three runs of f44992f6, as above, with [members questioned at once](stock.md#the-time-that-the-questions-take). None passed. The first shared its host with other work.
+
+| | Seed 80817 | 80817, with no kill | 80931 |
+|---|---|---|---|
+| Cores in the first 60 s | 10.5 to 16.6 | 9.1 to 14.3 | 10.1 to 22.2 |
+| From 70 to 90 s | 17.9 to 22.8 | 19.5 to 23.3 | 17.9 to 20.4 |
+| After the wave | 22.6 to 26.3 | 22.7 to 26.0 | 23.0 to 25.3 |
+| Deliveries a second after the wave, thousands | 2 to 5 | 4 to 11 | 3 to 9 |
+| Steady writes delivered, p50 and p99 in ms | | 120; 127,908 | 1,252; 200,152 |
+| The wave's writes delivered, p50 in s | | 109 | 156 |
+| Convergence after the load, s | | 108 | 183 |
+| First pass of the checks, s | 305 | 106 | 186 |
+| Report after, s | None in 520 | 399 | About 520 |
+| Checks that failed | | `exact-holdings` | `exact-holdings`, `no-centre` |
+
+**We were wrong about the kill.** CPU rises at the same time without it. Each grant sends a newcomer for a history that keeps growing, which may be the cause.
+The second run again met the refusal for want of read access. That commit did not yet have the change that holds refusals back while records are on their way.
+
+Smaller runs, of 180 to 900 devices on three cores, did not show the collapse, and their profiles were flat. With 180 devices and the full rate of writes, devices spent 18% on signatures, about 10% each in system calls and on the tool's event streams, and 7% looking for versions to settle.
+With 720 devices online and few writes, a kill cost 0.7 of a core while the host was down.
+
+One cost that grew with history was removed: after each write to a document with several heads, every writer walked a branch to look for an erased base. That was 2% of the devices' CPU, and is now done only in a scope with an erasure. The gain was not timed.
+A profile of the whole workload, with `--profile`, is the next step.

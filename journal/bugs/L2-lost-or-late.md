@@ -6,6 +6,7 @@
 
 **Now** each machine takes stock of what its disks and its hosts have whole, and of the keys in reach. The merge looks up every failed read in all the stocks, and gives it one of [five fates](../../docs/checks.md#load-runs).
 The reader's machine counts the violation first, so no fate can make a run pass. Sums for each scope would be smaller, but one unsaved write that a host lacks would leave the whole scope undecided.
+At first only the machines of a version's author and hosts counted it. [Sketches](../stock.md) now cover every machine's disks.
 
 **Tests.** `TestAnUnreadVersionFailsAndItsFateIsTold` and `TestALostVersionIsNotedHoweverManyAreLate`.
 
