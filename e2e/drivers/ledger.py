@@ -142,12 +142,13 @@ class Ledger(base.Run):
             if e["code"] != 200 or not self.within(5, lambda: self.ask(name, "content", **doc)):
                 continue
             edit, _ = self.call(me, "draft", "PUT", "content", b"It fell.", dict(doc, wait="local"))
+            self.claim("P67 a commenter changes no text", edit["code"] not in (200, 202), edit)
             e, said = self.call(me, "suggest", "POST", "comments", dict(doc=doc, passage=dict(quote="three"), replacement="four", text="Check.", timeout="3s"))
             if e["code"] != 200:
                 continue
             accept, fate = dict(doc=doc, thread=said["thread"], accept=True, timeout="3s"), rng.choice(["accepted", "erased", "left"])
             own, _ = self.call(me, "decide", "POST", "comments/decide", accept)
-            self.claim("P67 a commenter changes no text", not {edit["code"], own["code"]} & {200, 202}, (edit, own))
+            self.claim("P146 a commenter accepts no suggestion", own["code"] not in (200, 202), own)
             time.sleep(1)
             if fate == "left" or (self.erase(dict(draft, scope=s, path=doc["path"])) if fate == "erased" else self.call(owner, "decide", "POST", "comments/decide", accept)[0]["code"] == 200):
                 self.drafts.append((owner.name, name, doc, said["thread"], fate))
