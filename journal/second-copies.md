@@ -55,6 +55,8 @@ These have the rules on from the start, after other changes to the pacer and the
 Slow devices gain nothing. The slowest of those is 866, whose owner needs 50 s of its link.
 On one seed, `TestDelivery/burst` is unchanged, and `heal` has its backlog in 9.9 s, from 10.0.
 
+Later changes drew the schedules anew twice. None of 890 even seeds failed in the first draw, and 2334 took 54 s and then 56. It needs 22 MB, so its margin stays thin.
+
 ## What is left
 
 Two sources can still send one item at the same time, since only a whole item is reported. A dismissed host that is handing over is told nothing, since the gate lets no item's ID go to it.
