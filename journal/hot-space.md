@@ -53,7 +53,7 @@ We then ran db50698 and 83fbcde9 in turn, three times each, on the fresh seed 67
 | Devices' memory, GB | 6.4 | 13.1; 14.3; 13.0 |
 | Seconds that the cores waited for their own host | 204; 292; 8 | 4; 187; 4 |
 
-The aims of 130 ms when steady and 250 in an event are missed. Memory doubled, by 8 to 10 MB a device, and we have not traced how much of that is the open versions.
+The aims of 130 ms when steady and 250 in an event are missed. Memory doubled, by 8 to 10 MB a device, and [much of that was open versions](device-memory.md).
 db50698 also sends public versions to people who read only a group, so it has slightly more to deliver.
 
 ## Not built

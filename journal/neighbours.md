@@ -54,5 +54,30 @@ On seeds 2 and 3, both builds counted three devices and a few writes as never, i
 Every device goes down one list of the members, eight at a time, and waits 700 ms for each lot. In a space of 200 with 40% online, a write waited 13.7 s for a colleague once the load tool had frozen the hosts.
 Most members announce no address, and calls to them go through the same frozen peers. Those who have announced one are now called first.
 In a simulated space of 100 with one such device, everyone has a write 2.1 s after five hosts fall silent, and did not within 3 s before.
-**But the load run, played again, gained nothing:** its slowest save still took 13.9 s. So that wait has another cause, which we have not traced.
-A space that was quiet takes up to 4.7 s, since its readers test a silent host only every 2.5 s. If the hosts' connections are closed it takes 0.25 s.
+**But the load run, played again, gained nothing.** Its slow write was by [a device that held no lease](bugs/started-with-no-host.md).
+
+### Idle readers
+
+A writer notices at once that its host is gone. An idle reader asked for an echo every 3 s, but often began to wait for an answer only a second later, with another ping. On a silent link the first is now the test.
+These are 20 simulated freezes of a quiet space, and `TestUpkeep`:
+
+| | Until everyone has a write, s | An idle device's packets a second |
+|---|---|---|
+| Before | 3.3 to 5.6 | 4.2 |
+| **The echo is the test** | 2.4 to 4.7 | 4.2 |
+| The same, every 2 s | 1.8 to 3.7 | 6.1 |
+| Every second | 1.8 to 2.7 | 11.5 |
+
+Only the last meets the aim of 3 s, and idle traffic is [over its own aim](quiet-spaces.md) already. The last two change only the period in `liveness.inspect`.
+Calling colleagues before every host has been tried would save up to 0.7 s. It would also show them a device's address whenever one host fails, so we did not build it.
+
+These are single load runs, without the device that had no lease. The later ones also have the ping that follows a lull in a busy space.
+
+| Hosts | Slowest save, s | Slowest delivery, s |
+|---|---|---|
+| Frozen, before | 1.5 | 5.9 |
+| Frozen | 1.6 | 3.5 |
+| Frozen, while another run set up on the same cores | 2.2 | 6.7 |
+| Killed | 2.1 | 2.5 |
+
+The last two ran the checks, and passed all. `no-centre` asks nothing while most hosts are out of reach, so it does not test these waits.
