@@ -42,3 +42,4 @@ So Quarter cost an eighth more CPU in two runs of three. A smaller heap is colle
 - Quarter's peak is in set-up, when all devices fetch at once. The store's pooled write buffers are then two fifths of the heap.
 - The largest cost of a busy device is one signature check for each item, at 15%. A host's is system calls, at 23%. Neither falls without other traffic or [another library](signatures.md).
 - An admin's device still reads every public history at each change.
+- `wide-space.json`, cut to 75 devices and run for 150 s, showed no large cost that grows with history or removals. Reading items back from the store was 3% of its devices' CPU. We did not measure how much of that the 3 s limit adds.
