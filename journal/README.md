@@ -41,7 +41,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Outsiders ask for a byte offset](publishing.md) | A request cannot name an old version, and the host keeps no state |
 | [Rations for records, and writers join heads](hostile-peers.md) | Strangers cannot add records, and a flood of heads does not stop writing |
 | [The threat model lists only what cannot be defended](threat-model.md) | Five of its lines were defended instead |
-| [The manual promises less than the brief only where it must](narrowings.md) | Each such place, and why no design closes it |
+| [The manual promises less than was first asked only where it must](narrowings.md) | Each such place, and why no design closes it |
 
 ## Hosts and the network
 

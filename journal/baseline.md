@@ -122,7 +122,7 @@ peak.json with only `writes.blobs_per_s` raised, at 0 ms, for the full 60 s. The
 | 12,000 | 2.9; 2.4; 2.4 | **43.3**; **27.7**; **28.5** | 12.4; 8.6; 8.8 | 30; 17.9; 15.4 | 21.5; 20.3; 20.1 |
 | 16,000 | 3.6 | **102** | 20.1 | 77.9 | 23.5 |
 
-**Headroom is twice the brief's rate, and the target is three times.** Delivery still meets its target at four times. Saving waits for the one disk that all 3,024 peers
+**Headroom is twice the planned peak rate, and the target is three times.** Delivery still meets its target at four times. Saving waits for the one disk that all 3,024 peers
 share: about every 30 s it is slow for 3 s, and at three times the rate it is too busy to [ride that out](disk-tail.md).
 
 On 100 machines with a disk each, one run at three times the rate saved in 22.7 ms and delivered in **96**. Four in five late writes were late on one machine only.

@@ -8,7 +8,7 @@ So the question was how many requests a write costs, and the disk's own counters
 
 ## What was tried
 
-The counts are at three times the brief's rate, 3,000 writes a second, one run each.
+The counts are at three times the planned peak rate, 3,000 writes a second, one run each.
 
 | Change | Result | Kept |
 |---|---|---|
@@ -22,7 +22,7 @@ The counts are at three times the brief's rate, 3,000 writes a second, one run e
 ## What is left
 
 About every 30 s the disk is slow for 3 s, at an unchanged rate of requests. A synthetic load of fsyncs shows only a slight bump with
-that period. The likeliest cause is the write-back of the machine that hosts the disk, which cannot be seen from inside. At the brief's rate the disk has room to ride
+that period. The likeliest cause is the write-back of the machine that hosts the disk, which cannot be seen from inside. At the planned peak rate the disk has room to ride
 it out. At three times the rate it is 70% busy, the spell tips it over, and that sets the p99. A real network has a disk for each peer.
 
 ## Wrong guesses

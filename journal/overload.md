@@ -2,7 +2,7 @@
 
 ## The problem
 
-At four times the brief's rate, on a machine that could not carry it, six runs of six collapsed. `exact-holdings` failed in five, and `nothing-lost` in two, where a
+At four times the planned peak rate, on a machine that could not carry it, six runs of six collapsed. `exact-holdings` failed in five, and `nothing-lost` in two, where a
 reader still could not read a saved write a minute after the load. Traces of a local repeat showed two causes.
 
 **Repair was too slow for the promise.** An item that had waited in vain for its parent was not asked for again for 30 s, and the routine comparison came every 30
