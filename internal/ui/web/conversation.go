@@ -67,9 +67,13 @@ func (s *Server) conversation(ctx context.Context, req conversationRequest) (con
 
 // turns returns what each side has made of a document, under its present name, given its log with the newest first.
 // A turn is one person's versions in a row, dated by the first and with the words of the last. A renaming is no turn.
+// A version that cannot be read may have cut words, so it stands for its author's turn, or if it is the newest for the last turn.
 func turns(doc client.Document, log []client.Version) (said []client.Document) {
 	var before client.Version
-	for _, v := range slices.Backward(log) {
+	for i, v := range slices.Backward(log) {
+		if last := len(said) - 1; v.Locked && !v.SetAside && last >= 0 && (i == 0 || said[last].Author == v.Author) {
+			said[last].Version = v.Version
+		}
 		if v.Deleted || v.SetAside || v.Locked {
 			continue
 		}
