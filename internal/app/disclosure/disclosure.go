@@ -212,6 +212,11 @@ func (c *Checker) Doubts(ctx context.Context, file vault.Entry) []schema.Warning
 	return settle.Settler{Vault: c.Vault, Node: c.Node, Device: c.Device.ID()}.Doubts(ctx, file)
 }
 
+// CheckNoneLost refuses to give a text to new readers while the version that followed it may be one that the disk has lost.
+func (c *Checker) CheckNoneLost(file vault.Entry) error {
+	return c.Node.Reader.Unlisted(file.Scope.Space, file.Scope.ID)
+}
+
 // PassDocument takes the current version of a document through the guard, on its way to another scope.
 func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
 	if err := c.Catalog.CheckNotGuestCopy(at.Scope, "moved"); err != nil && to != at.Scope {
@@ -219,7 +224,7 @@ func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault
 	}
 	content, err := c.Vault.Open(at.Scope, at.Resource, item.ID{})
 	if err == nil {
-		err = audience.CheckSize(to, content.Entry.Size)
+		err = cmp.Or(c.CheckNoneLost(content.Entry), audience.CheckSize(to, content.Entry.Size))
 	}
 	if err != nil {
 		return audience.Passed{}, item.ID{}, err
@@ -237,6 +242,9 @@ func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault
 
 // PassCopy takes all or part of a current version through the guard, on its way into a new document.
 func (c *Checker) PassCopy(ctx context.Context, of vault.Entry, content io.Reader, to vault.Scope, consent schema.Consent) (audience.Passed, error) {
+	if err := c.CheckNoneLost(of); err != nil {
+		return audience.Passed{}, err
+	}
 	return c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{of.Scope}, To: to, Name: of.Path, Doubts: c.Doubts(ctx, of), Consent: consent}, content)
 }
 

@@ -76,6 +76,9 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	}
 	defer s.turns.Unlock(at.Resource)
 	original, err := s.Vault.Open(at.Scope, at.Resource, item.ID{})
+	if err == nil {
+		err = s.Disclosure.CheckNoneLost(original.Entry)
+	}
 	if err != nil {
 		return schema.Shared{}, locate.About(req.Doc, err)
 	}

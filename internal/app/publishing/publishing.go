@@ -93,6 +93,9 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 			WithHint("restore it first, with `harborline restore`")
 	}
 	r, err := s.Vault.Open(from.Scope, from.Resource, version)
+	if err == nil {
+		err = s.Disclosure.CheckNoneLost(r.Entry)
+	}
 	if err != nil {
 		return out, locate.About(req.Doc, err)
 	}
