@@ -2,14 +2,68 @@ package peer_test
 
 import (
 	"bytes"
-	"encoding/hex"
 	"strings"
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/input"
+	"harborline/internal/authority"
+	"harborline/internal/peer"
+	"harborline/internal/sync/item"
 	"harborline/tools/crashfs"
 	"harborline/tools/testnet"
 )
+
+// rotFirst damages the first copy of some bytes. A version's ID is at the start of its entry.
+func rotFirst(disk *crashfs.Mem, stored []byte) {
+	for name, data := range disk.Files() {
+		if at := bytes.Index(data, stored); at >= 0 {
+			disk.Rot(name, at)
+		}
+	}
+}
+
+// redactAlone returns a device that has the only copy of paper:tip, and the version that cut the clerk from it.
+func redactAlone(t *testing.T) (ana *testnet.Peer, disk *crashfs.Mem, redaction item.ID) {
+	ana, disk = testnet.New(t, peer.InitOptions{Name: "Ana"}), crashfs.New(1)
+	ana.Config.FS = disk
+	newSpace(t, ana.Start(), "paper")
+	ana.Write("paper:tip", "The clerk said so.", client.Local)
+	ana.Write("paper:tip", "A source said so.", client.Local)
+	ana.Write("paper:later", strings.Repeat("Ships wait. ", 500), client.Local)
+	return ana, disk, must(item.ParseID(must(ana.Stat(t.Context(), testnet.Doc("paper:tip")))(t).Version))(t)
+}
+
+func TestASearchSaysThatItLeavesOutADamagedDocument(t *testing.T) {
+	t.Parallel()
+	ana, disk, redaction := redactAlone(t)
+	space := must(input.ParseID[authority.SpaceID]("space", must(ana.Resolve(t.Context(), "paper"))(t).Space))(t)
+	sealed := must(ana.Running.Hosting.Node.Reader.Item(space, redaction))(t).Sealed
+	ana.Stop()
+	rotFirst(disk, sealed)
+	ana.Start()
+	for _, word := range []string{"source", "clerk"} {
+		found := must(ana.Search(t.Context(), client.SearchRequest{Query: word}))(t)
+		if found.Total > 0 || len(found.LeftOut) != 1 || !strings.Contains(found.LeftOut[0].Reason, "damaged") {
+			t.Errorf("a search for %q gives %+v", word, found)
+		}
+	}
+}
+
+func TestKnownIssueNothingTellsOfALostEntryThatNoOtherPeerHad(t *testing.T) {
+	t.Parallel()
+	ana, disk, redaction := redactAlone(t)
+	ana.Stop()
+	rotFirst(disk, redaction[:])
+	ana.Start().AwaitText("paper:tip", "The clerk said so.")
+	until(t, "the listing to be given", func() bool {
+		_, err := ana.List(t.Context(), "paper", client.ListOptions{})
+		return err == nil
+	})
+	if report := must(ana.Verify(t.Context()))(t); report.Damaged > 0 {
+		t.Error("verify now tells of the loss, so take this off the known issues")
+	}
+}
 
 func TestADeviceThatHasLostAnEntryGivesNoTextToNewReadersUntilItIsInSync(t *testing.T) {
 	t.Parallel()
@@ -21,15 +75,11 @@ func TestADeviceThatHasLostAnEntryGivesNoTextToNewReadersUntilItIsInSync(t *test
 	tip := testnet.Doc("paper:tip")
 	ana.Write("paper:tip", "The clerk said so.", client.Replicated)
 	ana.Write("paper:tip", "A source said so.", client.Replicated)
-	redaction := must(hex.DecodeString(must(ana.Stat(ctx, tip))(t).Version))(t)
+	redaction := must(item.ParseID(must(ana.Stat(ctx, tip))(t).Version))(t)
 	ana.Write("paper:later", strings.Repeat("Ships wait. ", 500), client.Replicated)
 	ana.Stop()
 	hosts[0].Stop()
-	for name, data := range disk.Files() {
-		if at := bytes.Index(data, redaction); at >= 0 {
-			disk.Rot(name, at)
-		}
-	}
+	rotFirst(disk, redaction[:])
 
 	ana.Start()
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "wide", NoHosts: true}))(t)

@@ -2,6 +2,8 @@ package search
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -10,6 +12,7 @@ import (
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -110,6 +113,9 @@ func (c *collection) load(library Library, readable map[vault.Scope]Library) {
 func (c *collection) open(in vault.Scope, library Library) error {
 	sh := c.shelfOf(in, library)
 	if sh.listed {
+		for _, resource := range slices.Collect(maps.Keys(sh.damaged)) {
+			c.review(sh, resource)
+		}
 		c.retry(sh)
 		return nil
 	}
@@ -126,7 +132,7 @@ func (c *collection) open(in vault.Scope, library Library) error {
 	}
 	slices.SortFunc(order, func(a, b *vault.Entry) int { return cmp.Compare(a.Written.UnixMicro(), b.Written.UnixMicro()) })
 	for _, entry := range order {
-		if vault.IsConflictName(entry.Path) { // A listing may have given it that for a while, and a row has the version's own.
+		if entry.Damaged || vault.IsConflictName(entry.Path) { // A listing may have given it an earlier version, or that name for a while.
 			c.review(sh, entry.Resource)
 		} else {
 			c.toLoad.push(sh, sh.list(*entry).doc())
@@ -180,8 +186,11 @@ func (c *collection) refresh(libraries []Library, readable map[vault.Scope]Libra
 }
 
 func (c *collection) review(sh *shelf, resource item.ResourceID) {
-	entry, exists := sh.current(resource)
-	if !exists || !sh.wants(&document{Resource: resource, Version: entry.Version}) {
+	entry, err := sh.library.Vault.Stat(sh.scope, resource, item.ID{})
+	if delete(sh.damaged, resource); errors.Is(err, replicate.ErrDamaged) {
+		sh.damaged[resource] = struct{}{}
+	}
+	if exists := err == nil && !entry.Deleted; !exists || !sh.wants(&document{Resource: resource, Version: entry.Version}) {
 		if sh.drop(resource); exists {
 			c.toLoad.push(sh, sh.list(entry).doc())
 		}

@@ -80,7 +80,25 @@ func (s *Service) Search(ctx context.Context, req schema.SearchRequest, within v
 			return slices.ContainsFunc(q.scopes, func(in vault.Scope) bool { return s.collection.unreadIn(in) > 0 })
 		})
 	}
+	out.LeftOut = append(out.LeftOut, s.withDamage(q.scopes)...)
+	slices.SortFunc(out.LeftOut, func(a, b schema.Unsearched) int { return cmp.Compare(a.ScopePath, b.ScopePath) })
 	return out, ctx.Err()
+}
+
+func (l Library) unsearched(in vault.Scope, reason string) schema.Unsearched {
+	return schema.Unsearched{Scope: describe.ID(in.ID), ScopePath: l.Catalog.ScopePath(in), Reason: reason}
+}
+
+// withDamage describes those of some scopes in which damage keeps a document from being searched.
+func (s *Service) withDamage(scopes []vault.Scope) (leftOut []schema.Unsearched) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, in := range scopes {
+		if sh := s.collection.shelves[in]; sh != nil && len(sh.damaged) > 0 {
+			leftOut = append(leftOut, sh.library.unsearched(in, "the latest versions of some documents are damaged"))
+		}
+	}
+	return leftOut
 }
 
 // readable returns the private scopes that this device may read now.
@@ -116,10 +134,9 @@ func (s *Service) searchable(waiting context.Context, within vault.Scope) (scope
 			}
 		}
 		if reason != "" {
-			leftOut = append(leftOut, schema.Unsearched{Scope: describe.ID(in.ID), ScopePath: library.Catalog.ScopePath(in), Reason: reason})
+			leftOut = append(leftOut, library.unsearched(in, reason))
 		}
 	}
-	slices.SortFunc(leftOut, func(a, b schema.Unsearched) int { return cmp.Compare(a.ScopePath, b.ScopePath) })
 	return scopes, leftOut
 }
 

@@ -24,12 +24,17 @@ type shelf struct {
 	unread  int
 	// outOfReach are those that were passed over. No event says that their content has come.
 	outOfReach map[place]struct{}
+	// damaged have no row, since their latest version cannot be read.
+	damaged map[item.ResourceID]struct{}
 	// listed is set once the whole scope has been looked through for documents that the shelf lacks.
 	listed bool
 }
 
 func newShelf(in vault.Scope, library Library) *shelf {
-	return &shelf{scope: in, library: library, places: map[uint64]place{}, earlier: map[item.ResourceID][]place{}, outOfReach: map[place]struct{}{}}
+	return &shelf{
+		scope: in, library: library, places: map[uint64]place{}, earlier: map[item.ResourceID][]place{},
+		outOfReach: map[place]struct{}{}, damaged: map[item.ResourceID]struct{}{},
+	}
 }
 
 var seed = maphash.MakeSeed()
