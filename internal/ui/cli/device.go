@@ -80,9 +80,6 @@ func (l deviceLinkCmd) answer(ctx context.Context, e *env, c *client.Client, req
 	linked, err := c.LinkDevice(ctx, req)
 	if err == nil && req.DryRun {
 		e.note("Device %s will read all that you can, and act as you%s. Link it only if it is yours and shows that ID.", short(linked.Device), when(len(l.Space) > 0, ", in those spaces"))
-		if !isTerminal(e.Stdin) {
-			return usage("pass --yes to go ahead", "nothing was changed: there is no terminal to confirm at")
-		}
 		if err := e.confirm(ctx, "Link it?"); err != nil {
 			return err
 		}

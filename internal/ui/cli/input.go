@@ -113,7 +113,7 @@ func (e *env) allPasted(args []string) ([]string, error) {
 // confirm asks at the terminal, and returns nil only for a yes. A script has to pass --yes.
 func (e *env) confirm(ctx context.Context, question string) error {
 	if !isTerminal(e.Stdin) {
-		return usage("pass --yes to go ahead, or --dry-run to only look", "nothing was changed: there is no terminal to confirm at")
+		return usage("pass --yes to go ahead", "nothing was changed: there is no terminal to confirm at")
 	}
 	answer, err := e.ask(ctx, question+" [y/N] ")
 	if err != nil || answer == "y" || answer == "yes" {

@@ -70,7 +70,7 @@ func (p publishListCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	if err != nil {
 		return err
 	}
-	return list(e, all, "Nothing is public. `harborline publish DOC` makes a public copy.", func(p client.Publication) []string {
+	return list(e, all, "Nothing is public in the spaces whose public copies you may list. `harborline publish DOC` makes a public copy.", func(p client.Publication) []string {
 		return []string{p.Path, size(p.Size), p.Link}
 	})
 }
