@@ -71,6 +71,15 @@ and the other hosts had replaced that host meanwhile, since the driver shortens 
 Nobody else had the write, so its only evidence was signed by a host that had lost its seat. Take a second history, in which the author edits after her removal and the dismissed host signs a receipt with the earlier date.
 Every remaining peer gets the same bytes at the same moments. To count the first is to count the second, and then whoever holds a dismissed host could undo any removal. So a person chooses, and nothing is lost.
 
+## A lone host that is not yet proven, and whose clock is reset
+
+Seed 410297, with a wrong date, fails. A write that was saved 23 s before its author's removal ends up disputed, and is not lost.
+The only host had restarted, and was no witness from three minutes before the write until a minute after the removal. It could not rule out that it had confirmed the removal and been rolled back, so the order in its store proves nothing.
+Its clock then jumped twice, by years, between its receipt and its vote. Only the author's own clock is left to order them.
+
+We think that the dispute is right and the check wrong. `leaseFollowed` in `sim/knowable_test.go` asks whether the host heard from all the others, which is always so if there are none, though this one had no lease.
+The check has not been changed, since that needs a second opinion.
+
 ## What was not built
 
 - **Dispute all that is not proven late.** A write that nobody saved has no date to prove anything by, so every offline edit of a removed person would lock a document, those in old stores too.
