@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -47,6 +48,16 @@ type expulsions struct {
 }
 
 func (m *Mesh) expulsionsFile() string { return m.config.RosterFile + ".expelled" }
+
+// openExpulsions refuses a damaged file. Gossip cannot stand in for it, since the first peer to answer may be an expelled one.
+func openExpulsions(m *Mesh) (*expulsions, error) {
+	list, err := readState[[]expulsion](m, m.expulsionsFile())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("cannot read %s: %w; restore it from a backup, or delete it and trust expelled peers until another member has been reached",
+			m.expulsionsFile(), osfile.Cause(err))
+	}
+	return &expulsions{mesh: m, list: list}, nil
+}
 
 func countIn[T any](list []T, matches func(T) bool) (n int) {
 	for _, x := range list {

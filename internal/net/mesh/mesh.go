@@ -220,7 +220,9 @@ func Open(config Config) (_ *Mesh, err error) {
 func (m *Mesh) openCommunity() (err error) {
 	m.seeds.added = await.NewBell()
 	m.roster, m.vouchers, m.guests = openRoster(m), openVouchers(m), openGuests(m)
-	m.expulsions = &expulsions{mesh: m, list: readCache[[]expulsion](m, m.expulsionsFile())}
+	if m.expulsions, err = openExpulsions(m); err != nil {
+		return err
+	}
 	m.writeOffs = &writeOffs{mesh: m, list: readCache[[]writeOff](m, m.writeOffsFile())}
 	m.pool, m.relay = &pool{mesh: m}, newRelay(m)
 	if m.office, err = openPostOffice(m); err != nil {
