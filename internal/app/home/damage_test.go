@@ -60,3 +60,26 @@ func TestDamagedSettingsNeverDropTheProxy(t *testing.T) {
 		}
 	})
 }
+
+func TestDamagedSettingsNeverNameAnotherProxy(t *testing.T) {
+	dir, _ := create(t)
+	h := open(t, dir)
+	chosen := Settings{Proxy: "127.0.0.1:9050", SourceProxy: "127.0.0.1:9150", HTTPProxy: "http://127.0.0.1:3128"}
+	chosen.PhoneApp = "https://app.example.org"
+	addresses := func(s Settings) [4]string { return [...]string{s.Proxy, s.SourceProxy, s.HTTPProxy, s.PhoneApp} }
+	if err := h.Settings.Set(chosen); err != nil {
+		t.Fatal(err)
+	} else if _, err := Open(dir); err != nil {
+		t.Fatal(err)
+	}
+	eachDamage(t, h.Path(SettingsFile), func(text []byte) {
+		if read, err := Open(dir); err == nil && addresses(read.Settings.Get()) != addresses(chosen) {
+			t.Fatalf("%s was read", text)
+		}
+	})
+	if err := os.WriteFile(h.Path(SettingsFile), []byte(`{"format": 1, "proxy": "127.0.0.1:1080"}`), 0o600); err != nil {
+		t.Fatal(err)
+	} else if read, err := Open(dir); err != nil || read.Settings.Get().Proxy != "127.0.0.1:1080" {
+		t.Errorf("an edit with no checksum was not read: %v", err)
+	}
+}

@@ -3,6 +3,9 @@ package home
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
 
 	"harborline/internal/authority"
 	"harborline/internal/base/atrest"
@@ -72,8 +75,21 @@ type Bridge struct {
 // plainSettings is settings.json in a home with no passphrase.
 type plainSettings struct {
 	Format int `json:"format"`
+	// Checksum is [Settings.checksum]. Releases up to 0.5.0 wrote none.
+	Checksum string `json:"checksum,omitempty"`
 	Settings
 }
+
+// checksum covers the addresses that no key vouches for, if there are any. One bit would make another machine's of them.
+func (s Settings) checksum() string {
+	addresses := [...]string{s.Proxy, s.SourceProxy, s.HTTPProxy, s.PhoneApp}
+	if addresses == [len(addresses)]string{} {
+		return ""
+	}
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(encode(addresses)))
+}
+
+var errAddressChanged = errors.New(`the address of a proxy or of the phone app does not match "checksum", which must go if you edit one`)
 
 // sealedSettings is settings.json in a home with one. It shows only what a card
 // is made from. Those copies must agree with the sealed ones.
@@ -87,7 +103,7 @@ type sealedSettings struct {
 
 func encodeSettings(s Settings, key *atrest.Key) []byte {
 	if key == nil {
-		return encode(plainSettings{plainFormat, s})
+		return encode(plainSettings{plainFormat, s.checksum(), s})
 	}
 	return encode(sealedSettings{sealedFormat, s.Community, s.Listen, s.Advertise, key.Seal(encode(s))})
 }
@@ -109,11 +125,14 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 			WithHint("upgrade harborline; nothing in the home was changed")
 	}
 	h.sealed = version.Format == sealedFormat
-	if !h.sealed { // People edit this file, so it has no checksum. But a damaged name must not pass for a setting that is off.
+	if !h.sealed { // People edit this file, so it has no checksum as a whole. But a damaged name must not pass for a setting that is off.
 		strict := json.NewDecoder(bytes.NewReader(text))
 		strict.DisallowUnknownFields()
-		if err := strict.Decode(new(plainSettings)); err != nil {
+		var plain plainSettings
+		if err := strict.Decode(&plain); err != nil {
 			return damaged(path, err)
+		} else if plain.Checksum != "" && plain.Checksum != plain.checksum() {
+			return damaged(path, errAddressChanged)
 		}
 	}
 	var s Settings
