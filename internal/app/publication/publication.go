@@ -110,6 +110,9 @@ func (r Register) OriginalOf(public item.ResourceID) (Link, bool) {
 	return latest.root, latest.proven
 }
 
+// LinksTo returns every link to a public document, whether or not it is to be believed.
+func (r Register) LinksTo(public item.ResourceID) []Link { return r.byCopy()[public] }
+
 // find looks for a document in all spaces, the likely one first. A note names no space, since its readers may not know of it.
 func (r Register) find(resource item.ResourceID, likely authority.SpaceID) (Doc, bool) {
 	for _, space := range append([]authority.SpaceID{likely}, r.Node.Spaces()...) {

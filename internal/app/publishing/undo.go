@@ -3,7 +3,6 @@ package publishing
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -56,7 +55,7 @@ func (s *Service) intend(public vault.Scope, places []vault.Write) (string, erro
 	if err != nil {
 		return "", err
 	}
-	intent := filepath.Join(s.Home.Path(intentsDir), rand.Text())
+	intent := filepath.Join(s.Home.Path(intentsDir), s.marker().name(text, all))
 	return intent, s.Home.Files().WriteFile(intent, text, osfile.Durable)
 }
 
@@ -99,9 +98,13 @@ func (s *Service) undoUnanswered() {
 		var made []edition
 		intent := filepath.Join(dir, name)
 		text, err := files.ReadFile(intent)
-		if err = cmp.Or(err, json.Unmarshal(text, &all)); err == nil {
-			err = s.Vault.WithEveryRead(func() { made = s.writtenAs(all) })
-		}
+		whole := err == nil && s.marker().isIn(name, text) && json.Unmarshal(text, &all) == nil
+		err = s.Vault.WithEveryRead(func() {
+			if !whole {
+				all = s.namedBy(name)
+			}
+			made = s.writtenAs(all)
+		})
 		if s.Life.LogFailure(undoing, err); err == nil {
 			s.undo(intent, made)
 		}
