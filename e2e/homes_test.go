@@ -199,6 +199,9 @@ func openHomes(t *testing.T, dir string) {
 	start(alone)
 	holdsAll(alone)
 	readsAll(alone)
+	if status := alone.run("status"); strings.Contains(status, "--accept-loss") {
+		t.Errorf("it is taken for damaged: %s", status)
+	}
 	stop(alone)
 	host := copyOfHome(t, dir, "host", nil).serve()
 	holdsAll(host)

@@ -258,7 +258,7 @@ func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
 				p.answers(0, "move "+recovery+".bak", "status")
 				must(t, os.Remove(recovery+".bak"))
 			}
-			if status := p.run("status"); strings.Contains(status, "recovery") {
+			if status := p.run("status"); strings.Contains(status, "recovery") || strings.Contains(status, "--accept-loss") {
 				t.Errorf("it still asks: %s", status)
 			}
 			stop(p)

@@ -17,7 +17,7 @@ import (
 func (p *Peer) openFolders() (err error) {
 	p.disclosure.Synced = p.findSynced
 	p.folders, err = folder.Open(folder.Config{
-		Options: p.config.Folders, Home: p.home, Guard: p.disclosure.Guard(),
+		Options: p.config.Folders, Home: p.home, Logs: p.logs, Guard: p.disclosure.Guard(),
 		Holder: func(space authority.SpaceID) folder.Holder {
 			q := p.holder(space)
 			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}

@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/home"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -52,5 +53,54 @@ func TestADamagedRecordOfDownloadsAsksUntilTheLossIsAccepted(t *testing.T) {
 		}
 		rita.Stop()
 		rita.Start()
+	}
+}
+
+func TestARecordOfDownloadsThatIsMissingOrOldAsksUntilTheLossIsAccepted(t *testing.T) {
+	for _, how := range []string{"missing", "restored"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			ctx, hosts := t.Context(), testnet.Community(t, 1)
+			rita, editor := testnet.Device(t, "rita", hosts...), testnet.Device(t, "editor", hosts...)
+			newSpace(t, rita, "paper")
+			must(rita.CreateGroup(ctx, "paper/desk"))(t)
+			rita.Share(editor, "paper", client.Read)
+			const text = "The clerk is called Ines."
+			rita.Write("paper/desk:clerk", text, client.Saved)
+			putBack := snapshotHome(t, rita) // from before the first download
+			rita.AwaitText("paper/desk:clerk", text)
+			if rita.Stop(); how == "restored" {
+				putBack()
+			} else {
+				must(0, os.RemoveAll(filepath.Join(rita.Config.Home, home.HandoutsDir)))(t)
+			}
+			for range 2 {
+				rita.Stop()
+				rita.Start()
+				_, err := rita.Put(ctx, testnet.Doc("paper:clerk"), strings.NewReader(text), local)
+				wantCode(t, err, client.CodeHeld)
+			}
+			must(0, rita.AcceptLoss(ctx))(t)
+			rita.Stop()
+			rita.Start()
+			rita.Write("paper:ships", "Ships wait outside the harbour.", client.Local)
+		})
+	}
+}
+
+func TestSealingAHomeOrWipingItsStoreIsNoLossOfDownloads(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	rita := testnet.Device(t, "rita")
+	newSpace(t, rita, "own")
+	must(rita.AddFolder(t.Context(), t.TempDir(), "own"))(t)
+	for _, next := range []home.Passphrase{"ships wait outside the harbour", ""} {
+		rita.Wipe()
+		must(0, must(home.Open(rita.Config.Home))(t).SetPassphrase(rita.Config.Passphrase, next))(t)
+		rita.Config.Passphrase = next
+		rita.Start()
+		if problems := strings.Join(must(rita.Status(t.Context()))(t).Problems, "\n"); strings.Contains(problems, "--accept-loss") {
+			t.Fatal(problems)
+		}
 	}
 }

@@ -10,17 +10,31 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 // openHandouts opens the record of what has left as a file. An alias has its own, which is hidden and destroyed with its home.
 func (p *Peer) openHandouts() (err error) {
-	p.handouts, err = handouts.Open(p.home.LogFS(p.sideDisk()), p.home.Path(home.HandoutsDir), func(err error) { p.life.LogFailure("remembering what was read", err) })
-	if err == nil {
-		p.closers = append(p.closers, p.handouts.Close)
+	if p.logs, err = home.LoadLogs(p.home); err != nil {
+		return err
 	}
-	return err
+	lasts := p.sideDisk() == store.OS
+	failed := func(err error) { p.life.LogFailure("remembering what was read", err) }
+	if p.handouts, err = handouts.Open(p.home.LogFS(p.sideDisk()), p.home.Path(home.HandoutsDir), lasts && p.logs.Expects(home.HandoutsDir), failed); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.handouts.Close)
+	// A community peer reads no documents, and an alias is put back along with the home around it.
+	if lasts && p.role != mesh.RoleCommunity && !p.Self.IsAlias {
+		if err = p.handouts.Make(); err == nil {
+			err = p.logs.Expect(home.HandoutsDir)
+		}
+		failed(err) // A full disk must not stop the start. The next one tries again.
+	}
+	return nil
 }
 
 func (p *Peer) allHandouts() []*handouts.Record {

@@ -103,6 +103,7 @@ type Peer struct {
 	config Config
 	log    *slog.Logger
 	home   *home.Home
+	logs   home.Logs
 	device *identity.Device
 	role   mesh.Role
 	// listening is the address of the peer's listener, unless it roams or has none.

@@ -51,3 +51,29 @@ func TestDamageToWhatIsKeptOfARemovedFolderLetsNoneOfItsFilesOut(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAMissingIndexLetsNoneOfItsFilesOut(t *testing.T) {
+	for name, removed := range map[string]bool{"a synced folder": false, "a removed folder": true} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, _ := pair(t, files{})
+			must(ann.CreateSpace(t.Context(), client.SpaceRequest{Name: "own"}))
+			own := ann.beside("own", "own")
+			own.save(files{"story.md": withName})
+			settle(files{"story.md": withName}, own)
+			own.remove("story.md")
+			own.save(files{"later.md": "Ships wait."})
+			settle(files{"later.md": "Ships wait."}, own)
+			if removed {
+				check(t, ann.RemoveFolder(t.Context(), ann.path("")))
+				check(t, ann.RemoveFolder(t.Context(), own.path("")))
+			}
+			ann.Stop()
+			check(t, os.RemoveAll(filepath.Join(ann.Config.Home, folder.IndexDir)))
+			ann.Start()
+			ann.restart()
+			if _, err := ann.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(withName), client.WriteOptions{Wait: client.Local}); client.CodeOf(err) != client.CodeHeld {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/content/vault"
-	"harborline/internal/sync/store"
 	"harborline/schema"
 )
 
@@ -20,13 +19,13 @@ import (
 // index knows them, and the directories themselves, by hashes and IDs alone.
 const formerIndex = "former"
 
-// openFormer opens that index, if there is one or create is set.
+// openFormer opens that index, if there has been one or create is set.
 func (m *Manager) openFormer(create bool) error {
-	dir := m.Home.Path(IndexDir, formerIndex)
-	if _, err := os.Stat(dir); m.former.Load() != nil || absent(err) && !create {
+	dir := indexDirOf(formerIndex)
+	if _, err := os.Stat(m.Home.Path(dir)); m.former.Load() != nil || absent(err) && !create && !m.Logs.Expects(dir) {
 		return nil
 	}
-	x, err := openIndex(m.Home.LogFS(store.OS), dir, naming{})
+	x, err := m.openIndex(dir, naming{})
 	if err == nil {
 		m.former.Store(x)
 	}

@@ -52,8 +52,8 @@ type index struct {
 	pending map[slot]*record
 }
 
-func openIndex(fsys store.FS, dir string, n naming) (*index, error) {
-	log, err := store.OpenSole(fsys, dir)
+func openIndex(fsys store.FS, dir string, n naming, expected bool) (*index, error) {
+	log, err := store.OpenSole(fsys, dir, expected)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ import (
 // Enough changes to compact the log leave, after reopening, just what was committed.
 func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
-	x, err := openIndex(store.OS, dir, loosest)
+	x, err := openIndex(store.OS, dir, loosest, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 	if err := x.log.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if x, err = openIndex(store.OS, dir, loosest); err != nil {
+	if x, err = openIndex(store.OS, dir, loosest, false); err != nil {
 		t.Fatal(err)
 	}
 	defer x.log.Close()
@@ -57,7 +57,7 @@ func TestTheIndexKeepsWhatWasCommitted(t *testing.T) {
 
 // Another folder may look at any moment, and sends a file that it does not find here.
 func TestAFileIsNeverAbsentWhileItIsRenamedAndDeleted(t *testing.T) {
-	x, err := openIndex(store.OS, t.TempDir(), loosest)
+	x, err := openIndex(store.OS, t.TempDir(), loosest, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -110,7 +110,7 @@ func TestAnIndexOfTheFirstReleaseOpens(t *testing.T) {
 	if err := log.Close(); err != nil {
 		t.Fatal(err)
 	}
-	x, err := openIndex(store.OS, dir, naming{})
+	x, err := openIndex(store.OS, dir, naming{}, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -134,7 +134,7 @@ func TestARecordFromBeforeItsLaterFieldsOpens(t *testing.T) {
 
 func TestTheHashesThatAnEarlierReleaseKeptLeaveTheDisk(t *testing.T) {
 	dir, hash := t.TempDir(), []byte{0xc1, 0xe2, 0x4b, 0x07}
-	x, err := openIndex(store.OS, dir, loosest)
+	x, err := openIndex(store.OS, dir, loosest, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,7 +160,7 @@ func TestTheHashesThatAnEarlierReleaseKeptLeaveTheDisk(t *testing.T) {
 
 func TestTheIndexForgetsNoFileThatHasGone(t *testing.T) {
 	const files = 50_001
-	x, err := openIndex(store.OS, t.TempDir(), loosest)
+	x, err := openIndex(store.OS, t.TempDir(), loosest, false)
 	if err != nil {
 		t.Fatal(err)
 	}

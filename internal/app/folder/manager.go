@@ -51,6 +51,7 @@ type Options struct {
 type Config struct {
 	Options
 	Home *home.Home
+	Logs home.Logs
 	// Holder finds the identity under which this peer has a space. The answer may change.
 	Holder func(authority.SpaceID) Holder
 	// Moves finishes the moves of the identity that has a space.
@@ -134,8 +135,19 @@ func Open(config Config) (*Manager, error) {
 	return m, nil
 }
 
+func indexDirOf(id string) string { return IndexDir + "/" + id }
+
+// openIndex opens the index in a directory of the home, which is expected from then on.
+func (m *Manager) openIndex(dir string, n naming) (*index, error) {
+	x, err := openIndex(m.Home.LogFS(store.OS), m.Home.Path(dir), n, m.Logs.Expects(dir))
+	if err == nil {
+		_ = m.Logs.Expect(dir) // On a full disk, the next start does it.
+	}
+	return x, err
+}
+
 func (m *Manager) load(location string, s setting) (*folder, error) {
-	index, err := openIndex(m.Home.LogFS(store.OS), m.Home.Path(IndexDir, s.ID), s.Naming)
+	index, err := m.openIndex(indexDirOf(s.ID), s.Naming)
 	if err != nil {
 		return nil, err
 	}
@@ -327,6 +339,7 @@ func (m *Manager) claim(location string, s *setting) error {
 // unclaim removes a folder's index and, if its drive is there, its marker.
 func (m *Manager) unclaim(location string, s setting) {
 	_ = os.RemoveAll(m.Home.Path(IndexDir, s.ID))
+	_ = m.Logs.Forget(indexDirOf(s.ID)) // No other folder gets that ID.
 	if d, err := openDisk(context.Background(), location, m.homeInfo, nil); err == nil {
 		defer d.close()
 		if _, err := d.checkMarker(s.ID); err == nil {

@@ -9,7 +9,7 @@ import (
 
 // DropOutlines leaves of the former files in an index only what releases up to 0.5.0 kept.
 func DropOutlines(dir string) error {
-	x, err := openIndex(store.OS, dir, naming{})
+	x, err := openIndex(store.OS, dir, naming{}, false)
 	if err != nil {
 		return err
 	}
@@ -24,7 +24,7 @@ func DropOutlines(dir string) error {
 
 // AgeUnread moves back the times at which unread files went.
 func AgeUnread(dir string, by time.Duration) error {
-	x, err := openIndex(store.OS, dir, naming{})
+	x, err := openIndex(store.OS, dir, naming{}, false)
 	if err != nil {
 		return err
 	}

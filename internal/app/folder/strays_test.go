@@ -34,6 +34,7 @@ func TestAFolderThatHasLostTrackBringsNothingBack(t *testing.T) {
 			d.Wipe(folder.IndexDir)
 			b.putBack(d, false, work...)
 			d.Start()
+			check(d.t, d.AcceptLoss(d.t.Context()))
 			return d
 		},
 		"removing it and adding it again": func(_ *newsroom, b backup, d *desk) *desk {

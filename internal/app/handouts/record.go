@@ -51,16 +51,17 @@ func (a key) less(b key) bool {
 }
 
 // Open opens the record in a directory, which is made only when it is needed. failed hears the result of each [Record.Note].
-func Open(disk store.FS, dir string, failed func(error)) (*Record, error) {
+// If it is expected, one that is missing or was put back has a loss.
+func Open(disk store.FS, dir string, expected bool, failed func(error)) (*Record, error) {
 	r := &Record{
 		disk: disk, dir: dir, failed: failed, seed: maphash.MakeSeed(),
 		index: btree.NewG(32, key.less), places: map[vault.Scope]uint32{}, waiting: map[key]Handout{},
 	}
 	names, err := disk.List(dir)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !store.WasOpened(names) {
+	if expected || err == nil && store.WasOpened(names) {
+		err = r.openLog(expected)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return r, nil
-	} else if err == nil {
-		err = r.openLog()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the record of downloads in %s: %w", dir, err), r.Close())
@@ -68,8 +69,18 @@ func Open(disk store.FS, dir string, failed func(error)) (*Record, error) {
 	return r, nil
 }
 
-func (r *Record) openLog() (err error) {
-	if r.log, err = store.OpenSole(r.disk, r.dir); err != nil {
+// Make puts the record on the disk though it may be empty, so that a copy of it can be told from it.
+func (r *Record) Make() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.log != nil {
+		return nil
+	}
+	return r.openLog(false)
+}
+
+func (r *Record) openLog(expected bool) (err error) {
+	if r.log, err = store.OpenSole(r.disk, r.dir, expected); err != nil {
 		return err
 	}
 	r.log.LimitReserve(reserve)
@@ -157,7 +168,7 @@ func (r *Record) appendWaiting() (last store.Ref, err error) {
 		if r.closed {
 			return last, store.ErrClosed
 		} else if r.log == nil {
-			if err := r.openLog(); err != nil {
+			if err := r.openLog(false); err != nil {
 				return last, err
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 
 func open(t *testing.T, disk *crashfs.Mem) *Record {
 	t.Helper()
-	r, err := Open(disk, "read", func(error) {})
+	r, err := Open(disk, "read", false, func(error) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -182,6 +183,24 @@ func TestAWriteThatACrashToreIsNoLoss(t *testing.T) {
 		disk.Crash()
 		disk.SetFault(nil)
 		if r = open(t, disk); r.HasLoss() || !r.has(numbered(1, 0)) {
+			t.Fatalf("seed %d: it has %d, and reports a loss: %t", seed, r.Len(), r.HasLoss())
+		}
+	}
+}
+
+func TestDamageToTheLastHandoutBeforeAPowerCutIsALoss(t *testing.T) {
+	for seed := range uint64(50) {
+		disk, last := crashfs.New(seed), numbered(1, 1)
+		r := open(t, disk)
+		add(t, r, numbered(1, 0))
+		add(t, r, last)
+		disk.Crash()
+		for name, content := range disk.Files() {
+			if strings.HasSuffix(name, ".log") {
+				disk.Rot(name, len(content)-1)
+			}
+		}
+		if r = open(t, disk); r.has(last) || !r.HasLoss() {
 			t.Fatalf("seed %d: it has %d, and reports a loss: %t", seed, r.Len(), r.HasLoss())
 		}
 	}

@@ -19,10 +19,10 @@ type Recovery struct {
 // Open opens the store in dir, creating it if need be, and recovers from any
 // crash. All the entries that it finds are durable when it returns. It fails
 // with ErrLocked if the store is open, and with ErrFormat if it is too new.
-func Open(fsys FS, dir string) (*Store, error) { return open(fsys, dir, false) }
+func Open(fsys FS, dir string) (*Store, error) { return open(fsys, dir, false, false) }
 
-func open(fsys FS, dir string, sole bool) (*Store, error) {
-	s := &Store{fs: fsys, dir: dir, sole: sole, segmentSize: segmentSize, pageSize: pageSize}
+func open(fsys FS, dir string, sole, expected bool) (*Store, error) {
+	s := &Store{fs: fsys, dir: dir, sole: sole, expected: expected, segmentSize: segmentSize, pageSize: pageSize}
 	err := fsys.MkdirAll(dir)
 	if err == nil {
 		s.control, err = fsys.Create(s.path(controlName))
@@ -106,7 +106,7 @@ func (s *Store) renew(old header, known, ours, anchored bool, size int) error {
 	if known && s.head.absent > old.absent {
 		s.recovery.Lost = s.head.absent - old.absent
 	}
-	if s.sole && s.recovery.Lost > 0 {
+	if s.sole && s.recovery.Lost > 0 || s.expected && (s.recovery.Created || s.recovery.Restored) {
 		if err := s.NoteLoss(); err != nil { // The new header will no longer show it.
 			return err
 		}

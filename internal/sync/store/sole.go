@@ -10,7 +10,10 @@ const lossName = "lost"
 
 // OpenSole is [Open] for a log whose entries cannot be fetched again. A loss then lasts until [Store.AcceptLoss],
 // whatever crashes come between. A write that a crash tore was never durable, and is no loss.
-func OpenSole(fsys FS, dir string) (*Store, error) { return open(fsys, dir, true) }
+// If the log is expected, it is also a loss that it is missing, or is a copy and so may be old.
+func OpenSole(fsys FS, dir string, expected bool) (*Store, error) {
+	return open(fsys, dir, true, expected)
+}
 
 // HasLoss reports whether a sole copy may lack entries that were durable.
 func (s *Store) HasLoss() bool { return s.loss.Load() }

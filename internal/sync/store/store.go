@@ -40,6 +40,7 @@ type Store struct {
 	incarnation [16]byte
 	maxReserve  atomic.Int64
 	sole        bool
+	expected    bool
 	loss        atomic.Bool
 
 	// Locks are taken in the order tidyMu, syncMu, flushMu, readMu, headMu, mu.

@@ -16,6 +16,7 @@ import (
 //  4. Each segment with new entries is synced, and the directory if one is new.
 //  5. The control file is told how far the log is durable. That is not synced:
 //     it only lets Open tell later damage from a torn write, and may lag.
+//     A sole copy must always be able to tell, so there it is synced.
 //  6. The caller is told.
 
 // Append adds an entry whose body is the pieces joined. It copies its arguments
@@ -188,7 +189,9 @@ func (s *Store) commit() error {
 	if err == nil {
 		s.headMu.Lock()
 		s.head.durable = upTo
-		_ = s.writeHeader() // 5
+		if failed := s.writeHeader(); s.sole { // 5
+			err = cmp.Or(failed, s.control.Sync())
+		}
 		s.headMu.Unlock()
 	}
 
