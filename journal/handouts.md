@@ -41,7 +41,14 @@ A synced folder's index had the same fault: with its log cut short, a stale text
 | **An empty file, made before the store's header stops showing the loss** | Chosen. While it is there, any file counts as from a scope that nobody else reads |
 
 Only the user can end that, since nothing can show where the forgotten files are. A test flips each byte of a log, cuts it at each length and removes each file. Another tears unsynced writes, which must raise no alarm.
-The header is not synced with each commit. So a power cut together with damage to the entries just before it still looks like a torn write.
+At first the header was not synced with each commit, so a power cut together with damage to the last entries looked like a torn write. That seemed a limit, and was not: these logs now sync it before they answer.
+A lone commit took 0.53, 0.34 and 0.42 ms without that, and 1.18, 0.86 and 0.90 ms with it, in turn on a busy machine. Calling every torn tail a loss would cost nothing, but would raise false alarms. The main store is unchanged.
+
+### A log that is missing or old
+
+A directory cannot show its own loss, so `logs.json` lists those that have been made. A listed log that the store finds new, or a copy, has a loss. Earlier releases listed none, so their homes raise no alarm, even when copied.
+Going by the main store's finding was not built: a backup may leave that out, and it may be wiped or put back alone with no download forgotten.
+The record of downloads is now made at the first start, or a backup from before the first download would have nothing to show that it is a copy. A home that was only moved to another disk is asked about too.
 
 ### The other files of a home
 
@@ -53,4 +60,10 @@ The header is not synced with each commit. So a power cut together with damage t
 | Inbox marks and the mesh's other files | They have checksums, and are fetched again. A lost mark shows an entry as unread | The same |
 | Pins | They are entries of the store. A lost one costs a download | The same |
 
-The first two were shown by tests that flip each bit. The others were only read.
+The first two were shown by tests that flip each bit. The others were only read, and a second look found three faults, each shown by a test.
+
+| File | What damage did | Now | Not built |
+|---|---|---|---|
+| A publication's intent | The half-made copy stayed public | The file's name has keyed hashes of its text and of each write, and a start tries them against the public documents. A name has room for about 25 copies of one document, and with more the publication fails before it writes | Refusing to start undoes nothing. Withdrawing all of the device's copies destroys on a guess |
+| The list of expulsions | It counted as empty | The peer does not start | Waiting for gossip: the first to answer may be the expelled peer, and a signature that has not spread is nowhere else |
+| A proxy's address in `settings.json` | One bit made it another machine's | A checksum covers the proxies and the phone app, from the file's next write on | One over the whole file would refuse every edit by hand |
