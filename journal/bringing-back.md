@@ -168,6 +168,16 @@ The first build asked about every imported file that dropped words from a collea
 
 Asking before any vanished directory is deleted was not built, since `rm -r` is plain use. It is asked only at the first scan after an upgrade, when mount points may not have been noted.
 
+## Files without words, on a long history
+
+A check of the archive seemed to hang in its set-up, which imports 4,200 files of 8 random bytes over five paths, again and again. The first guess was a deadlock in the archive, but the dumps showed the peer at work here.
+Once a path's current version has no words, every file for it is held, and each was first compared with all 1,600 or more versions on the disk.
+
+The summary now keeps each such version's size, and its hash once a file of that size has come. A match is still confirmed from the disk, so no answer changes.
+In `TestImportsOfFilesWithoutWordsReadAHistoryOnceAndKnowEachVersion`, each later file took 414 reads before the change.
+Three of four runs of the check had not left their set-up after 200 s. Afterwards nine of nine passed, in 37 to 351 s on a busier machine.
+A text that the summary does not clear is still compared with each version until its words are found. That probably explains the two runs of about five minutes, which were not traced.
+
 ## What is left
 
 A stale editor still drops a colleague's addition, which stays in the history. [What a folder cannot know](bugs/what-a-folder-cannot-know.md) has the rest.

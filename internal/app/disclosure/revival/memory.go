@@ -54,7 +54,7 @@ func (m *Memory) borrow(resource item.ResourceID) *summary {
 		m.size -= known.size()
 		return known
 	}
-	return &summary{turn: m.turn, versions: map[uint64]bool{}, most: map[uint32]int32{}}
+	return &summary{turn: m.turn, versions: map[uint64]bool{}, most: map[uint32]int32{}, prints: map[uint64]fingerprint{}}
 }
 
 func (m *Memory) giveBack(resource item.ResourceID, latest *summary) {
@@ -74,6 +74,8 @@ type summary struct {
 	turn     int
 	versions map[uint64]bool
 	most     map[uint32]int32
+	// prints are of the versions that have been compared by their bytes alone.
+	prints map[uint64]fingerprint
 }
 
 var wordSeed, nameSeed, contentSeed = maphash.MakeSeed(), maphash.MakeSeed(), maphash.MakeSeed()
@@ -82,17 +84,19 @@ func hashOf[T comparable](seed maphash.Seed, value T) uint32 {
 	return uint32(maphash.Comparable(seed, value))
 }
 
+func keyOf(version item.ID) uint64 { return maphash.Comparable(wordSeed, version) }
+
 func hashOfBytes(content []byte) uint32 { return uint32(maphash.Bytes(contentSeed, content)) }
 
-func (s *summary) size() int { return len(s.most) + len(s.versions) }
+func (s *summary) size() int { return len(s.most) + len(s.versions) + 3*len(s.prints) }
 
-func (s *summary) has(version item.ID) bool { return s.versions[maphash.Comparable(wordSeed, version)] }
+func (s *summary) has(version item.ID) bool { return s.versions[keyOf(version)] }
 
 func (s *summary) add(version item.ID, t text) {
 	if s.has(version) {
 		return
 	}
-	s.versions[maphash.Comparable(wordSeed, version)] = true
+	s.versions[keyOf(version)] = true
 	counts := make(map[uint32]int32, len(t.words))
 	for i, word := range t.words {
 		counts[hashOf(wordSeed, word)]++
@@ -125,10 +129,10 @@ func (s *summary) clears(a addition) bool {
 	return true
 }
 
-// isAllIn reports whether a summary has every version of its document. Their number shows that only where none has ever gone.
-func (s Scope) isAllIn(known *summary, resource item.ResourceID) bool {
+// isAll reports whether so many versions of a document are all of them. Their number shows that only where none has ever gone.
+func (s Scope) isAll(versions int, resource item.ResourceID) bool {
 	doc, here := s.Node.Reader.Document(s.In.Space, resource)
-	return here && doc.Versions == len(known.versions) && !s.Node.Eraser.Any(s.In.Space, s.In.ID)
+	return here && doc.Versions == versions && !s.Node.Eraser.Any(s.In.Space, s.In.ID)
 }
 
 // Wrote spares reading a version of a text again, if it has just been written over another.

@@ -28,7 +28,7 @@ func (s Scope) AskMoved(ctx context.Context, file *File, e Edit, there Scope, en
 	case mine.known && over.known && cut.known:
 		past := Edit{Resource: end.Resource, Cut: moved, Saver: e.Saver}
 		q, whole = there.findReturned(ctx, mine.addedTo(over, cut), past, func() []item.ID { return earlier }, func(text) bool { return true })
-	case there.isAmong(file, end.Resource, earlier):
+	case there.isBefore(file, end.Resource, moved):
 		q = &Question{Reason: TakenOut}
 	}
 	if q == nil && e.Unseen && (!whole || mine.partial) {

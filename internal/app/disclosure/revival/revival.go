@@ -68,11 +68,13 @@ type File struct {
 
 	read  bool
 	words text
+	print fingerprint
 }
 
 func (f *File) text(ctx context.Context) text {
 	if !f.read && f.Size <= MaxCompared {
-		f.read, f.words = true, textOf(ctx, f.Content())
+		content := f.Content()
+		f.read, f.words, f.print = true, textOf(ctx, content), fingerprintOf(f.Size, content)
 	}
 	return f.words
 }
@@ -139,7 +141,7 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 		cut, err = s.textOf(ctx, e.Resource, e.Cut)
 	}
 	if err != nil || !mine.known || !over.known || !cut.known { // Without words, any change may have taken something out.
-		if s.isAmong(file, e.Resource, earlier()) {
+		if s.isBefore(file, e.Resource, e.Cut) {
 			return &Question{Reason: TakenOut, Resource: e.Resource}
 		} else if err != nil {
 			return &Question{Reason: Unreadable, Resource: e.Resource}
@@ -163,7 +165,7 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, list fu
 	var earlier []item.ID
 	if !known.clears(added) {
 		earlier = list()
-	} else if !s.isAllIn(known, e.Resource) {
+	} else if !s.isAll(len(known.versions), e.Resource) {
 		earlier = slices.DeleteFunc(list(), known.has)
 	}
 	whole = true
@@ -254,7 +256,7 @@ func (s Scope) isIn(file *File, resource item.ResourceID) bool {
 	known := s.Memory.borrow(resource)
 	defer s.Memory.giveBack(resource, known)
 	isNew := file.Size <= MaxCompared && known.most[hashOfBytes(file.Content())] == 0
-	if isNew && s.isAllIn(known, resource) {
+	if isNew && s.isAll(len(known.versions), resource) {
 		return false
 	}
 	return slices.ContainsFunc(s.Node.Reader.History(s.In.Space, resource), func(r replicate.Revision) bool {
@@ -303,10 +305,6 @@ func (s Scope) compare(ctx context.Context, file *File, resource item.ResourceID
 		return file.Size > 0, true
 	}
 	return mine.exceeds(other), other.exceeds(mine)
-}
-
-func (s Scope) isAmong(file *File, resource item.ResourceID, versions []item.ID) bool {
-	return slices.ContainsFunc(versions, func(version item.ID) bool { return s.Equals(file, resource, version) })
 }
 
 // Equals reports whether a version is known to have a file's bytes.
