@@ -26,7 +26,12 @@ func TestAHostRestartsWhileAnotherOfThreeIsGone(t *testing.T) {
 		for _, other := range hosts[:2] {
 			other.AwaitStatus("to be in sync with one host", func(s client.Status) bool {
 				status, _ := other.Running.Guests.Node.SpaceStatus(space)
-				return inSync(s) && status.Serving && len(slices.DeleteFunc(status.Peers, func(p replicate.PeerStatus) bool { return !p.Host || !p.Connected || p.Unproven })) == 1
+				return inSync(s) && status.Serving && !slices.ContainsFunc(status.Peers, func(p replicate.PeerStatus) bool {
+					if p.Device.String() == hosts[2].Self.Device {
+						return p.Connected
+					}
+					return p.Host && (!p.Connected || p.Unproven || !p.Whole)
+				})
 			})
 		}
 		host.Stop()
