@@ -70,6 +70,7 @@ This was first rejected, since B could not know that no other run of A had come 
 In the simulation, with C dead and the owner offline, A and B restart in turn and each counts again within 20 s, also on an old or empty disk. Without parting the first does not.
 Letting B give its word twice fails `TestPartingProvesNoHostThatHasRunSince`. Each of the other guards fails `TestAHostThatWaitsHelpsNobodyToALease` or a test in `freshness/parting_test.go` when it is taken out.
 The fault schedule with planned stops passed seeds 1 to 300, in which a waiting host gave its word 339 times.
+B's word is a lease of no age. A once took off the allowance for slow clocks for the time that the answer had travelled too, and so refused one that it had asked for 3 ms after its start and got 126 ms later. With random stalls of up to 150 ms on real connections, 7 of 120 runs failed. A lease of no age now needs no allowance.
 If B restarts meanwhile, or its one answer is lost, A waits as after a crash. Five hosts with two away would need two to wait together, which is not built.
 
 ## A new host

@@ -79,3 +79,21 @@ func TestTheRecordsOfAHostThatWaitsProveNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAWelcomeProvesAHostHoweverLongItTakesToCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		asked, age time.Duration
+		want       bool
+	}{
+		"asked for just after the start":  {time.Millisecond, 0, true},
+		"asked for before it":             {-time.Millisecond, 0, false},
+		"a lease that a slow clock timed": {301 * time.Millisecond, 300 * time.Millisecond, false},
+	} {
+		h, p := newTrio(), fellow(2, protocol.Witness)
+		p.Gave = h.now.Add(c.asked)
+		p.Leased = p.Gave.Add(-c.age)
+		if h.meets(p); h.Witness() != c.want {
+			t.Errorf("%s: it is a witness: %t", name, !c.want)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (c *Copy) prove(s Situation) {
 		}
 	}
 	switch awaited := c.Awaited(s); {
-	case c.isAfterStart(s, later(shownLease(s), c.lease.began)), witnessed(s): // Rules 1 and 2.
+	case c.isAfterStart(s, later(shownLease(s), c.lease.began)), s.any(c.leasedAnew), witnessed(s): // Rules 1 and 2.
 		pr.done = true
 	case s.Lease == 0:
 		pr.done = len(without(c.intact(s), []identity.DeviceID{s.Self})) > 0
@@ -107,6 +107,12 @@ func (c *Copy) intact(s Situation) (peers []identity.DeviceID) {
 // isAfterStart reports whether a lease began after this process. It allows for a slow clock at the other end, which makes a lease seem newer.
 func (c *Copy) isAfterStart(s Situation, began time.Time) bool {
 	return began.Add(-s.Now.Sub(began) / leaseMargin).After(c.proof.since)
+}
+
+// leasedAnew reports whether a host or an owner, asked since the start, answered with a lease of no age, as a [Copy.Welcome] is.
+// No other clock has timed that, so it needs no allowance, however long the answer took.
+func (c *Copy) leasedAnew(p Peer) bool {
+	return p.Role >= Owner && p.Leased.Equal(p.Gave) && p.Leased.After(c.proof.since)
 }
 
 // shownLease returns when the latest lease that a host or an owner has shown began.
