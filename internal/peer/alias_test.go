@@ -13,6 +13,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
@@ -46,7 +47,8 @@ func rawID(t *testing.T, id string) string { return string(must(hex.DecodeString
 
 func TestNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
 	t.Parallel()
-	ctx, hosts := t.Context(), testnet.Community(t, 9)
+	// Three are left beside those that the everyday key may go to at any time: its pool, its three homes and its first peer.
+	ctx, hosts := t.Context(), testnet.Community(t, 3+mesh.OwnerPool+3+1)
 	var mu sync.Mutex
 	sent := map[string][]byte{}
 	rita := testnet.New(t, peer.InitOptions{Name: "Rita"}, hosts[0])
@@ -72,6 +74,11 @@ func TestNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
 
 		if owners[described.Owners[0]] || invited.SharedHosts || len(described.Hosts) != 3 {
 			t.Errorf("%s is %+v, after the owners %v", space, described, owners)
+		}
+		for known := range rita.Running.Hosting.Mesh.Acquaintances() {
+			if slices.Contains(described.Hosts, known.String()) {
+				t.Errorf("a peer that the everyday key may go to has %s", space)
+			}
 		}
 		owners[described.Owners[0]] = true
 		source.Stop()
