@@ -212,7 +212,7 @@ func (lv *liveness) inspect() {
 	case min(silence, unanswered) >= lv.deadTime(), max(silence, unanswered) >= abandonedAfter, n.now.Sub(l.usedAt) >= unusedAfter:
 		l.detach()
 	case quiet > 0 && silence >= time.Duration(lv.patience*float64(quiet)),
-		echoDue && silence > 0, // The same Ping serves as a test.
+		echoDue && silence > 0,                               // The same Ping serves as a test.
 		lv.sluggish() && n.now.Sub(lv.pingedAt) >= pingAfter: // To see it recover.
 		lv.ping(routinePingWait)
 	case echoDue:
