@@ -25,6 +25,19 @@ note for each share says. Without that note, a version that the team erased woul
 Two devices that pass on one edit write versions with the same bytes, which join without a conflict. But a late duplicate can clash with what was typed
 after it. So the device that made the share acts at once, and others only after 2 to 4 s of quiet.
 
+## Sharing from a device that is behind
+
+A tester, a model, cut an admin's device off, redacted a name elsewhere, and shared from that device. The guest got the name, and the redaction was held back as an earlier draft.
+
+| Option | For | Against |
+|---|---|---|
+| Pass the redaction on | Sharing still works offline | The name is in the copy's history |
+| Put off the copy until the device has caught up, as publishing does | Sharing still works offline | Needs a stored intent, and consent for a text that the admin has not seen |
+| Wait until the device is up to date, or refuse | One check, and nothing new is stored or sent | No sharing offline, nor a change of terms |
+
+The last was built. The others were weighed by reasoning only. It does nothing for a redaction that the hosts have yet to get, which is still
+[held back](../docs/known-issues.md#losses-and-leaks). That version may also add words that were never meant for a guest, so it cannot simply be passed on.
+
 ## Ending
 
 Erasing the copy at the end could destroy an edit that the guest had saved and no admin had yet fetched. So the grant is cut, which takes the copy from the

@@ -1,12 +1,16 @@
 package peer_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/client"
+	"harborline/internal/app/guests"
 	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
@@ -158,6 +162,16 @@ func TestWorkOnADraftFromBeforeTheShareIsNotPassedOn(t *testing.T) {
 	s.wantNeverSent(t, "sold")
 }
 
+// justCutOff shares as a device does in the seconds before it notices that it is offline.
+func justCutOff(p *testnet.Peer) *guests.Service {
+	s := p.Running.Guests
+	return &guests.Service{
+		Device: s.Device, Node: s.Node, Vault: s.Vault,
+		Life: s.Life, Catalog: s.Catalog, Names: s.Names, Ledger: s.Ledger, Access: s.Access, Finder: s.Finder, Disclosure: s.Disclosure,
+		AwaitUpToDate: func(context.Context, vault.Scope, client.Duration) error { return nil },
+	}
+}
+
 func TestNewTermsForAGuestReplaceThoseOfEveryShare(t *testing.T) {
 	n, story := twoPublishers(t), testnet.Doc("paper:story.md")
 	gus := testnet.Device(t, "gus", n.host)
@@ -167,7 +181,7 @@ func TestNewTermsForAGuestReplaceThoseOfEveryShare(t *testing.T) {
 	n.whileAlone(func() {
 		unconfirmed := terms
 		unconfirmed.NoWait = true
-		must(n.reporter.ShareDocument(t.Context(), unconfirmed))(t)
+		must(justCutOff(n.reporter).Share(t.Context(), unconfirmed))(t)
 	})
 	must(n.editor.ShareDocument(t.Context(), terms))(t)
 	n.reporter.Start()
@@ -234,4 +248,49 @@ func TestAGuestsEditOfAnErasedVersionWaitsForReviewIfTheStoryHasGone(t *testing.
 			}
 		})
 	}
+}
+
+func TestADeviceThatMayHaveMissedARedactionSharesNothing(t *testing.T) {
+	const named, redacted = "Ines told us.\n", "A clerk told us.\n"
+	n, ctx, story := twoPublishers(t), t.Context(), testnet.Doc("paper:story.md")
+	s := sharedStory{editor: n.reporter, gus: testnet.Device(t, "gus", n.host)}
+	n.editor.Write(story.String(), named, client.Replicated)
+	n.reporter.AwaitText(story.String(), named)
+	n.reporter.Stop()
+	n.editor.Write(story.String(), redacted, client.Replicated)
+	terms := client.ShareRequest{Doc: story, Who: s.gus.Self.Card, Level: client.Read, Confirmed: true}
+	n.whileAlone(func() {
+		hasty := terms
+		hasty.Timeout = client.Duration(time.Millisecond)
+		_, err := n.reporter.ShareDocument(ctx, hasty)
+		wantCode(t, err, client.CodeUnavailable)
+		if shares := must(n.reporter.Shares(ctx, story))(t); len(shares) > 0 {
+			t.Fatalf("the old text is shared: %+v", shares)
+		}
+	})
+	n.reporter.Start()
+	terms.Timeout = client.Duration(testnet.Patience)
+	shared := must(n.reporter.ShareDocument(ctx, terms))(t)
+	must(s.gus.Join(ctx, shared.Link))(t)
+	s.copy = shared.Group + ":story.md"
+	s.gus.AwaitText(s.copy, redacted)
+	s.wantNeverSent(t, "Ines")
+}
+
+func TestKnownIssueARedactionThatCrossedAShareIsHeldBackFromTheGuest(t *testing.T) {
+	const story, named, redacted = "news:story.md", "Ines told us.\n", "A clerk told us.\n"
+	c := newColleagues(t)
+	gus := testnet.Device(t, "gus", c.host)
+	c.ana.Write(story, named, client.Saved)
+	c.ben.AwaitText(story, named)
+	var shared client.Shared
+	c.apart(func() {
+		shared = must(c.ana.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(story), Who: gus.Self.Card, Level: client.Read}))(t)
+	}, func() { c.ben.Write(story, redacted, client.Local) })
+	c.ana.AwaitText(story, redacted)
+	until(t, "the redaction to be held back", func() bool {
+		shares, _ := c.ana.Shares(t.Context(), testnet.Doc(story))
+		return len(shares) == 1 && shares[0].HeldBack
+	})
+	c.ana.AwaitText(shared.Group+":story.md", named)
 }

@@ -274,6 +274,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Guests = guests.Service{
 		Device: p.device, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Disclosure: p.disclosure,
+		AwaitUpToDate: p.finder.AwaitUpToDate,
 	}
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,

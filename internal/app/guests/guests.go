@@ -48,6 +48,8 @@ type Service struct {
 	Access     *access.Service
 	Finder     *locate.Finder
 	Disclosure *disclosure.Checker
+	// AwaitUpToDate is [locate.Finder.AwaitUpToDate].
+	AwaitUpToDate func(context.Context, vault.Scope, schema.Duration) error
 
 	// turns lets one goroutine at a time work on the shares of a document.
 	turns await.Locks[item.ResourceID]
@@ -70,6 +72,10 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	}
 	if err := s.Access.Reach.CheckMayEnter(at.Scope.Space, card.Person); err != nil {
 		return schema.Shared{}, err
+	}
+	// The guest would get what a missed redaction took out, and the redaction would be held back as an earlier draft.
+	if err := s.AwaitUpToDate(ctx, at.Scope, req.Timeout); err != nil {
+		return schema.Shared{}, locate.About(req.Doc, cmp.Or(s.Disclosure.CheckNoneLost(vault.Entry{Scope: at.Scope}), err))
 	}
 	if err := s.turns.Lock(ctx, at.Resource); err != nil {
 		return schema.Shared{}, err
