@@ -14,7 +14,7 @@ A model tester also flipped one bit of a removal on one host. The host fetched t
 ## What was chosen
 
 A third verdict. A host asks two things of each dated receipt: whether it is surely before the cut, and whether it is surely after. If neither, the version is disputed, and its document gives no text until a person chooses.
-A verdict is an item that names the receipt, so no host hears that receipt again. A dispute makes nothing current, so it can rest on anyone's word, and the guesses could go.
+A verdict is an item that names the receipt, so no host hears that receipt again. In a large space, [most devices' receipts get none](climb.md#finding-the-faults). A dispute makes nothing current, so it can rest on anyone's word, and the guesses could go.
 
 | Option | Why not, or why |
 |---|---|
