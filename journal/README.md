@@ -170,6 +170,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |
 | [The search index is sealed batches on the disk](search-on-disk.md) | A start reads no document again, and an erasure rewrites only the batches that need it. Tesseract runs under Landlock |
 | [The rebuilt delivery on separate machines](climb.md) | What the largest spaces do at their full rate, on real links |
+| [Figures of earlier versions](earlier-figures.md) | The whole network, long histories and folders, as they were last timed |
 
 ## Bugs
 

@@ -103,7 +103,7 @@ in 256 recent pages, and unmaps the file as it goes. Unmapping is most of what a
 
 On the same stores of 1,000 documents, a host of 0.2.0 with a million versions started in 5.7 and 6.4 s, and idled at 358 and 357 MB. With 10 million it took 67 s and 3,919 MB.
 The 6.4 s and the 67 s include rewriting the segments' indexes in its own format.
-[The manual](../docs/performance.md#long-histories) has the method, and the figures with the archive at 10 million.
+[Another entry](earlier-figures.md#long-histories) has the method, and the figures with the archive at 10 million.
 
 With the archive and a million versions, a host started in 0.35 s and idled at 39 MB, and a device in 0.26 s at 51 MB. Without one, that start took 11 s, and making it 75 s at a peak of 585 MB.
 Each document adds about 1.1 KB of live memory and 10 µs of starting. Listing a history of 10,000 versions took a device 1.8 to 4 s and 98 MB.

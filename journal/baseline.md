@@ -255,7 +255,7 @@ three hosts for each, which comes to about **105 KB** by arithmetic; that was no
 | 15 million | 4 | 1,806 | 2,155 | 4.5 | 6.4 |
 | 15 million | 30 | 487 | 513 | 0.7 | 2.3 |
 
-These were measured before there was [an archive](../docs/reference/store.md#the-archive). They grow by about 450 bytes and 1.3 µs for each version that is in memory, and [little for an archived one](../docs/performance.md#long-histories).
+These were measured before there was [an archive](../docs/reference/store.md#the-archive). They grow by about 450 bytes and 1.3 µs for each version that is in memory, and [little for an archived one](earlier-figures.md#long-histories).
 
 ### Edits beside an import
 

@@ -38,3 +38,29 @@ A receipt without a verdict can be heard again after a host's restart. So in a l
 - **That the hosts underrated their uplinks.** The median estimate was 99 Mbit/s. In a shorter run with no cascade, fixing every estimate at 94 half-way through made no visible difference to steady writes. The estimate errs only on a full uplink, and upwards.
 - **That two cores are enough for a host's machine.** In the heal the busiest had no idle time, though the peer used 0.6 to 0.8 cores. Carrying the packets took the rest.
 - **That a device need show a spare receipt only once.** A reviewer, a model, saw that the one host could be cut off. That part was taken out.
+
+## Against the release
+
+0.5.0 and this version ran in turn on the same machines, on three fresh seeds, each with its own load tool. Hosts had four cores. One more run was void before it began, since a machine was lost.
+The older tool times kept chunks more strictly, and expects public versions on members of only a group, so **some of its tail is its own.** Its medians and checks are the better comparison.
+
+| Seed | Version | Delivered before any event | All steady | The kill | The wave | The heal | Steady p99 saved | 99% current; all | Failed checks |
+|---|---|---|---|---|---|---|---|---|---|
+| 54201 | 0.5.0 | 776 / 2,319 | 1,026 / never | 354 / 2,229 | 1,383 / 6,464 | 9,817 / 99,739 | 1,410 | 75; 101 s | `exact-holdings`, `no-centre` 46 times |
+| | This | 245 / 1,670 | 276 / 33,051 | 279 / 1,755 | 611 / 2,390 | 4,172 / 34,737 | 238 | 50; 64 s | `no-centre` once |
+| 54202 | 0.5.0 | 649 / 4,844 | 1,057 / never | 486 / 1,704 | 957 / 2,537 | 11,626 / 64,376 | 624 | 70; 71 s | `no-centre` twice |
+| | This | 273 / 2,018 | 320 / never | 233 / 496 | 407 / 5,297 | 9,624 / 43,238 | 270 | 52; 53 s | None |
+| 54203 | 0.5.0 | 1,067 / 45,444 | 1,468 / never | 938 / 1,827 | 2,614 / 21,333 | 25,772 / 64,376 | 800 | 71; 108 s | `exact-holdings`, `no-centre` 4 times |
+| | This | 308 / 2,366 | 350 / 29,041 | 224 / 440 | 553 / 5,245 | 8,712 / 40,732 | 314 | 54; 90 s | `no-centre` once |
+
+Hosts used the same CPU, and 30% less memory. Devices used 10% less CPU, and 12% more memory.
+**Some figures are worse.** On 54202, the wave's p99 doubled, and 63 writes counted as never delivered, against 47. On 54201, the first document after the heal took 24 s at p99, against 2.
+On 54203, p99 delivery during the partition was 51 s against 17, and a save took 17.9 s, which was not traced.
+
+**We did not go on to the quarter,** since this step neither passes every check each time nor is within twice its targets. All these runs took 520 core-hours.
+
+## What bounds it
+
+With every device online, live writes take about two thirds of the 64 uplinks. A partition of 45 s leaves roughly 100 Gbit to send, and the spare third takes about 45 s over that.
+So community peers alone cannot meet the target of 20 s. Devices sent only 7% of the backlogs, since few announce an address.
+The largest space's relays also run fuller than the rest, at 85 to 90 Mbit/s after the wave, beside others at 40 to 50. And the host of a partition's crowd sends every listing itself: one had 25,000 queued, and fed its relays up to 45 s late.

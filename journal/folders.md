@@ -7,7 +7,7 @@ lose neither. Users of other sync tools report the same faults again and again: 
 sent as edits after a power failure, a conflict copy from every peer, and names that merge on one system and not on another.
 The targets were a cold sync of 20,000 files at three times tuned Syncthing's speed, and a save visible elsewhere in 200 ms.
 
-Figures are from one 32-core AMD EPYC virtual machine with ext4, shared with other work. [The manual](../docs/performance.md#synced-folders) has the end-to-end ones.
+Figures are from one 32-core AMD EPYC virtual machine with ext4, shared with other work. [Another entry](earlier-figures.md#synced-folders) has the end-to-end ones.
 
 ## A file is an edit of the version that it came from
 
