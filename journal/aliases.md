@@ -85,7 +85,21 @@ A model tester saw that the warning about shared hosts came after the space was 
 Two choices ask. One is a host that holds the reporter's other spaces. The other leaves out only such hosts: with six peers and a newsroom on three, the three that a source's space avoids are the newsroom's.
 No placement hides that in a small network. Picking at random would put the space on a newsroom's host 19 times in 20, which is worse.
 
-Asking also about a peer that has merely seen the everyday key was not done. In a network of three or four that is every peer, so the question would teach people to pass `--yes`. That stays a note.
+A script is not held up by a peer that has merely seen the everyday key. In a small network that is every peer, so each script would break, and then pass `--yes`, which also accepts the two worse choices. It gets a note. The app and a terminal ask.
+
+## Peers that the key has yet to reach
+
+A test among nine peers failed now and then, and was first moved to thirteen. That hid a leak: the note counted only peers that had seen the everyday key already.
+A model's script invited a source among nine peers, and then froze those that knew the reporter. For six reporters of six, a host of the source's space ended up with the key, and none had been told.
+
+| Option | Outcome |
+|---|---|
+| Count her three homes and her pool too | Five of six were told. But a device tries twelve peers as homes, one more each 400 ms, so the sixth was only lucky |
+| Count all twelve, and prefer hosts beyond them | Chosen. With twelve peers or fewer she is always asked. With a few more, her sources tend to share the same hosts |
+| Prefer those peers as the link's seeds too | Dropped. Among sixteen peers a link would name the space's hosts |
+| Never try a source's host as a home | Not built. Those who write to her cannot know which peers she skips |
+
+The check is made once. Peers that leave change whom her key goes to, and a spare can become a host, with no new question.
 
 ## A name is not a reason to reuse a space
 

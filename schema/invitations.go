@@ -58,7 +58,7 @@ type Invitation struct {
 	Level Level  `json:"level,omitempty"`
 	// Until is when the access that it gives ends, if it does.
 	Until time.Time `json:"until,omitzero"`
-	// SharedHosts marks a new source's space that has a host which also holds your other spaces, or has seen your everyday key:
+	// SharedHosts marks a new source's space that has a host which also holds your other spaces, or has seen your everyday key or may be sent it:
 	// you named it, or the network has no other.
 	SharedHosts bool `json:"shared_hosts,omitempty"`
 	// Person and Name are the other side, once known.
@@ -83,6 +83,9 @@ type SourceRequest struct {
 	Replace string `json:"replace,omitempty"`
 	// Confirmed accepts hosts that hold your other spaces, or whose choice points to those. Without it such a request fails with [CodeHeld].
 	Confirmed bool `json:"confirmed,omitempty"`
+	// Interactive says that someone is there to be asked. A host that has seen your everyday key, or may be sent it, then needs Confirmed too.
+	// Otherwise the space is made, and the invitation has SharedHosts.
+	Interactive bool `json:"interactive,omitempty"`
 	// Hosts, Expires and QR are as in [SpaceRequest] and [InviteRequest].
 	Hosts   []string `json:"hosts,omitempty"`
 	Expires Duration `json:"expires,omitempty"`

@@ -13,7 +13,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/identity"
-	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
@@ -47,17 +46,34 @@ func rawID(t *testing.T, id string) string { return string(must(hex.DecodeString
 
 func TestNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
 	t.Parallel()
-	// Three are left beside those that the everyday key may go to at any time: its pool, its three homes and its first peer.
-	ctx, hosts := t.Context(), testnet.Community(t, 3+mesh.OwnerPool+3+1)
+	meetTwoSources(t, 19, false) // the largest network in which a space has three hosts
+}
+
+func TestAmongNinePeersAReporterIsAlwaysToldOfHerSourcesHosts(t *testing.T) {
+	t.Parallel()
+	meetTwoSources(t, 9, true) // her key may go to any of twelve
+}
+
+// meetTwoSources checks who is sent what, in a network of so many community peers.
+func meetTwoSources(t *testing.T, peers int, wantTold bool) {
+	t.Helper()
+	ctx, hosts := t.Context(), testnet.Community(t, peers)
 	var mu sync.Mutex
 	sent := map[string][]byte{}
-	rita := testnet.New(t, peer.InitOptions{Name: "Rita"}, hosts[0])
-	rita.Config.Tap = func(to identity.DeviceID, frame [][]byte) {
-		mu.Lock()
-		defer mu.Unlock()
-		sent[to.String()] = append(sent[to.String()], bytes.Join(frame, nil)...)
+	var rita *testnet.Peer
+	for {
+		rita = testnet.New(t, peer.InitOptions{Name: "Rita"}, hosts[0])
+		rita.Config.Tap = func(to identity.DeviceID, frame [][]byte) {
+			mu.Lock()
+			defer mu.Unlock()
+			sent[to.String()] = append(sent[to.String()], bytes.Join(frame, nil)...)
+		}
+		rita.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(hosts) })
+		if strangers := peers - len(rita.Running.Hosting.Mesh.Acquaintances()); wantTold || strangers > 3 {
+			break
+		}
+		rita.Stop() // Her key decides how many strangers are left, and most keys leave three and one to spare.
 	}
-	rita.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached && s.Directory == len(hosts) })
 	newSpace(t, rita, "paper")
 	newsroom, owners := hostKeys(t, rita, "paper"), map[string]bool{rita.Self.Person: true}
 
@@ -72,11 +88,14 @@ func TestNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
 		rita.Write(space+":question", "who signed it?", client.Replicated)
 		source.AwaitText(space+":question", "who signed it?")
 
-		if owners[described.Owners[0]] || invited.SharedHosts || len(described.Hosts) != 3 {
+		if owners[described.Owners[0]] || len(described.Hosts) != 3 {
 			t.Errorf("%s is %+v, after the owners %v", space, described, owners)
 		}
+		if invited.SharedHosts != wantTold {
+			t.Errorf("told of the hosts of %s: %v, want %v", space, invited.SharedHosts, wantTold)
+		}
 		for known := range rita.Running.Hosting.Mesh.Acquaintances() {
-			if slices.Contains(described.Hosts, known.String()) {
+			if !wantTold && slices.Contains(described.Hosts, known.String()) {
 				t.Errorf("a peer that the everyday key may go to has %s", space)
 			}
 		}

@@ -73,7 +73,7 @@ func (as *Aliases) pickSeed() (best [32]byte) {
 	for range alias.Draws {
 		seed, risk := identity.NewSeed(), 0
 		for _, home := range as.everyday.mesh.Homes(identity.RecoveryFromSeed(seed).Person()) {
-			risk += int(circle[home] * circle[home] * circle[home]) // one insider outweighs three acquaintances
+			risk += 1<<(2*circle[home]) - 1 // one home outweighs three that are less close
 		}
 		if least < 0 || risk < least {
 			best, least = seed, risk
@@ -103,7 +103,7 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 		if req.Confirmed {
 			return nil
 		}
-		return as.everyday.checkHostsOfSource(hosts)
+		return as.everyday.checkHostsOfSource(hosts, req.Interactive)
 	})
 	if err != nil {
 		return authority.SpaceID{}, err
@@ -112,7 +112,7 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 }
 
 // checkHostsOfSource holds back a source's space whose hosts could give away whose it is.
-func (p *Peer) checkHostsOfSource(hosts []identity.Card) error {
+func (p *Peer) checkHostsOfSource(hosts []identity.Card, interactive bool) error {
 	circle, chosen := p.circle(), map[identity.DeviceID]bool{}
 	held := func(why string) error {
 		return schema.Errorf(schema.CodeHeld, "the source's space was not made: %s", why).
@@ -128,6 +128,11 @@ func (p *Peer) checkHostsOfSource(hosts []identity.Card) error {
 	left := slices.DeleteFunc(slices.Clone(p.mesh.Directory()), func(e mesh.Entry) bool { return chosen[e.Key] })
 	if len(left) > 0 && !slices.ContainsFunc(left, func(e mesh.Entry) bool { return circle[e.Key] != mesh.Insider }) {
 		return held("it would be on every community peer but those of your other spaces, so the source and the hosts could tell which those are")
+	}
+	for host := range chosen {
+		if interactive && circle[host] != mesh.Unrelated {
+			return held("a host of it has seen your everyday key or may be sent it, and could match the two by your address")
+		}
 	}
 	return nil
 }
@@ -191,6 +196,6 @@ func (p *Peer) issueToSource(req schema.SourceRequest) (schema.Invitation, error
 	space := p.cover.space
 	out, err := p.Invitations.Issue(t, invitations.Invitation{Source: true, Space: space, Scope: space.Root(), Level: schema.Write}, req.QR)
 	circle := p.circle()
-	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] >= mesh.Shown })
+	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] != mesh.Unrelated })
 	return out, err
 }

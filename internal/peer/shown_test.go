@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"harborline/client"
@@ -42,4 +43,31 @@ func TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey(t *testing.T) {
 	if !must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t).SharedHosts {
 		t.Error("she is not told")
 	}
+}
+
+func TestAReporterIsAskedIfASourcesHostMayBeSentHerEverydayKey(t *testing.T) {
+	t.Parallel()
+	ctx, peers := t.Context(), testnet.Community(t, 9)
+	rita := testnet.Device(t, "Rita", peers[0])
+	rita.AwaitStatus("the directory", func(s client.Status) bool { return s.Directory == len(peers) })
+	for _, host := range peers {
+		_, err := rita.InviteSource(ctx, client.SourceRequest{Interactive: true, Hosts: []string{host.Self.Card}})
+		wantCode(t, err, client.CodeHeld)
+	}
+	_, err := rita.InviteSource(ctx, client.SourceRequest{Interactive: true})
+	if wantCode(t, err, client.CodeHeld); len(must(rita.Spaces(ctx))(t)) > 0 {
+		t.Error("a space was made before she had agreed")
+	}
+	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Interactive: true, Confirmed: true}))(t)
+
+	// The question was no false alarm: with the other peers away, her key goes to one of the hosts.
+	hosts := hostKeys(t, rita, "tips")
+	rita.Stop()
+	for _, p := range peers {
+		if !slices.Contains(hosts, p.Self.Device) {
+			p.Stop()
+		}
+	}
+	everyday := rita.Start().Running.Hosting.Mesh
+	until(t, "the everyday key to attach to a host", func() bool { return everyday.Status().Attached })
 }

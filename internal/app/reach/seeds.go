@@ -2,6 +2,7 @@ package reach
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -60,6 +61,9 @@ func (s *Service) SeedsOutside(circle mesh.Circle) (picked []links.Host) {
 			others = append(others, mesh.Seed(seed))
 		}
 	}
+	// The few peers beyond the fallbacks are often the alias's hosts, which a link must not name.
+	circle = maps.Clone(circle)
+	maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c == mesh.Fallback })
 	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
 	for _, seed := range append(circle.Farthest(live), circle.Farthest(others)...) {
 		if len(picked) < links.MaxTicketSeeds && links.IsDialable(seed.Address) {

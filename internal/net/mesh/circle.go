@@ -14,6 +14,8 @@ type Closeness uint8
 const (
 	// Unrelated is a peer that has nothing to do with it.
 	Unrelated Closeness = iota
+	// Fallback is one that it turns to if its home peers are slow or out of reach.
+	Fallback
 	// Acquainted is one that it is likely to connect to.
 	Acquainted
 	// Shown is one that has been shown its key.
@@ -36,10 +38,13 @@ func (c Circle) Farthest(peers []Seed) []Seed {
 	return outside
 }
 
-// Acquaintances returns the community peers that this identity connects to whatever its spaces,
+// Acquaintances returns the community peers that this identity may connect to whatever its spaces,
 // or would pick as hosts. Any peer that hosts only for a list counts as an insider.
 func (m *Mesh) Acquaintances() Circle {
 	c, entries := Circle{}, m.Directory()
+	for _, seed := range m.directory.view().window(m.person()) {
+		c[seed.Key] = Fallback
+	}
 	pool := RankHosts(entries, m.person(), [32]byte{})
 	for _, e := range pool[:min(len(pool), OwnerPool)] {
 		c[e.Key] = Acquainted

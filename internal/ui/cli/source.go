@@ -29,12 +29,13 @@ func (s sourceInviteCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return err
 	}
 	req := client.SourceRequest{Name: s.Name, From: s.From, Replace: s.Replace, Confirmed: s.Yes, Hosts: hosts, Expires: client.Duration(s.Expires), QR: s.QRFile != ""}
+	req.Interactive = isTerminal(e.Stdin)
 	invite := func() (client.Invitation, error) {
 		return during(e, "Finding hosts", func() (client.Invitation, error) { return c.InviteSource(ctx, req) })
 	}
 	return s.show(e, func() (client.Invitation, error) {
 		made, err := invite()
-		if client.CodeOf(err) != client.CodeHeld || !isTerminal(e.Stdin) {
+		if client.CodeOf(err) != client.CodeHeld || !req.Interactive {
 			return made, err
 		}
 		if err := e.confirm(ctx, "Warning: "+err.Error()+". Make it anyway?"); err != nil {
@@ -53,7 +54,7 @@ func (s sourceInviteCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 			e.note("The documents are copied, and the link is in the old space for the source to find. Once they have moved, run `harborline space delete %s`.", s.From)
 		}
 		if made.SharedHosts {
-			e.note("A host of it also holds your other spaces, or has seen your everyday key. It sees a fresh key, but could match the two by your address: `serve --source-proxy` hides that.")
+			e.note("A host of it also holds your other spaces, or has seen your everyday key or may be sent it. It sees a fresh key, but could match the two by your address: `serve --source-proxy` hides that.")
 		}
 	})
 }

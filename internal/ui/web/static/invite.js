@@ -37,7 +37,7 @@ export async function inviteSource() {
       field('Name of the space (optional)', input('name', { required: false }), 'The source sees it too. Do not use their name.'),
       expiry(),
     ],
-    submit: ({ name, expires }, closed) => call('source', { name, expires, qr: true }, closed).catch(async (/** @type {Error & {code?: string}} */ error) => {
+    submit: ({ name, expires }, closed) => call('source', { name, expires, qr: true, interactive: true }, closed).catch(async (/** @type {Error & {code?: string}} */ error) => {
       if (error.code !== 'held') throw error;
       const agreed = await dialog({ title: 'The hosts could give you away', action: 'Make it anyway', danger: true, body: [h('p', explain({ message: error.message })), h('p', 'A network with more community peers avoids this.')] });
       return agreed ? call('source', { name, expires, qr: true, confirmed: true }, closed) : false;
@@ -47,7 +47,7 @@ export async function inviteSource() {
 }
 
 export async function showSourceLink(invitation) {
-  const shared = invitation.shared_hosts ? ' This network has too few hosts that have never seen your everyday key. They could match the two by your address.' : '';
+  const shared = invitation.shared_hosts ? ' A host of this space has seen your everyday key or may be sent it, and could match the two by your address.' : '';
   await showInvitation(invitation, 'The source starts Harborline and chooses “I am a source”.' + shared);
 }
 
