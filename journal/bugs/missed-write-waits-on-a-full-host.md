@@ -1,7 +1,7 @@
 # A missed write waits on a full host
 
 **Open.** One cause is traced in the simulation, and a patch for it is in `experiments/sharedrelays`. It is not merged, since it changes traffic and came after that was frozen for the release.
-**It is not shown to mend the driver's failure,** and on fresh seeds it gains nothing that the noise would show. Nothing is lost: the write is only late.
+**It is not shown to mend the driver's failure,** and on fresh seeds it gains nothing that the noise would show. A real run shows [a second cause](#a-second-cause-on-real-tcp), which it leaves alone. Nothing is lost: the write is only late.
 
 **Found by** a model tester, with `relay_check.py 4102`. In two runs of three, one reader waited 12 to 21 s for a few writes, around a partition and a frozen relay. The limit is 10 s.
 
@@ -68,10 +68,28 @@ With the patch, the worst listing of seeds 11, 21 and 10 goes from 15.0, 8.4 and
 
 We expected passing the blobs to matter most, and it gained nothing, in the directed test either. Listing always has the best means, but more late runs.
 
+## A second cause, on real TCP
+
+The driver ran once with the patch. It passed, but one write took **9.3 s,** more than in any logged run without it. The reader never asked for that write, so the changed condition did not apply to it.
+
+| Time, s | What happens |
+|---|---|
+| 69.5 | The primary has no measured capacity, so it does not pace small writes. It gives TCP 12 copies of write 21 at once, which is 2 s of its uplink |
+| 70.5 | The relays are cut off |
+| 71.0 | Four readers are sent write 21 again. This one had its listing from the standby, and had asked for the blobs |
+| 71.1 | The primary gives TCP 12 copies of write 22 |
+| 74.2 | The standby names write 22. The reader has noticed that its primary is behind, and asks nobody |
+| 76.1 | The first copy of write 21 arrives |
+| 78.9 | The reader changes its primary, and still does not ask, since that one is listing |
+| 80.4 | Write 22 arrives from the old primary |
+
+So all of the wait was inside one connection, where nothing can pass. Lost packets are the likely reason, but TCP was not logged. The host had no capacity throughout, and we did not find out why.
+Point 4 is common to both causes, so the next thing to try is to let a reader ask its standby for the listing after a few seconds.
+
 ## What is left
 
 - The uplink counts as full only while a sender waits for a turn. In seed 10 with the patch, two writes that were asked for still go whole.
 - A listing meets the driver's check, but the text can still take over 10 s.
 - Points 3 and 4 are as they were.
 - The real reader that was "still fetching" for 10 s may have waited for a comparison in that lane. That is a guess.
-- With the patch, the tests of `sim` pass. The fault schedules, the driver, and `TestDelivery` and `TestSharedRelays` at full scale have not been run with it.
+- With the patch, the tests of `sim` pass. The fault schedules, and `TestDelivery` and `TestSharedRelays` at full scale, have not been run with it.
