@@ -64,6 +64,6 @@ The first two were shown by tests that flip each bit. The others were only read,
 
 | File | What damage did | Now | Not built |
 |---|---|---|---|
-| A publication's intent | The half-made copy stayed public | The file's name has keyed hashes of its text and of each write, and a start tries them against the public documents. A name has room for about 25 copies of one document, and with more the publication fails before it writes | Refusing to start undoes nothing. Withdrawing all of the device's copies destroys on a guess |
+| A publication's intent | The half-made copy stayed public | The file's name has keyed hashes of its text and of each write, and a start tries them against the public documents. At first they all went in one name, so a document with 30 copies could not be published. Those that do not fit now go in the names of empty files, which are written before the intent and deleted after it | Refusing to start undoes nothing. Withdrawing all of the device's copies destroys on a guess |
 | The list of expulsions | It counted as empty | The peer does not start | Waiting for gossip: the first to answer may be the expelled peer, and a signature that has not spread is nowhere else |
 | A proxy's address in `settings.json` | One bit made it another machine's | A checksum covers the proxies and the phone app, from the file's next write on | One over the whole file would refuse every edit by hand |

@@ -16,8 +16,14 @@ import (
 // An intent's name has a short keyed hash, a mark, of its text and of each write in it. So damage to the text shows,
 // and the writes can then be picked out among the public documents. Without the device's secret a name tells nothing.
 
-// markLength is in characters, of five bits each.
-const markLength = 8
+const (
+	// markLength is in characters, of five bits each.
+	markLength = 8
+	// pieceLength is how much of a name one file bears. Some filesystems take only 143 bytes, and a temporary name is longer.
+	pieceLength = 12 * markLength
+	// sequelSign parts the ID of an intent, which is how its name starts, from a later piece of that name.
+	sequelSign = "+"
+)
 
 // marker is the key of the marks.
 type marker []byte
@@ -41,6 +47,32 @@ func (m marker) name(text []byte, all []intended) string {
 		}
 	}
 	return name
+}
+
+// fileNames spreads an intent's name over its own file and as many sequels as it takes.
+func fileNames(name string) []string {
+	names := []string{name[:min(pieceLength, len(name))]}
+	for at := pieceLength; at < len(name); at += pieceLength {
+		names = append(names, name[:markLength]+sequelSign+name[at:min(at+pieceLength, len(name))])
+	}
+	return names
+}
+
+// byIntent groups the names of files. Each intent's own comes first, and is "" if a crash has left only sequels.
+func byIntent(names []string) map[string][]string {
+	groups := map[string][]string{}
+	for _, name := range names {
+		id := name[:min(markLength, len(name))]
+		if groups[id] == nil {
+			groups[id] = []string{""}
+		}
+		if strings.Contains(name, sequelSign) {
+			groups[id] = append(groups[id], name)
+		} else {
+			groups[id][0] = name
+		}
+	}
+	return groups
 }
 
 // outline is as much of a write as can be found again once it is made.

@@ -114,7 +114,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	s.resumed.Do(s.undoUnanswered)
 	var made []edition
 	var first vault.Entry
-	var intent string
+	var intent intentFiles
 	err = func() error {
 		unlock, err := s.lockPublic(ctx, public)
 		if err != nil {

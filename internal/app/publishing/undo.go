@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
+	"strings"
 
 	"harborline/internal/app/home"
 	"harborline/internal/app/publication"
@@ -44,8 +44,11 @@ func linkBefore(register publication.Register, w vault.Write) *publication.Link 
 	return nil
 }
 
-// intend stores an intent, and returns its path.
-func (s *Service) intend(public vault.Scope, places []vault.Write) (string, error) {
+// intentFiles names an intent's file, and then its sequels. Those are empty, and count only while that file is there.
+type intentFiles []string
+
+// intend stores an intent.
+func (s *Service) intend(public vault.Scope, places []vault.Write) (intentFiles, error) {
 	var all []intended
 	register := s.Publications()
 	for _, w := range places {
@@ -53,20 +56,32 @@ func (s *Service) intend(public vault.Scope, places []vault.Write) (string, erro
 	}
 	text, err := json.Marshal(all)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	intent := filepath.Join(s.Home.Path(intentsDir), s.marker().name(text, all))
-	return intent, s.Home.Files().WriteFile(intent, text, osfile.Durable)
+	files, intent := s.Home.Files(), fileNames(s.marker().name(text, all))
+	for _, sequel := range intent[1:] {
+		if err := files.WriteFile(s.Home.Path(intentsDir, sequel), nil, osfile.Durable); err != nil {
+			return intent, err
+		}
+	}
+	return intent, files.WriteFile(s.Home.Path(intentsDir, intent[0]), text, osfile.Durable)
+}
+
+func (s *Service) dropSequels(intent intentFiles) {
+	for _, sequel := range intent[1:] {
+		_ = s.Home.Files().Remove(s.Home.Path(intentsDir, sequel)) // The next start tries again.
+	}
 }
 
 // answer deletes an intent, if there is one. What was written under it then stays as it is.
-func (s *Service) answer(intent string, made []edition) error {
-	if intent == "" {
+func (s *Service) answer(intent intentFiles, made []edition) error {
+	if intent == nil {
 		return nil
 	}
-	if err := cmp.Or(s.Home.Files().Remove(intent), osfile.SyncDir(filepath.Dir(intent))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := cmp.Or(s.Home.Files().Remove(s.Home.Path(intentsDir, intent[0])), osfile.SyncDir(s.Home.Path(intentsDir))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	s.dropSequels(intent)
 	for _, e := range made {
 		s.unanswered.Delete(e.Version)
 	}
@@ -74,7 +89,7 @@ func (s *Service) answer(intent string, made []edition) error {
 }
 
 // undo takes back what a publication wrote, and reports whether all of that is done and durable.
-func (s *Service) undo(intent string, made []edition) (undone bool) {
+func (s *Service) undo(intent intentFiles, made []edition) (undone bool) {
 	left := made
 	err := s.Life.Insist(undoing, func() error {
 		for ; len(left) > 0; left = left[1:] {
@@ -93,11 +108,15 @@ func (s *Service) undoUnanswered() {
 	files, dir := s.Home.Files(), s.Home.Path(intentsDir)
 	names, err := files.List(dir)
 	s.Life.LogFailure(undoing, err)
-	for _, name := range names {
+	for _, intent := range byIntent(names) {
+		if intent[0] == "" {
+			s.dropSequels(intent)
+			continue
+		}
 		var all []intended
 		var made []edition
-		intent := filepath.Join(dir, name)
-		text, err := files.ReadFile(intent)
+		name := strings.Join(intent, sequelSign)
+		text, err := files.ReadFile(s.Home.Path(intentsDir, intent[0]))
 		whole := err == nil && s.marker().isIn(name, text) && json.Unmarshal(text, &all) == nil
 		err = s.Vault.WithEveryRead(func() {
 			if !whole {
