@@ -80,6 +80,9 @@ func TestARecordOfDownloadsThatIsMissingOrOldAsksUntilTheLossIsAccepted(t *testi
 				_, err := rita.Put(ctx, testnet.Doc("paper:clerk"), strings.NewReader(text), local)
 				wantCode(t, err, client.CodeHeld)
 			}
+			if problems := strings.Join(must(rita.Status(ctx))(t).Problems, "\n"); !strings.Contains(problems, how) {
+				t.Errorf("the status does not give the cause: %s", problems)
+			}
 			must(0, rita.AcceptLoss(ctx))(t)
 			rita.Stop()
 			rita.Start()

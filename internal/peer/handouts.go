@@ -54,8 +54,10 @@ func (p *Peer) guardProblems() []string {
 	if !p.guardHasLoss() {
 		return nil
 	}
-	return []string{"the record of downloads and synced files is damaged, so you are asked about every file that others could read; " +
-		"`harborline verify --accept-loss` ends that, and the files that it has forgotten can then be sent with no question"}
+	return []string{"the record of downloads and synced files is damaged, missing or a copy, as when the home is moved or restored, " +
+		"so you are asked about every file that others could read; " +
+		"`harborline verify --accept-loss` ends that, and the files that it has forgotten can then be sent with no question; " +
+		"a home that was only moved has forgotten none"}
 }
 
 // AcceptLoss goes on without what the disk has lost of that record, for every identity.

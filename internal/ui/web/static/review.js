@@ -54,8 +54,9 @@ export function reviewPage(page, signal) {
 }
 
 function lossCard() {
-  return card('The record of downloads and synced files is damaged',
+  return card('The record of downloads and synced files is damaged, missing or a copy',
     h('p', 'This device can no longer tell where a file came from, so it asks about each one that others could read. If you stop that, a file that it has forgotten can be sent with no question.'),
+    h('p', 'If you have only moved Harborline to another disk or computer, it has forgotten nothing. If you put it back from a backup, it has forgotten what came after that.'),
     button('Stop asking', () => call('accept-loss', {}).then(changed)));
 }
 
