@@ -131,6 +131,8 @@ type Version struct {
 	CrossedDeletion bool `json:"crossed_deletion,omitempty"`
 	// Locked marks a version whose key has not arrived. It has no path, size or time.
 	Locked bool `json:"locked,omitempty"`
+	// Damaged marks one that is Locked because it awaits repair, and not for want of a key.
+	Damaged bool `json:"damaged,omitempty"`
 	// AfterGap marks a version whose own parent has been erased or thinned, so that Parents are the nearest ancestors left.
 	AfterGap bool `json:"after_gap,omitempty"`
 }

@@ -71,7 +71,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 			Action: actionNames[r.Action], Typed: r.Typed, Spell: spells[i].String(),
 			State: describe.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version && !current.Locked && len(current.Disputed) == 0, SetAside: r.SetAside, Disputed: r.Disputed, Locked: r.Locked,
-			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap,
+			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap, Damaged: r.Damaged,
 			CrossedDeletion: slices.Contains(current.LeftBehind, r.Version) && current.Action != document.MovedAway,
 		})
 	}

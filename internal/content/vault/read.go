@@ -216,8 +216,10 @@ type Revision struct {
 	AfterGap bool
 	// Locked means that its key has not arrived, or that it cannot be read. The rest is then zero.
 	Locked bool
-	Path   string
-	Size   int64
+	// Damaged means that it is Locked because it awaits repair.
+	Damaged bool
+	Path    string
+	Size    int64
 	// Time is the file's own date, and Written is when the version was made.
 	Time, Written time.Time
 	Action        document.Action
@@ -281,6 +283,7 @@ func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision
 		h := history[i]
 		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, Disputed: h.Disputed, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
+			r.Damaged = errors.Is(err, replicate.ErrDamaged)
 			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !due())
 		} else {
 			r.Path, r.Size, r.Time, r.Deleted = ver.Path, ver.Size(), ver.Time, ver.Deleted

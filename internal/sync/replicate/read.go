@@ -112,9 +112,9 @@ func (rd *Reader) unreadable(at location, err error) error {
 	}
 	d := &at.entry.scope.s.damage
 	if d.found(at.entry); !d.awaited[at.entry] {
-		return errors.Join(ErrBeyondRepair, err)
+		return fmt.Errorf("%w (%w)", ErrBeyondRepair, err)
 	}
-	return errors.Join(ErrDamaged, err)
+	return fmt.Errorf("%w (%w)", ErrDamaged, err)
 }
 
 func (rd *Reader) locate(space authority.SpaceID, id item.ID) (location, error) {

@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -163,7 +162,7 @@ func (n *Node) readStoredItem(id item.ID, ref store.Ref, rawSize uint32) (*item.
 	}
 	it, err := item.Parse(raw)
 	if err != nil || it.ID != id {
-		return nil, errors.Join(ErrDamaged, store.ErrCorrupt)
+		return nil, fmt.Errorf("%w (%w)", ErrDamaged, store.ErrCorrupt)
 	}
 	return it, nil
 }

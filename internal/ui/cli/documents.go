@@ -40,7 +40,7 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 			when(d.OnlineOnly, "online only"),
 			when(d.Pinned, "pinned"),
 			when(d.Damaged, "damaged"),
-			when(len(d.Concurrent) > 0, count(len(d.Concurrent), "concurrent version")),
+			when(len(d.Concurrent) > 0 && !d.Damaged, count(len(d.Concurrent), "concurrent version")), // A damaged latest version is among those.
 			when(len(d.Disputed) > 0, "disputed"),
 			when(d.OnlySetAside, "set aside for review"),
 			when(d.SetAside > 0 && !d.OnlySetAside, strconv.Itoa(d.SetAside)+" set aside"),

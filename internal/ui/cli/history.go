@@ -119,7 +119,8 @@ func versionRow(v client.Version) []string {
 		when(v.Disputed, "disputed"),
 		when(v.LeftBehind && !v.CrossedDeletion, "left behind by a move"),
 		when(v.CrossedDeletion, "left behind by a deletion"),
-		when(v.Locked, "no key yet"),
+		when(v.Locked && !v.Damaged, "no key yet"),
+		when(v.Damaged, "damaged"),
 		when(!v.State.Reached(client.Saved), "on this device only"),
 	)}
 }

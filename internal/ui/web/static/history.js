@@ -37,7 +37,7 @@ const actions = {
 };
 
 function summary(v) {
-  if (v.locked) return 'Still locked';
+  if (v.locked) return v.damaged ? 'Being repaired' : 'Still locked';
   if (v.action === 'moved_away' && v.earlier.some((parent) => parent?.action === 'moved_away')) return 'Dealt with a late change';
   if (v.action === 'mirrored') return 'Passed on through a share';
   if (v.action === 'conflicted') return v.from ? 'Conflict: one text was kept as a copy' : 'Kept from a conflict';

@@ -14,7 +14,7 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
   return h('li', h('a.row', { href: docHref(doc, ...(doc.deleted ? ['history'] : [])) },
     icon(isProse(doc.path) ? 'text' : 'file'),
     h('span.what',
-      h('strong', named(label), doc.disputed ? flag('warn', 'Disputed') : doc.set_aside > 0 && may('write', doc.scope) && flag('warn', 'To review'), doc.concurrent && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
+      h('strong', named(label), doc.disputed ? flag('warn', 'Disputed') : doc.set_aside > 0 && may('write', doc.scope) && flag('warn', 'To review'), doc.concurrent && !doc.damaged && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
       h('small', [detail, when(doc.written), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
       extra),
     stateChip(doc.state)));
