@@ -165,6 +165,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Putting the new delivery together](rebuild.md) | In the simulation a burst is delivered in 0.1 s and not in 8 to 12. Parts that passed alone failed together |
 | [Several busy spaces on the same relays](shared-relays.md) | Readers stay in place, idle relays get used, and failover is sooner. Bursts in one space pay for it |
 | [A hot space on a machine that is short of CPU](hot-space.md) | Keeping concurrent versions open saves over a quarter of the devices' CPU |
+| [Timing this version on fast links](fast-links.md) | The peak rate misses its targets, as in the last release. A hot space is slower than in the first version |
 | [Devices' memory](device-memory.md) | Keeping only new versions and leading heads takes 16 to 44% off the heap in a hot space |
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |

@@ -1,6 +1,6 @@
 # Devices' memory
 
-In [a hot space](hot-space.md#against-the-release) devices took twice the memory of db50698. We took heap and CPU profiles of two small runs, with `--rtt 40ms` on three cores of a busy machine. We have not run either at full size since.
+In [a hot space](hot-space.md#against-the-release) devices took twice the memory of db50698. We took heap and CPU profiles of two small runs, with `--rtt 40ms` on three cores of a busy machine. The hot one has since been [run at full size](fast-links.md#a-hot-space-against-e069707).
 
 - **Hot:** `hot-space.json` cut to 64 devices, 12 spaces, 99 blobs a second and 42 s. Its hot space gets about 60% of the full one's writes.
 - **Quarter:** `quarter-network.json --scale 0.007 --duration 35s --rate-factor 7`. That is 105 devices, each with about one delivery a second, and no events.
