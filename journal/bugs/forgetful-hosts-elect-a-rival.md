@@ -1,0 +1,21 @@
+# A restored host and wiped former hosts elect a rival roster
+
+**Found by** the simulation, in seed 521485 with hosts that retire: `.ci/seeds 1 521485`.
+
+**How it showed.** A minute after the heal, a host had other void records than the owner. Two simulated hours later it still had.
+They held the same records and the same live grants, but the host took itself for the only one, and the owner counted two.
+
+**It can leak.** No check of a frame failed in that seed. But a host that takes itself for the only one gives itself leases.
+In a directed simulation it was cut off with a writer and a reader, and the real hosts confirmed the reader's removal. The reader was sent a write that was made minutes later.
+
+**Cause.**
+
+1. The hosts are A, B and C. A's disk is copied when it has the request to dismiss C, and no roster for it yet.
+2. B is dismissed too. The third roster names A alone, and the fourth A and D. B and C are no longer needed, and their stores are wiped. They keep their identities, and go on running.
+3. A is put back from the copy. It calls B and C, and fills them with its old records, by which they are hosts.
+4. None of the three is proven. But `election.Enough` lets unproven hosts elect if all take part, on the ground that one of them remembers. Here none does, and they sign another third roster.
+5. A device brings the real one 0.7 s later. Each peer keeps the roster that it had first, and counts the votes of that roster's hosts, so neither side gives way.
+
+Only one host in service lost its disk. The [proof](../proof.md) allows for this case, and waits for the admins' devices if most stores are new or restored. The election does not.
+
+**Status.** Open.
