@@ -149,6 +149,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 |---|---|
 | [Every process plays the workload from the seed](load-tool.md) | Runs on 1,000 machines with no coordinator |
 | [The checker judges afterwards, from a mapped log](checker.md) | Every send is recorded, for 126 ns an event, and survives a kill |
+| [The promises, checked from outside](promise-check.md) | Two leaks found and fixed, three faults still open, and a list of what no record covers |
 | [Capped links inside the load tool](links.md) | The tail was traced to fan-out: 188 of the slowest writes' 318 ms |
 | [Cheaper links in the load tool, and a control](cheap-links.md) | A bare tree of relays takes half the CPU. A collapse at the start was traced to uplinks measured before they were capped |
 | [The baseline](baseline.md) | A fixed commit, with which later versions take turns |
