@@ -16,6 +16,13 @@ In a directed simulation it was cut off with a writer and a reader, and the real
 4. None of the three is proven. But `election.Enough` lets unproven hosts elect if all take part, on the ground that one of them remembers. Here none does, and they sign another third roster.
 5. A device brings the real one 0.7 s later. Each peer keeps the roster that it had first, and counts the votes of that roster's hosts, so neither side gives way.
 
-Only one host in service lost its disk. The [proof](../proof.md) allows for this case, and waits for the admins' devices if most stores are new or restored. The election does not.
+Only one host in service lost its disk. The [proof](../proof.md) allows for this case, and waits for the admins' devices if most stores are new or restored. The election did not.
 
-**Status.** Open.
+**Fix.** A host starts no election if none in reach is proven and most have new or restored stores. It waits for its proof, which brings the real roster from the admins' devices.
+Such hosts give no lease meanwhile in any case. One that has given its word still calls, since it proves no fellow until the election ends.
+
+**Tests.** `TestARestoredHostAndWipedFormerHostsElectNoRivalRoster` showed the fork and the leak before the fix, with a backup and with a snapshot.
+Its first drafts passed without the fix, because both elections chose the same list. `TestHostsThatWereAllRestoredElectOnceTheyHaveHeardTheOwner` shows that the wait ends.
+
+**What is left,** by reading. The fork can still happen if half of the old hosts are put back from snapshots, which leave no trace, and the rest are wiped. With two hosts that takes one snapshot.
+So it can if a disk was copied during the election itself, or an operator releases one of the hosts. Nothing heals a fork by itself.

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/election"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
 
@@ -182,6 +183,9 @@ func (el *elections) callIfDue() {
 	if !el.current.Enough(len(inReach), len(proven)) || slices.Equal(wanted, s.graph.Roster().Hosts) && !el.current.Choosing() || s.n.disk.err != nil {
 		return
 	}
+	if len(proven) == 0 && !el.current.Choosing() && el.mostHaveForgotten(inReach) {
+		return // They may have chosen long ago. A proof brings that roster from the admins' devices.
+	}
 	turn := el.turnAmong(inReach)
 	if el.callAt.IsZero() {
 		el.callAt = s.wakeIn(turn)
@@ -190,6 +194,18 @@ func (el *elections) callIfDue() {
 		el.callAt, el.patience = s.wakeIn(el.patience+turn), min(2*el.patience, longestRound)
 		el.current.Call(elector{s})
 	}
+}
+
+// mostHaveForgotten reports whether most of some hosts in reach have stores that are new or were put back.
+func (el *elections) mostHaveForgotten(hosts []identity.DeviceID) bool {
+	s := el.space
+	forgetful := slices.DeleteFunc(slices.Clone(hosts), func(id identity.DeviceID) bool {
+		if id == s.n.self {
+			return s.fresh.Phase() != freshness.Unproven
+		}
+		return el.channelTo(id).theirs&protocol.Intact != 0
+	})
+	return 2*len(forgetful) > len(hosts)
 }
 
 // found has an owner's device sign the roster of a space that had no hosts.
