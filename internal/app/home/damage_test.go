@@ -61,6 +61,16 @@ func TestDamagedSettingsNeverDropTheProxy(t *testing.T) {
 	})
 }
 
+func TestAProxyCanBeClearedByHand(t *testing.T) {
+	dir, _ := create(t)
+	text := bytes.Replace(encodeSettings(Settings{Proxy: "127.0.0.1:9050"}, nil), []byte("127.0.0.1:9050"), nil, 1)
+	if err := os.WriteFile(open(t, dir).Path(SettingsFile), text, 0o600); err != nil {
+		t.Fatal(err)
+	} else if read, err := Open(dir); err != nil || read.Settings.Get().Proxy != "" {
+		t.Errorf("the edit was not read: %v", err)
+	}
+}
+
 func TestDamagedSettingsNeverNameAnotherProxy(t *testing.T) {
 	dir, _ := create(t)
 	h := open(t, dir)

@@ -131,7 +131,7 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 		var plain plainSettings
 		if err := strict.Decode(&plain); err != nil {
 			return damaged(path, err)
-		} else if plain.Checksum != "" && plain.Checksum != plain.checksum() {
+		} else if sum := plain.checksum(); plain.Checksum != "" && sum != "" && sum != plain.Checksum { // Only an edit leaves no address.
 			return damaged(path, errAddressChanged)
 		}
 	}
