@@ -107,7 +107,7 @@ A remover brings the lost vote back only if the writer could share or was an adm
 | A lone host's vote dates no cut that came before its proof | The late edit is disputed, with no new frame. So is an honest write after any restart, which fails `TestAHostWhoseLeaseBeginsWithARemovalKeepsItsDates` |
 | The remover fetches a lone host's vote on every cut, and gives it back whenever that host is no witness | The late edit is disputed, and the honest write still counts. It adds frames to each removal and each start. It cannot help if the remover loses the vote too |
 
-Neither makes the two seeds above pass.
+Neither makes the two seeds above pass. Both are patches in `experiments/lone-host-vote-gap`. The second is the better, and has the test. It came after the protocol had been settled for this version.
 
 ## What was not built
 
