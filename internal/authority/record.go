@@ -14,7 +14,7 @@ const (
 	Rules               = 1
 	RulesWithSuccession = 2
 	RulesWithPolicy     = 3
-	// LatestRules is the only set that has not been released, so every new rule goes into it.
+	// LatestRules has been released like the others, so a new rule needs a new set.
 	LatestRules = 4
 )
 

@@ -11,6 +11,9 @@ import (
 	"harborline/internal/base/codec"
 )
 
+// lastReleased is the latest rule set that a release has had.
+const lastReleased = 4
+
 // releasedCase is a set of records, with the answers that the release of its rule set gave.
 // Nothing writes these files again: peers that ran a release have acted on its answers, so a new rule goes into a new set.
 type releasedCase struct {
@@ -23,7 +26,7 @@ type releasedCase struct {
 }
 
 func TestReleasedRuleSetsGiveTheAnswersThatTheyGave(t *testing.T) {
-	for rules := Rules; rules <= RulesWithPolicy; rules++ {
+	for rules := Rules; rules <= lastReleased; rules++ {
 		t.Run(fmt.Sprint("set ", rules), func(t *testing.T) {
 			t.Parallel()
 			file := must(os.Open(fmt.Sprintf("testdata/released/set%d.json.gz", rules)))
