@@ -146,6 +146,15 @@ func copyOfHome(t *testing.T, dir, name string, proxy *socksProxy) *peer {
 	return p
 }
 
+// acceptBeingACopy answers a home that has noted which files its logs are, and so can tell that it was copied.
+func (p *peer) acceptBeingACopy(original string) {
+	p.t.Helper()
+	if _, err := os.Stat(filepath.Join(original, "logs.json")); err == nil {
+		p.answers(0, "--accept-loss", "status")
+		p.run("verify", "--accept-loss")
+	}
+}
+
 func TestHomesOfEveryVersionOpenWhole(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
@@ -199,6 +208,7 @@ func openHomes(t *testing.T, dir string) {
 	start(alone)
 	holdsAll(alone)
 	readsAll(alone)
+	alone.acceptBeingACopy(filepath.Join(dir, "owner"))
 	if status := alone.run("status"); strings.Contains(status, "--accept-loss") {
 		t.Errorf("it is taken for damaged: %s", status)
 	}

@@ -222,6 +222,7 @@ func moveFolder(p *peer, from, to string) {
 	list := h.Path("folders.json")
 	text, err := h.Key().ReadFile(list)
 	must(p.t, err)
+	text, _, _ = bytes.Cut(text, []byte("\ncrc32 ")) // as whoever edits it must
 	must(p.t, os.WriteFile(list, h.Key().Seal(bytes.ReplaceAll(text, []byte(from), []byte(filepath.ToSlash(to)))), 0o600))
 	must(p.t, h.Close())
 }
@@ -243,6 +244,7 @@ func TestProtectedHomesOfEveryVersionOpenWholeAndAreSealed(t *testing.T) {
 			moveFolder(p, used.Folder, folder)
 
 			p.serve("--passphrase-file", words).stillHas(used, "--passphrase-file", words)
+			p.acceptBeingACopy(filepath.Join(dir, "locked"))
 			p.put("Spacename:Keptfile.md", "edited since", client.Local)
 			eventually(t, func() error {
 				if got := readTree(t, folder); got["Keptfile.md"] != "edited since" || len(got) != 3 {
