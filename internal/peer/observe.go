@@ -136,7 +136,9 @@ func (p *Peer) learnListEntry(key string, value []byte) {
 	var err error
 	switch kind, id, _ := strings.Cut(key, "/"); kind {
 	case ownlist.SpaceEntry:
-		err = p.Joining.LearnSpace(value)
+		if !p.Self.Forgetful { // A visit fetches only the conversation that its link picks.
+			err = p.Joining.LearnSpace(value)
+		}
 	case ownlist.ContactEntry:
 		err = p.Contacts.LearnContact(id, value)
 	case following.ListEntry:

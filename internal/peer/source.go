@@ -9,8 +9,6 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/home"
 	"harborline/internal/app/invitations"
-	"harborline/internal/app/links"
-	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store/scratchfs"
@@ -88,7 +86,7 @@ func errNotASource(dir string) error {
 		WithHint("put --home NEW-FOLDER before the command")
 }
 
-// beginVisit accepts the link before the mailbox is read, where the answer to an earlier visit may lie.
+// beginVisit takes up the link before the mailbox is read, where the answer to an earlier visit may lie.
 func (p *Peer) beginVisit() error {
 	if p.config.visit.Link == "" {
 		return nil
@@ -103,31 +101,19 @@ func (p *Peer) beginVisit() error {
 // JoinReporter waits for a source's space. One who has been there before finds it
 // on their own list, and does not need the reporter's device to be online.
 func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (schema.Joined, error) {
-	req := schema.JoinRequest{Link: p.config.visit.Link, Timeout: schema.Duration(timeout)}
 	if !p.config.visit.First {
 		p.life.Poll(ctx, timeout, p.Self.Registered.Load)
 	}
-	for key, value := range p.mesh.List() {
-		if _, isSpace := ownlist.ListedSpace(key); isSpace {
-			if link, err := links.Unmarshal(value); err == nil {
-				req.Link = link.String()
-			}
-		}
+	link, err := p.Invitations.Conversation(ctx, p.config.visit.Link, timeout)
+	if err != nil {
+		return schema.Joined{}, cmp.Or(p.CheckVisit(), err)
 	}
-	switch {
-	case req.Link != "":
-		joined, err := p.Invitations.Join(ctx, req)
-		if p.hasUnknownCode() && slices.ContainsFunc(p.Invitations.List(), func(i schema.Invitation) bool { return i.State == schema.InvitationUsed }) {
-			err = schema.Errorf(schema.CodeForbidden, "this is not the code that the link was used with").
-				WithHint("check the words and their order; only if you are sure of them, tell the reporter that someone else may have used the link")
-		}
-		return joined, cmp.Or(p.CheckVisit(), err)
-	case !p.Self.Registered.Load():
-		return schema.Joined{}, schema.Errorf(schema.CodeUnavailable, "no community peer has answered")
-	default:
-		return schema.Joined{}, schema.Errorf(schema.CodeNotFound, "this network has no trace of that code").
-			WithHint("check the words and their order; if the reporter has yet to let you in, give their link as well")
+	joined, err := p.Invitations.Join(ctx, schema.JoinRequest{Link: link, Timeout: schema.Duration(timeout)})
+	if p.hasUnknownCode() && slices.ContainsFunc(p.Invitations.List(), func(i schema.Invitation) bool { return i.State == schema.InvitationUsed }) {
+		err = schema.Errorf(schema.CodeForbidden, "this is not the code that the link was used with").
+			WithHint("check the words and their order; only if you are sure of them, tell the reporter that someone else may have used the link")
 	}
+	return joined, cmp.Or(p.CheckVisit(), err)
 }
 
 // hasUnknownCode reports whether a source has come back with words under which nobody has been let in.
@@ -141,7 +127,7 @@ func (p *Peer) CheckVisit() error {
 	for _, space := range p.node.Spaces() {
 		if p.catalog.Deleted(catalog.RootOf(space)) || p.catalog.Membership(space) == authority.Former {
 			return schema.Errorf(schema.CodeForbidden, "the reporter has closed this conversation, and nothing more can be sent or read here").
-				WithHint("to send more, ask them for a new link")
+				WithHint("to send more, ask them for a new link, and start afresh with it, without your code")
 		}
 	}
 	return nil

@@ -74,7 +74,11 @@ func (s *Service) SendAcceptance(t ticket, enquiry bool) error { return s.send(t
 
 // BeginVisit takes up a source's invitation. An identity that may not outlive
 // the visit is let in only by a device that answers while it still waits.
+// One that comes back with a code only enquires, and [Service.Conversation] decides.
 func (s *Service) BeginVisit(t ticket, patience time.Duration) error {
+	if s.cameWithCode() {
+		return s.SendAcceptance(t, true)
+	}
 	return s.send(t, s.Self.Fleeting, time.Now().Add(min(cmp.Or(patience, promptAnswer), promptAnswer)).Unix())
 }
 
