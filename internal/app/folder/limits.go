@@ -30,6 +30,8 @@ const (
 	maxBaseSearch = 32 << 20
 	// maxOldVersions is how many versions such a file is compared with.
 	maxOldVersions = 4096
+	// maxFormerFiles is how many of the texts that an open editor may still have a save is compared with.
+	maxFormerFiles = 8
 	// maxComparisons bounds those of a batch's texts with the documents whose outlines they match. A text that needs more than its share is asked about.
 	maxComparisons = 1 << 18
 	// maxReplaced is how many of the documents that have lately changed under their files a new file is compared with, whatever its outline.

@@ -64,6 +64,8 @@ type upload struct {
 	// asked is set if it would bring something back itself, and back is what its hold is to say of that.
 	asked *revival.Question
 	back  *reversal
+	// drops is set if it lacks what someone else has added.
+	drops *revival.Question
 	// from are the other scopes that its content comes from.
 	from []vault.Scope
 	// original is the document there that it is the file of, if any.

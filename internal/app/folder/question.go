@@ -108,6 +108,8 @@ func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom
 		return q
 	} else if q := f.askOfMoves(file, edit, moves); q != nil {
 		return q
+	} else if u.drops = f.askOfFormerFiles(u, file, edit); u.drops != nil && !u.drops.MayBeCut {
+		return u.drops
 	} else if erasures := scope.Erasures(was.Resource); !own && (erasures > was.Erasures || erasures > 0 && suspect) {
 		return scope.AskErased(f.ctx, file, edit)
 	}

@@ -107,6 +107,9 @@ func (s *summary) add(version item.ID, t text) {
 	for name := range t.names {
 		counts[hashOf(nameSeed, name)]++
 	}
+	for _, detail := range t.details {
+		counts[hashOf(nameSeed, detail)]++
+	}
 	for hash, n := range counts {
 		s.most[hash] = max(s.most[hash], n)
 	}
@@ -126,7 +129,7 @@ func (s *summary) clears(a addition) bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(a.details, func(detail uint64) bool { return s.most[hashOf(nameSeed, detail)] > 0 })
 }
 
 // isAll reports whether so many versions of a document are all of them. Their number shows that only where none has ever gone.

@@ -31,7 +31,7 @@ func (s Scope) AskMoved(ctx context.Context, file *File, e Edit, there Scope, en
 	case there.isBefore(file, end.Resource, moved):
 		q = &Question{Reason: TakenOut}
 	}
-	if q == nil && e.Unseen && (!whole || mine.partial) {
+	if q == nil && e.Unseen && (!whole || mine.partial || mine.opaque) {
 		q = &Question{Reason: MayBeStale}
 	}
 	if q != nil {

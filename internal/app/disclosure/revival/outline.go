@@ -34,7 +34,7 @@ type Shape struct {
 
 // shapeWith returns the shape of a file with some text.
 func (s Sample) shapeWith(t text) Shape {
-	shape, zipped := Shape{layout: t.layout, words: t.words}, bytes.HasPrefix(s.Content, []byte("PK\x03\x04"))
+	shape, zipped := Shape{layout: t.layout, words: t.words}, isZipped(s.Content)
 	shape.unread = t.missed || len(s.Content) > 0 && !t.known && !t.blank && !filetext.IsMedia(s.Content)
 	switch {
 	case len(s.Content) == 0:

@@ -3,10 +3,11 @@
 // A backup, a checkout, a stale editor and a deliberate edit can leave the same bytes. So nothing here asks where a file
 // comes from. It goes by what the file would do, and the user decides if:
 //
-//  1. It has words that were taken out of its document.
+//  1. It has words, or details such as a link's address, that were taken out of its document.
 //  2. It is like another document, and has words that were taken out of that, or that has been deleted.
 //  3. It adds something, and the past that it would have to be compared with is erased, out of reach or not made of words.
 //  4. It may carry the same medium as a file that has been replaced or deleted, and one of the two cannot be compared.
+//  5. It lacks half or more of what was added since a text that its editor may still have had.
 package revival
 
 import (
@@ -27,6 +28,8 @@ import (
 // The reasons to ask.
 const (
 	TakenOut    = "it would bring back what has been taken out"
+	Drops       = "it may have been made before someone else's change, and lacks what that added"
+	Unshown     = "it would bring back something that has been taken out and is not in its text, such as a link's address or an author's name"
 	Gone        = "it is like a document that has been deleted, moved or renamed, and would bring that back"
 	MayBeErased = "it may bring back what has been erased, of which nothing is left to compare it with"
 	MayBeMoved  = "it may bring back what was taken out before a move, which cannot be compared with it here"
@@ -45,8 +48,10 @@ type Question struct {
 	Reason string
 	// Resource is the document that the file was compared with, if any.
 	Resource item.ResourceID
-	// Words are some that would come back. They may be erased later, so they must not be stored.
+	// Words are some that would come back, or go. They may be erased later, so they must not be stored.
 	Words string
+	// MayBeCut is set if the file could as well be a redaction, which must not wait for the answer.
+	MayBeCut bool
 }
 
 func (q *Question) String() string {
@@ -149,7 +154,7 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 		return doubt
 	}
 	q, whole := s.findReturned(ctx, mine.addedTo(over, cut), e, earlier, counts)
-	if q == nil && (!whole || mine.partial) {
+	if q == nil && (!whole || mine.partial || mine.opaque) {
 		return doubt
 	}
 	return q
@@ -157,7 +162,7 @@ func (s Scope) ask(ctx context.Context, file *File, e Edit, counts func(old text
 
 // findReturned looks for added words in all the earlier versions. It also reports whether all of their words could be read.
 func (s Scope) findReturned(ctx context.Context, added addition, e Edit, list func() []item.ID, counts func(old text) bool) (_ *Question, whole bool) {
-	if len(added.words) == 0 {
+	if len(added.words)+len(added.details) == 0 {
 		return nil, true
 	}
 	known := s.Memory.borrow(e.Resource)
@@ -182,11 +187,13 @@ func (s Scope) findReturned(ctx context.Context, added addition, e Edit, list fu
 			known.most[old.sum] = 1
 		}
 		switch words := added.returnedFrom(old.text); {
-		case words == "" || !counts(old.text):
+		case words == "" && !added.hasDetailOf(old.text) || !counts(old.text):
 		case s.savedOver(e, old.version):
 			added.excuse(old.text)
+		case words == "":
+			return &Question{Reason: Unshown, Resource: e.Resource}, whole
 		default:
-			return &Question{TakenOut, e.Resource, words}, whole
+			return &Question{Reason: TakenOut, Resource: e.Resource, Words: words}, whole
 		}
 	}
 	return nil, whole

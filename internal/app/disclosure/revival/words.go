@@ -29,7 +29,11 @@ type text struct {
 	scanned bool
 	// missed is set if some of it could not be read that is no picture or recording of its own.
 	missed bool
+	// opaque is set if it may say more than its words and details do, as any PDF may.
+	opaque bool
 	words  []string
+	// details are the sums of its [filetext.Details].
+	details []uint64
 	// names are the words that have a capital within a sentence, and the long numbers.
 	names map[string]bool
 	// shown are those of its words that a reader sees, if it has markup. The others are those of its source.
@@ -55,6 +59,7 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 			toParse, into = append(toParse, content), append(into, &texts[i])
 		}
 	}
+	defer addDetails(ctx, toParse, into)
 	for len(toParse) > 0 {
 		read, err := filetext.Extract(ctx, toParse...)
 		if err != nil {
@@ -67,13 +72,30 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 				continue
 			}
 			t.known, t.partial, t.blank = one.Words != "", one.Gap != "", one.Words == "" && one.Gap == ""
-			t.scanned = one.Gap == filetext.NoText
+			t.scanned, t.opaque = one.Gap == filetext.NoText, true
 			t.addPictures(toParse[i])
 			*into[i] = t
 		}
 		toParse, into = toParse[len(read):], into[len(read):]
 	}
 	return texts
+}
+
+func isZipped(content []byte) bool { return bytes.HasPrefix(content, []byte("PK\x03\x04")) }
+
+// addDetails gives the texts of office files and archives theirs.
+func addDetails(ctx context.Context, files [][]byte, texts []*text) {
+	all := filetext.DetailsOf(ctx, slices.DeleteFunc(slices.Clone(files), func(file []byte) bool { return !isZipped(file) })...)
+	for i, file := range files {
+		if isZipped(file) {
+			texts[i].details, texts[i].opaque, all = all[0].Sums, !all[0].Whole, all[1:]
+		}
+	}
+}
+
+func (t text) hasDetail(sum uint64) bool {
+	_, has := slices.BinarySearch(t.details, sum)
+	return has
 }
 
 func needsParser(content []byte) bool {
@@ -286,6 +308,8 @@ type addition struct {
 	// words are those that the file has more often, or in a new place. The tallies count only them.
 	words           map[string]bool
 	mine, over, cut tally
+	// details are those that only the file has.
+	details []uint64
 	// align returns an alignment that still lacks its older text.
 	align func() alignment
 }
@@ -294,11 +318,16 @@ type addition struct {
 func (t text) addedTo(over, cut text) addition {
 	a := addition{file: t, words: t.inserted(over)}
 	a.mine, a.over, a.cut = t.count(a.has), over.count(a.has), cut.count(a.has)
+	a.details = slices.DeleteFunc(slices.DeleteFunc(slices.Clone(t.details), over.hasDetail), cut.hasDetail)
 	a.align = sync.OnceValue(func() alignment { return alignment{file: t, over: over, inFile: t.places(), inOver: over.places()} })
 	return a
 }
 
 func (a addition) has(word string) bool { return a.words[word] }
+
+func (a addition) hasDetailOf(older text) bool {
+	return slices.ContainsFunc(a.details, older.hasDetail)
+}
 
 // returns reports whether the file's word at i was taken out of a text with some tally and names. Common words come and go by chance.
 // So a word counts only in a phrase that went with it, or if it is a name that is gone altogether.
@@ -336,7 +365,8 @@ func (a addition) returnedFrom(older text) string {
 }
 
 // excuse takes what an older text had for never having been taken out.
-func (a addition) excuse(older text) {
+func (a *addition) excuse(older text) {
+	a.details = slices.DeleteFunc(a.details, older.hasDetail)
 	old := older.count(a.has)
 	for word, n := range old.words {
 		a.cut.words[word] = max(a.cut.words[word], n)

@@ -1,0 +1,100 @@
+package folder_test
+
+import (
+	"archive/zip"
+	"fmt"
+	"strings"
+	"testing"
+
+	"harborline/client"
+)
+
+const (
+	draft  = "The board met.\n\nIt voted to sell.\n\nMore to come.\n"
+	denial = "\nThe minister denies all of this, her office said.\n"
+)
+
+func story(text string) files { return files{"story.md": text} }
+
+// Ann's editor still shows the draft when Bob's paragraph comes.
+func TestASaveFromAnEditorThatWasOpenDropsNoAddition(t *testing.T) {
+	t.Parallel()
+	atNoon := strings.Replace(draft, "met.", "met at noon.", 1)
+	for name, c := range map[string]struct {
+		his   []string
+		other string
+		hers  string
+	}{
+		"she edits elsewhere":        {his: []string{draft + denial}, hers: atNoon},
+		"she adds at the same place": {his: []string{draft + denial}, hers: draft + "\nThe union will strike.\n"},
+		"both replace one line":      {his: []string{strings.Replace(draft, "\nMore to come.\n", denial, 1)}, hers: strings.Replace(draft, "More to come", "A strike looms", 1)},
+		"he adds one word":           {his: []string{strings.Replace(draft, "voted", "voted not", 1)}, hers: atNoon},
+		"he adds, and then cuts":     {his: []string{draft + denial + oneMoreLine, draft + denial}, hers: atNoon},
+		"another program saves":      {his: []string{draft + denial}, other: draft + denial + oneMoreLine, hers: atNoon},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, story(draft))
+			var want files
+			for _, text := range c.his {
+				want = story(text)
+				bob.save(want)
+				settle(want, ann, bob)
+			}
+			if c.other != "" {
+				want = story(c.other)
+				ann.save(want)
+				settle(want, ann, bob)
+			}
+			for range 2 { // The editor outlasts a restart, and the answer.
+				ann.restart()
+				ann.save(story(c.hers))
+				ann.awaitHolds(holds{"story.md": client.HoldUndoing})
+				ann.discard("story.md")
+				settle(want, ann, bob)
+			}
+			want = story("Breaking.\n\n" + want["story.md"])
+			ann.save(want)
+			settle(want, ann, bob)
+			ann.awaitHolds(holds{})
+		})
+	}
+}
+
+// wordFileWith returns one with more parts.
+func wordFileWith(text string, parts files) string {
+	plain := wordFile(text)
+	var file strings.Builder
+	archive := zip.NewWriter(&file)
+	must(0, archive.Copy(must(zip.NewReader(strings.NewReader(plain), int64(len(plain)))).File[0]))
+	for name, content := range parts {
+		fmt.Fprint(must(archive.Create(name)), content)
+	}
+	return must(&file, archive.Close()).String()
+}
+
+func TestAWordFileBringsBackNothingThatItsTextDoesNotShow(t *testing.T) {
+	t.Parallel()
+	for part, form := range (files{
+		"word/_rels/document.xml.rels": `<Relationships><Relationship Id="h" Target="mailto:%s" TargetMode="External"/></Relationships>`,
+		"docProps/core.xml":            `<coreProperties><creator>%s</creator></coreProperties>`,
+		"word/comments.xml":            `<comments><comment author="%s"/></comments>`,
+		"word/footer1.xml":             `<ftr><p><r><instrText>HYPERLINK %s</instrText></r></p></ftr>`,
+		"word/unheard-of.bin":          `saved by %s`,
+	}) {
+		t.Run(part, func(t *testing.T) {
+			word := func(text, name, editor string) files {
+				stamps := fmt.Sprintf(`<a><lastModifiedBy>%s</lastModifiedBy><Application>%[1]s's program</Application></a>`, editor)
+				return files{"story.docx": wordFileWith(text, files{part: fmt.Sprintf(form, name), "docProps/app.xml": stamps})}
+			}
+			_, ann, bob := pair(t, word(draft, "robin", "Ann"))
+			cut := word(draft, "desk", "Bob")
+			bob.save(cut)
+			settle(cut, ann, bob)
+			ann.save(word(draft+oneMoreLine, "robin", "Ann"))
+			ann.awaitHolds(holds{"story.docx": client.HoldUndoing})
+			reloaded := word(draft+oneMoreLine, "desk", "Ann")
+			ann.save(reloaded)
+			settle(reloaded, ann, bob)
+		})
+	}
+}
