@@ -21,6 +21,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - exhaustive
     - forbidigo
     - gocheckcompilerdirectives
     - gocritic
@@ -185,6 +186,7 @@ linters:
         - {pattern: '^wire\.(Network|TCP)\.(Dial|Listen)$', msg: only the network layer dials and listens}
         - {pattern: '^gate\.Port\.Consult$', msg: only a link gives a port its facts}
         - {pattern: '^merge\.(Files|Favouring|Diff|Between)$', msg: outsiders' text goes through package confined}
+        - {pattern: '^replicate\.Revision\.Support$', msg: ask the vault for its standing}
 
   exclusions:
     rules:
@@ -203,3 +205,10 @@ linters:
       - linters: [forbidigo]
         path: '^internal/content/merge/'
         text: package confined
+      - linters: [forbidigo]
+        path: '^internal/(sync/replicate/|content/vault/standing\.go$)'
+        text: its standing
+      # Only a switch on a standing has to name every value, so that a new one cannot be overlooked. This lets off those that miss no "standing.X".
+      - linters: [exhaustive]
+        path-except: '^internal/content/standing/standing\.go$'
+        text: 'map literal|switch: ([^s]|s[^t]|st[^a]|sta[^n])'

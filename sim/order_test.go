@@ -24,13 +24,13 @@ func (p *peer) wipe() { p.replaceDisk(crashfs.New(p.w.rand.Uint64())) }
 
 func (wr *write) setAsideOn(p *peer) bool {
 	return slices.ContainsFunc(p.node.Reader.History(wr.entry.Scope.Space, wr.entry.Resource), func(r replicate.Revision) bool {
-		return r.ID == wr.entry.Version && r.SetAside
+		return r.ID == wr.entry.Version && r.Support != replicate.Supported
 	})
 }
 
 func disputedOn(p *peer, space authority.SpaceID, resource item.ResourceID) (list []item.ID) {
 	for _, r := range p.node.Reader.History(space, resource) {
-		if r.Disputed {
+		if r.Support == replicate.InDispute {
 			list = append(list, r.ID)
 		}
 	}

@@ -111,7 +111,7 @@ func TestBackdatedEditIsSetAsideUntilAccepted(t *testing.T) {
 	w.must(n.grant(n.owner, n.ada, n.root, authority.Write)) // Letting her back in revives nothing.
 	n.converge(10 * time.Second)
 	history := n.owner.node.Reader.History(n.id, late.entry.Resource)
-	if i := slices.IndexFunc(history, func(r replicate.Revision) bool { return r.SetAside }); i < 0 || history[i].ID != late.entry.Version {
+	if i := slices.IndexFunc(history, func(r replicate.Revision) bool { return r.Support != replicate.Supported }); i < 0 || history[i].ID != late.entry.Version {
 		t.Fatalf("the backdated edit is not the one set aside: %+v", history)
 	}
 	_, err := n.owner.vault.Amend(t.Context(), late.entry.Scope, vault.Write{Resource: late.entry.Resource, Parents: []item.ID{late.entry.Version}})

@@ -80,7 +80,7 @@ func (y *typedStory) act() {
 func (y *typedStory) disagreement() string {
 	describe := func(p *peer) (said string) {
 		for _, r := range p.node.Reader.History(y.id, y.resource) {
-			said += fmt.Sprintf("%.6s%.6s/%t/%t ", r.ID, r.Parents, r.SetAside, p.node.Eraser.InDoubt(y.id, r.ID))
+			said += fmt.Sprintf("%.6s%.6s/%t/%t ", r.ID, r.Parents, r.Support != replicate.Supported, p.node.Eraser.InDoubt(y.id, r.ID))
 		}
 		return said
 	}

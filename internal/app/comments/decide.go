@@ -5,12 +5,11 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 
 	"harborline/internal/app/typing"
 	"harborline/internal/authority"
+	"harborline/internal/content/standing"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -77,7 +76,7 @@ func (s *Service) rightful(t thread) (kept thread, _ error) {
 func (s *Service) counts(t thread, r remark) (bool, error) {
 	switch r.Act {
 	case accepts:
-		if slices.ContainsFunc(s.Node.Reader.Revisions(r.Scope.Space, r.Subject, r.Result), func(v replicate.Revision) bool { return v.SetAside }) {
+		if is := s.Vault.Standings(r.Scope, r.Subject).Of(r.Result); is.SetAside() || is == standing.Declined {
 			return false, nil
 		}
 	case declines:

@@ -116,7 +116,7 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 	}
 	log, err := s.Vault.Log(in, resource)
 	log = slices.DeleteFunc(log, func(r vault.Revision) bool {
-		return r.SetAside || r.Locked || r.Deleted || slices.Contains(doomed, r.Version)
+		return !r.Standing.Admitted() || r.Locked || r.Deleted || slices.Contains(doomed, r.Version)
 	})
 	if err != nil || len(log) == 0 {
 		return err

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/app/locate"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -70,7 +71,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 			Path: r.Path, Size: r.Size, Time: r.Written, Modified: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
 			Action: actionNames[r.Action], Typed: r.Typed, Spell: spells[i].String(),
 			State: describe.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
-			Current: r.Version == current.Version && !current.Locked && len(current.Disputed) == 0, SetAside: r.SetAside, Disputed: r.Disputed, Locked: r.Locked,
+			Current: r.Version == current.Version && !current.Locked && len(current.Disputed) == 0, SetAside: r.Standing.SetAside(), Disputed: r.Standing == standing.Disputed, Locked: r.Locked,
 			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap, Damaged: r.Damaged,
 			CrossedDeletion: slices.Contains(current.LeftBehind, r.Version) && current.Action != document.MovedAway,
 		})

@@ -123,7 +123,7 @@ func (j *job) isMove(from, to locate.Document) bool {
 	there := j.Node.Reader.History(to.Scope.Space, to.Resource)
 	log, _ := j.Vault.Log(from.Scope, from.Resource) // with none, it is not
 	return j.Moves.IsLeaving(from.Resource) || slices.ContainsFunc(log, func(v vault.Revision) bool {
-		return v.Action == document.MovedAway && !v.SetAside && vault.MayHaveBegun(v.Author, there)
+		return v.Action == document.MovedAway && v.Standing.Admitted() && vault.MayHaveBegun(v.Author, there)
 	})
 }
 
@@ -137,7 +137,7 @@ func (j *job) noteOtherMoves(was, erased locate.Document) error {
 	log, _ := j.Vault.Log(was.Scope, was.Resource) // One that is withheld has none.
 	told := map[item.ResourceID]bool{erased.Resource: true}
 	for _, r := range log {
-		if r.Action != document.MovedAway || r.SetAside {
+		if r.Action != document.MovedAway || !r.Standing.Admitted() {
 			continue
 		}
 		end, err := j.Vault.Stat(was.Scope, was.Resource, r.Version)

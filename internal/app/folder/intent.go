@@ -132,7 +132,7 @@ func (f *folder) findSent(u *upload) {
 }
 
 func (f *folder) isSent(r *record, v replicate.Revision) (size int64, sent bool) {
-	if v.Author != f.device() || v.SetAside || !slices.Contains(v.Parents, r.Version) {
+	if v.Author != f.device() || !slices.Contains(v.Parents, r.Version) || !f.vault().Standings(f.scope, r.Resource).Of(v.ID).Admitted() {
 		return 0, false
 	}
 	entry, err := f.vault().Stat(f.scope, r.Resource, v.ID)

@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -241,7 +242,7 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 func (f *folder) sureAncestor(r *record) (ancestor item.ID) {
 	log, _ := f.vault().Log(f.scope, r.Resource) // with none, the file is a new document
 	for i, revision := range log {
-		if !revision.SetAside && !revision.Locked && !revision.Deleted &&
+		if revision.Standing.Admitted() && !revision.Locked && !revision.Deleted &&
 			(i == 0 || revision.Author == f.device() && revision.Time.UnixNano() <= r.Stamp.Modified) {
 			ancestor = revision.Version
 		}
@@ -254,8 +255,10 @@ func (f *folder) hasLateWork(resource item.ResourceID, version item.ID) (has boo
 	if doc, _ := f.node().Reader.Document(f.scope.Space, resource); doc.SetAside == 0 {
 		return false
 	}
+	standings := f.vault().Standings(f.scope, resource)
 	ancestry.Of(&f.node().Reader, f.scope.Space, resource).Walk([]item.ID{version}, nil, func(r replicate.Revision) ancestry.Next {
-		if has = has || r.SetAside && !r.Dormant && r.Author == f.device(); !r.SetAside {
+		is := standings.Of(r.ID)
+		if has = has || is.SetAside() && is != standing.Dormant && r.Author == f.device(); !is.SetAside() {
 			return ancestry.Prune
 		}
 		return ancestry.Follow
@@ -264,8 +267,7 @@ func (f *folder) hasLateWork(resource item.ResourceID, version item.ID) (has boo
 }
 
 func (f *folder) isDormant(resource item.ResourceID, version item.ID) bool {
-	found := f.node().Reader.Revisions(f.scope.Space, resource, version)
-	return len(found) > 0 && found[0].Dormant
+	return f.vault().Standings(f.scope, resource).Of(version) == standing.Dormant
 }
 
 // makeWay reports whether a name is free for a download. An unsent file that

@@ -55,7 +55,7 @@ func (f *folder) isCurrent(u *upload) bool {
 // findVersion returns one of the last versions with a file's bytes, or zero. The past
 // of known does not count, since going back to an earlier text is an edit.
 func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snapshot, limit int) item.ID {
-	past, tried := set[item.ID]{known: {}}, 0
+	past, tried, standings := set[item.ID]{known: {}}, 0, f.vault().Standings(f.scope, resource)
 	for _, revision := range slices.Backward(f.node().Reader.History(f.scope.Space, resource)) {
 		if past.has(revision.ID) {
 			for _, parent := range revision.Parents {
@@ -66,7 +66,7 @@ func (f *folder) findVersion(resource item.ResourceID, known item.ID, file snaps
 		if tried++; tried > limit {
 			break
 		}
-		if !revision.SetAside && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
+		if standings.Of(revision.ID).Admitted() && f.hasContent(resource, revision.ID, file.stamp.Size, file.sum) {
 			return revision.ID
 		}
 	}

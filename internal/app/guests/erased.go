@@ -77,7 +77,7 @@ func (r *round) keepUntaken(in vault.Scope) (kept bool, err error) {
 		return false, err
 	}
 	for _, v := range r.theirs {
-		if settled[v.Version] || v.SetAside || v.Deleted || r.goesOn(v) {
+		if settled[v.Version] || !v.Changes() || v.Deleted || r.goesOn(v) {
 			continue
 		} else if repeats, err := r.repeatsSettled(v, settled); err != nil {
 			return false, err

@@ -58,7 +58,7 @@ func (s *Service) linksIn(team vault.Scope) (links []link) {
 func (s *Service) deletions(in vault.Scope, resource item.ResourceID) (ids []string) {
 	log, _ := s.Vault.Log(in, resource) // one that has yet to arrive is not deleted
 	for _, v := range log {
-		if v.Deleted && !v.SetAside {
+		if v.Deleted && v.Standing.Admitted() {
 			ids = append(ids, v.Version.String())
 		}
 	}

@@ -88,7 +88,7 @@ func (r *round) successorOf(theirs []vault.Revision) (*vault.Reader, error) {
 	}
 	for _, v := range theirs {
 		_, within, errWithin := r.twin(v, func(ours vault.Revision) bool { return included[ours.Version] && !r.onlyAlike(v, ours) })
-		_, beside, errBeside := r.twin(v, func(ours vault.Revision) bool { return !included[ours.Version] && !ours.SetAside })
+		_, beside, errBeside := r.twin(v, func(ours vault.Revision) bool { return !included[ours.Version] && ours.Standing.Admitted() })
 		if err := errors.Join(errWithin, errBeside); err != nil || beside && !within {
 			return nil, err
 		}
@@ -116,7 +116,7 @@ func (r *round) holdBack(version vault.Entry) (bool, error) {
 		return false, err
 	}
 	for _, v := range slices.Backward(r.theirs) {
-		if v.Deleted || v.SetAside || v.Locked {
+		if v.Deleted || !v.Standing.Admitted() || v.Locked {
 			continue
 		}
 		known, err := r.examine(r.ctx, vault.Entry{Scope: r.group, Resource: r.copyID(), Version: v.Version})

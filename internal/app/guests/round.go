@@ -9,6 +9,7 @@ import (
 	"harborline/internal/app/typing"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -109,7 +110,7 @@ func (r *round) settled() (map[item.ID]bool, error) {
 
 // unsettleLate takes out the guest's versions that were taken in only by an admin who had been removed by then.
 func (r *round) unsettleLate(settled map[item.ID]bool) error {
-	isLate := func(ours vault.Revision) bool { return ours.SetAside && ours.Action == document.Mirrored }
+	isLate := func(ours vault.Revision) bool { return ours.Standing.SetAside() && ours.Action == document.Mirrored }
 	if !slices.ContainsFunc(r.ours, isLate) {
 		return nil
 	}
@@ -118,7 +119,7 @@ func (r *round) unsettleLate(settled map[item.ID]bool) error {
 			continue
 		}
 		_, late, err := r.twin(v, isLate)
-		_, inTime, other := r.twin(v, func(ours vault.Revision) bool { return !ours.SetAside })
+		_, inTime, other := r.twin(v, func(ours vault.Revision) bool { return !ours.Standing.SetAside() })
 		if err = errors.Join(err, other); err != nil {
 			return err
 		} else if late && !inTime {
@@ -132,7 +133,7 @@ func (r *round) unsettleLate(settled map[item.ID]bool) error {
 func (r *round) heads() (heads []vault.Revision) {
 	followed := map[item.ID]bool{}
 	for _, v := range slices.Backward(r.theirs) {
-		if v.SetAside {
+		if !v.Standing.Admitted() {
 			continue
 		}
 		if !followed[v.Version] {
@@ -159,18 +160,15 @@ func (r *round) awaitCuts() error {
 	if r.Node.AwaitCuts(ctx, r.group.Space, r.group.ID) != nil {
 		return errNotCurrent
 	}
-	counts := map[item.ID]bool{}
-	for _, v := range r.Node.Reader.History(r.group.Space, r.copyID()) {
-		counts[v.ID] = !v.SetAside
-	}
+	standings := r.Vault.Standings(r.group, r.copyID())
 	for i, v := range r.theirs {
-		r.theirs[i].SetAside = !counts[v.Version]
+		r.theirs[i].Standing = standings.Of(v.Version)
 	}
 	return r.loadOurs() // Another admin's device may have taken them in meanwhile.
 }
 
 func (r *round) hasUntaken(settled map[item.ID]bool) bool {
-	return slices.ContainsFunc(r.theirs, func(v vault.Revision) bool { return !settled[v.Version] && !v.SetAside })
+	return slices.ContainsFunc(r.theirs, func(v vault.Revision) bool { return !settled[v.Version] && v.Changes() })
 }
 
 func (r *round) takeIn(settled map[item.ID]bool) error {
@@ -183,7 +181,7 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 	}
 	took := false
 	for _, v := range r.theirs {
-		if settled[v.Version] || v.SetAside {
+		if settled[v.Version] || !v.Changes() {
 			continue
 		} else if v.Locked {
 			return vault.ErrNoKey
@@ -221,7 +219,7 @@ func (r *round) take(v vault.Revision) error {
 // writeOn writes a version of the copy into the original, unless it is there. It keeps its date, by which the later of two edits wins.
 func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	_, found, err := r.twin(v, func(ours vault.Revision) bool {
-		return !ours.SetAside && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents) && !r.onlyAlike(v, ours))
+		return !ours.Standing.SetAside() && (len(parents) == 0 || slices.Contains(parents, ours.Version) || slices.Equal(ours.Parents, parents) && !r.onlyAlike(v, ours))
 	})
 	if found || err != nil {
 		return err
@@ -234,7 +232,7 @@ func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	w.Edits = typing.Passed(r.settler(), vault.Doc{Scope: r.group, Resource: r.copyID()}, v.Version, v.Parents)
 	made, err := r.Vault.Put(r.ctx, r.team, w, content)
 	if err == nil {
-		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: made.Parents, Size: made.Size, Time: made.Time, Action: made.Action})
+		r.ours = append(r.ours, vault.Revision{Version: made.Version, Parents: made.Parents, Size: made.Size, Time: made.Time, Action: made.Action, Standing: standing.Counts})
 	}
 	return err
 }

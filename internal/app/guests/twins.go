@@ -62,10 +62,10 @@ func (p placing) place(v vault.Revision) (item.ID, error) {
 		if p.onlyAlike(v, ours) {
 			return false
 		}
-		return !ours.SetAside && !slices.ContainsFunc(later, func(child item.ID) bool { return !p.history.Includes([]item.ID{child}, []item.ID{ours.Version}) })
+		return ours.Standing.Admitted() && !slices.ContainsFunc(later, func(child item.ID) bool { return !p.history.Includes([]item.ID{child}, []item.ID{ours.Version}) })
 	})
 	if !found && err == nil {
-		twin, found, err = p.twin(v, func(ours vault.Revision) bool { return !ours.SetAside })
+		twin, found, err = p.twin(v, func(ours vault.Revision) bool { return ours.Standing.Admitted() })
 	}
 	if !found {
 		twin = item.ID{}
@@ -95,7 +95,7 @@ func (r *round) isOtherGuests(ours vault.Revision) bool {
 // twinsOfChildren returns what a version's children were passed on from, or taken in as. One that was taken in has kept its date.
 func (p placing) twinsOfChildren(v vault.Revision) (twins []item.ID, err error) {
 	for _, child := range p.theirs {
-		if child.SetAside || !slices.Contains(child.Parents, v.Version) {
+		if !child.Standing.Admitted() || !slices.Contains(child.Parents, v.Version) {
 			continue
 		}
 		var twin item.ID
@@ -105,7 +105,7 @@ func (p placing) twinsOfChildren(v vault.Revision) (twins []item.ID, err error) 
 			found = twin != item.ID{}
 		} else {
 			twin, found, err = p.twin(child, func(ours vault.Revision) bool {
-				return !ours.SetAside && ours.Action == document.Mirrored && ours.Time.Equal(child.Time)
+				return ours.Standing.Admitted() && ours.Action == document.Mirrored && ours.Time.Equal(child.Time)
 			})
 		}
 		if err != nil {

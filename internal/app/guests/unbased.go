@@ -30,11 +30,11 @@ func (r *round) lacksBase(v vault.Revision) (bool, error) {
 			continue
 		} else if parent.Locked {
 			return false, vault.ErrNoKey
-		} else if parent.Deleted || parent.SetAside { // Its own parents stand in.
+		} else if parent.Deleted || !parent.Standing.Admitted() { // Its own parents stand in.
 			if lacks, err := r.lacksBase(parent); lacks || err != nil {
 				return lacks, err
 			}
-		} else if _, found, err := r.twin(parent, func(ours vault.Revision) bool { return !ours.SetAside }); !found || err != nil {
+		} else if _, found, err := r.twin(parent, func(ours vault.Revision) bool { return ours.Standing.Admitted() }); !found || err != nil {
 			return err == nil, err
 		}
 	}
@@ -44,6 +44,6 @@ func (r *round) lacksBase(v vault.Revision) (bool, error) {
 // goesOn reports whether a later version of the guest's has the words of one of the copy's. One that ends a conflict may not.
 func (r *round) goesOn(v vault.Revision) bool {
 	return slices.ContainsFunc(r.theirs, func(later vault.Revision) bool {
-		return slices.Contains(later.Parents, v.Version) && !later.Deleted && !later.SetAside && later.Action != document.Mirrored && later.Action != document.Conflicted
+		return slices.Contains(later.Parents, v.Version) && !later.Deleted && later.Changes() && later.Action != document.Mirrored && later.Action != document.Conflicted
 	})
 }

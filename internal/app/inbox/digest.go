@@ -70,9 +70,10 @@ func (s *Service) digest(in vault.Scope, doc replicate.Document, earlier *digest
 			known[c.id] = c
 		}
 	}
+	standings := s.Vault.Standings(in, doc.Resource)
 	for _, r := range s.Node.Reader.History(in.Space, doc.Resource) {
 		c, read := known[r.ID]
-		if r.SetAside {
+		if !standings.Of(r.ID).Admitted() {
 			continue
 		} else if !read {
 			var err error

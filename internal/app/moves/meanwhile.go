@@ -89,8 +89,9 @@ func (s Service) moveThatMade(ctx context.Context, from vault.Doc, copied vault.
 	if err != nil || origin != from.Resource && (origin != item.ResourceID{} || !unchanged || !s.Settler.SameBytes(ctx, original, copied)) {
 		return Move{}, false
 	}
+	standings := v.Standings(from.Scope, from.Resource)
 	for _, r := range slices.Backward(s.Settler.Node.Reader.History(from.Scope.Space, from.Resource)) {
-		if source, err := v.Stat(from.Scope, from.Resource, r.ID); err == nil && !r.SetAside && source.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, source, copied) {
+		if source, err := v.Stat(from.Scope, from.Resource, r.ID); err == nil && standings.Of(r.ID).Admitted() && source.Time.Equal(copied.Time) && s.Settler.SameBytes(ctx, source, copied) {
 			return Move{From: from, Seen: []item.ID{r.ID}, To: vault.Doc{Scope: copied.Scope, Resource: copied.Resource}, Copy: copied.Version}, true
 		}
 	}

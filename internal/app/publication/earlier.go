@@ -32,7 +32,7 @@ func (r Register) wasAsked(link Link, c Copy, trail vault.Trail) bool {
 func (r Register) withdrawnSince(link Link, public vault.Entry) bool {
 	log, err := r.Vault.Log(public.Scope, public.Resource)
 	since := slices.IndexFunc(log, func(v vault.Revision) bool { return v.Version == link.Version })
-	return err != nil || slices.ContainsFunc(log[max(since, 0):], func(v vault.Revision) bool { return v.Deleted && !v.SetAside })
+	return err != nil || slices.ContainsFunc(log[max(since, 0):], func(v vault.Revision) bool { return v.Deleted && v.Standing.Admitted() })
 }
 
 // MayHaveMoved reports whether a copy is due only for a deletion that may have been a move. Release 0.2.0 wrote the two alike.

@@ -161,8 +161,9 @@ func (r Register) weigh(link Link, seen map[Doc]bool) claim {
 
 // published reports whether a link's author wrote a version of the copy, in the run that the link is for.
 func (r Register) published(link Link, public Doc) bool {
+	standings := r.Vault.Standings(public.Scope, public.Resource)
 	for _, v := range r.Node.Reader.History(public.Scope.Space, public.Resource) {
-		if v.Author != link.author || v.SetAside {
+		if v.Author != link.author || !standings.Of(v.ID).Admitted() {
 			continue
 		} else if version, err := r.Vault.Stat(public.Scope, public.Resource, v.ID); err == nil && version.Serial.Run() == link.Serial.Run() {
 			return true

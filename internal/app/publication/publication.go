@@ -124,8 +124,9 @@ func (r Register) find(resource item.ResourceID, likely authority.SpaceID) (Doc,
 }
 
 func (r Register) wrote(device identity.DeviceID, doc Doc) bool {
+	standings := r.Vault.Standings(doc.Scope, doc.Resource)
 	return slices.ContainsFunc(r.Node.Reader.History(doc.Scope.Space, doc.Resource), func(v replicate.Revision) bool {
-		return v.Author == device && !v.SetAside
+		return v.Author == device && standings.Of(v.ID).Admitted()
 	})
 }
 

@@ -64,7 +64,7 @@ func (s *Service) settle(ctx context.Context, public publication.Doc) error {
 func missedWithdrawal(log []vault.Revision) map[item.ID]bool {
 	missed := map[item.ID]bool{}
 	for _, withdrawal := range log {
-		if !withdrawal.Deleted || withdrawal.SetAside {
+		if !withdrawal.Deleted || !withdrawal.Standing.Admitted() {
 			continue
 		}
 		knows := map[item.ID]bool{}

@@ -20,10 +20,10 @@ func (s Settler) Recover(ctx context.Context, in vault.Scope, resource item.Reso
 	if len(guessed) == 0 || in.ID == in.Space.Public() || !s.mayWrite(s.Device, in) {
 		return nil
 	}
-	j := s.joiner(ctx, in, resource)
+	j, standings := s.joiner(ctx, in, resource), s.Vault.Standings(in, resource)
 	for next := range j.history.NewestFirst() {
 		for _, parent := range next.Parents {
-			if next.AfterGap && !next.SetAside && slices.Contains(guessed, parent) {
+			if next.AfterGap && slices.Contains(guessed, parent) && standings.Of(next.ID).Admitted() {
 				if err := j.recover(parent, next.ID); err != nil && !errors.Is(err, vault.ErrNotFound) { // It may be withheld from this device.
 					return err
 				}

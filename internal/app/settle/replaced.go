@@ -68,7 +68,7 @@ func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossin
 	log, err := j.Vault.Log(j.scope, j.resource)
 	follows, covered := map[item.ID]bool{}, map[item.ID]bool{}
 	for _, r := range log {
-		if r.Deleted && r.Author == j.Device && !r.Written.After(first.Written) {
+		if r.Deleted && r.Action != document.Declined && r.Author == j.Device && !r.Written.After(first.Written) {
 			own, follows = r.Version, map[item.ID]bool{r.Version: true}
 		} else {
 			follows[r.Version] = slices.ContainsFunc(r.Parents, func(id item.ID) bool { return follows[id] })
@@ -78,7 +78,7 @@ func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossin
 		return own, nil, err
 	}
 	for _, r := range slices.Backward(log) {
-		crosses := !covered[r.Version] && !follows[r.Version] && r.Author != j.Device && !r.SetAside
+		crosses := !covered[r.Version] && !follows[r.Version] && r.Author != j.Device && r.Changes()
 		if crosses {
 			d, err := j.load(r.Version)
 			if err != nil {
@@ -87,7 +87,7 @@ func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossin
 			crossing = append(crossing, d)
 		}
 		for _, parent := range r.Parents {
-			covered[parent] = covered[parent] || covered[r.Version] || crosses || r.Author == j.Device
+			covered[parent] = covered[parent] || covered[r.Version] || crosses || r.Author == j.Device && r.Action != document.Declined
 		}
 	}
 	return own, crossing, nil

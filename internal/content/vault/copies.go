@@ -49,8 +49,9 @@ func (s *scope) showCopy(shown view) (view, error) {
 	of := shown.Shows
 	s.copies.note(of, shown.doc.Resource)
 	_, err := s.bearer(shown.version)
+	is := s.standings(of.Resource).Of(of.Version)
 	switch original, _ := s.v.node.Latest.Document(s.Space, of.Resource); {
-	case err == nil && s.counts(of):
+	case err == nil && is.Admitted():
 		return shown, nil
 	case original.Previewed && !errors.Is(err, ErrWithheld):
 		s.v.node.Latest.Doubt(s.Space, of.Resource)
@@ -61,21 +62,6 @@ func (s *scope) showCopy(shown view) (view, error) {
 		return view{doc: shown.doc, unread: err}, err
 	}
 	return view{doc: shown.doc}, ErrNotFound
-}
-
-// counts reports whether a version is neither set aside nor declined.
-func (s *scope) counts(of document.Shown) bool {
-	has := map[item.ID]bool{}
-	for _, r := range s.v.node.Reader.History(s.Space, of.Resource) {
-		if r.ID == of.Version {
-			has[r.ID] = !r.SetAside
-		} else if has[r.ID] = slices.ContainsFunc(r.Parents, func(id item.ID) bool { return has[id] }); has[r.ID] && !has[r.Parents[0]] {
-			if ver, err := s.version(of.Resource, r.ID); err == nil && ver.Action == document.Declined && !r.SetAside {
-				return false
-			}
-		}
-	}
-	return has[of.Version]
 }
 
 // copyIndex has, for a document, the conflict copies that have been looked at, and the version that each shows.

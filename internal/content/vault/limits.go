@@ -60,3 +60,6 @@ const (
 	// maxWorkers bounds the goroutines of one import, listing or fan-out.
 	maxWorkers = 8
 )
+
+// standingsPage is how many versions are read at first to tell the standing of one.
+const standingsPage = 16

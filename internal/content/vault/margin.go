@@ -102,8 +102,10 @@ func (v *Vault) Margin(ctx context.Context, in Scope, subject item.ResourceID) (
 	if err := v.node.Latest.AwaitHistory(ctx, in.Space, margin); err != nil {
 		return nil, 0, err
 	}
-	for _, r := range v.node.Reader.History(in.Space, margin) {
-		if r.SetAside {
+	history := v.node.Reader.History(in.Space, margin)
+	standings := s.standings(margin).startingWith(history)
+	for _, r := range history {
+		if !standings.Of(r.ID).Admitted() {
 			continue
 		}
 		switch remark, err := s.openRemark(r.ID); {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -107,9 +108,12 @@ func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID,
 		}
 		e.meta.Deleted, e.yields = e.listed() != nil, e.base.rank() != final
 		e.meta.Time, e.meta.Action = e.base.Time, document.Declined
-		if !slices.Contains(e.parents, id) {
-			e.parents = append(e.parents, id)
+		kept := e.parents[:min(1, len(e.parents))] // Any other parent would be declined with it.
+		if slices.Contains(kept, id) {
+			return document.Written{}, errUnchanged
 		}
+		e.others = without(slices.Concat(e.parents[len(kept):], e.others), []item.ID{id})
+		e.parents = append(slices.Clip(kept), id)
 		merges := mergesWithin(v.node.Reader.History(in.Space, resource), e.parents)
 		e.parents = append(e.parents, merges[:min(len(merges), item.MaxLinks-len(e.parents))]...)
 		if e.meta.Deleted {
@@ -131,7 +135,7 @@ func mergesWithin(history []replicate.Revision, versions []item.ID) (merges []it
 		}
 	}
 	for _, r := range history {
-		if r.Dormant && !within[r.ID] && !slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return !within[parent] }) {
+		if bySupport(r) == standing.Dormant && !within[r.ID] && !slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return !within[parent] }) {
 			within[r.ID], merges = true, append(merges, r.ID)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -209,9 +210,7 @@ type Revision struct {
 	Version  item.ID
 	Parents  []item.ID
 	Author   identity.DeviceID
-	SetAside bool
-	// Disputed is set if it is set aside, and may be from before its author's removal.
-	Disputed bool
+	Standing standing.Standing
 	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
 	AfterGap bool
 	// Locked means that its key has not arrived, or that it cannot be read. The rest is then zero.
@@ -228,13 +227,17 @@ type Revision struct {
 	Typed bool
 }
 
+// Changes reports whether a version is admitted, and is someone's act on the document. A decline only repeats what was there.
+func (r Revision) Changes() bool { return r.Standing.Admitted() && r.Action != document.Declined }
+
 // Log returns a document's history, oldest first, without the versions that are withheld from this device.
 func (v *Vault) Log(in Scope, resource item.ResourceID) ([]Revision, error) {
 	s, err := v.scope(in)
 	if err != nil {
 		return nil, err
 	}
-	if log := s.revisions(resource, v.node.Reader.History(in.Space, resource)); len(log) > 0 {
+	history := v.node.Reader.History(in.Space, resource)
+	if log := s.standings(resource).startingWith(history).revisions(history); len(log) > 0 {
 		return log, nil
 	}
 	return nil, ErrNotFound
@@ -246,6 +249,7 @@ func (v *Vault) LogBefore(in Scope, resource item.ResourceID, before item.ID, li
 	if err != nil {
 		return nil, err
 	}
+	standings := s.standings(resource)
 	for end := before; len(log) < limit; {
 		history, err := v.node.Reader.HistoryBefore(in.Space, resource, end, limit)
 		if errors.Is(err, replicate.ErrNotFound) && end != before { // It was erased or thinned just after it was read.
@@ -258,7 +262,7 @@ func (v *Vault) LogBefore(in Scope, resource item.ResourceID, before item.ID, li
 		if len(history) == 0 {
 			break
 		}
-		log, end = append(s.revisions(resource, history), log...), history[0].ID
+		log, end = append(standings.revisions(history), log...), history[0].ID
 	}
 	if len(log) == 0 && before == (item.ID{}) {
 		return nil, ErrNotFound
@@ -272,16 +276,17 @@ func (v *Vault) Revisions(in Scope, resource item.ResourceID, version item.ID) [
 	if err != nil {
 		return nil
 	}
-	return s.revisions(resource, v.node.Reader.Revisions(in.Space, resource, version))
+	return s.standings(resource).revisions(v.node.Reader.Revisions(in.Space, resource, version))
 }
 
-func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision) []Revision {
+func (st *Standings) revisions(history []replicate.Revision) []Revision {
+	s, resource := st.s, st.resource
 	log := make([]Revision, len(history))
 	hidden := make([]bool, len(history))
 	due := sync.OnceValue(func() bool { return s.awaitsHistory(resource) })
 	inParallel(len(history), 64, func(i int) {
 		h := history[i]
-		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, SetAside: h.SetAside, Disputed: h.Disputed, AfterGap: h.AfterGap}
+		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
 			r.Damaged = errors.Is(err, replicate.ErrDamaged)
 			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !due())
@@ -294,6 +299,7 @@ func (s *scope) revisions(resource item.ResourceID, history []replicate.Revision
 	shown := log[:0]
 	for i, r := range log {
 		if !hidden[i] {
+			r.Standing = st.Of(r.Version)
 			shown = append(shown, r)
 		}
 	}

@@ -100,9 +100,9 @@ func (s *scope) earlierVersions(resource item.ResourceID, history []replicate.Re
 		}
 		return versions
 	}
-	log := s.revisions(resource, history)
+	log := s.standings(resource).startingWith(history).revisions(history)
 	for i, spell := range Spells(log) {
-		if r := log[i]; i == 0 || !r.Typed || r.SetAside || spell == r.Version || len(log)-i <= maxListedSaves {
+		if r := log[i]; i == 0 || !r.Typed || r.Standing.SetAside() || spell == r.Version || len(log)-i <= maxListedSaves {
 			versions = append(versions, r.Version)
 		}
 	}

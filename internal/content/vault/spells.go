@@ -35,7 +35,7 @@ func Spells(log []Revision) []item.ID {
 }
 
 func (r Revision) continues(parent Revision) bool {
-	if !r.isSave() || !parent.isSave() || r.SetAside != parent.SetAside || r.Written.Sub(parent.Written).Abs() > spellPause {
+	if !r.isSave() || !parent.isSave() || r.Standing != parent.Standing || r.Written.Sub(parent.Written).Abs() > spellPause {
 		return false
 	}
 	together := func(r Revision) bool { return r.Typed || r.Action == document.Joined }

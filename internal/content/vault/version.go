@@ -253,7 +253,7 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 		return view{doc: doc, locked: true}, ErrNoKey
 	}
 	// The history is read after doc, so it can have a version that has come since. That one must not pass for set aside.
-	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return r.SetAside != shown.setAside })
+	history := slices.DeleteFunc(s.v.node.Reader.History(s.Space, doc.Resource), func(r replicate.Revision) bool { return bySupport(r).SetAside() != shown.setAside })
 	for _, r := range slices.Backward(history[max(0, len(history)-maxVersionsTried):]) {
 		if shown.version = try(r.ID); isPassing(shown.unread) {
 			return view{doc: doc, unread: shown.unread}, shown.unread

@@ -15,16 +15,38 @@ import (
 
 // Revision is one version in a document's history.
 type Revision struct {
-	ID       item.ID
-	Parents  []item.ID
-	Author   identity.DeviceID
-	SetAside bool
-	// Disputed is set if it is set aside, and may be from before its author was cut.
-	Disputed bool
-	// Dormant is set if it is a merge, and is set aside only because a parent is.
-	Dormant bool
+	ID      item.ID
+	Parents []item.ID
+	Author  identity.DeviceID
+	Support Support
 	// AfterGap is set if a parent has been erased, so that Parents are the nearest ancestors left.
 	AfterGap bool
+}
+
+// Support is what can be told of a version without its key. It does not say whether the version counts, since a decline supports what it declines.
+type Support uint8
+
+// The kinds of support.
+const (
+	Supported Support = iota
+	// Unsupported came after its author was cut.
+	Unsupported
+	// InDispute has none, and may be from before its author was cut.
+	InDispute
+	// Dormant is a merge, which has none only because a parent has none.
+	Dormant
+)
+
+func (e *entry) support() Support {
+	switch {
+	case e.supported:
+		return Supported
+	case e.dormant:
+		return Dormant
+	case e.disputed():
+		return InDispute
+	}
+	return Unsupported
 }
 
 // line is a revision and its depth.
@@ -39,7 +61,7 @@ func newestFirst(a, b line) int {
 }
 
 func (e *entry) revision() Revision {
-	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, SetAside: !e.supported, Disputed: e.disputed(), Dormant: e.dormant, AfterGap: e.doc.signedParents[e.id] != nil}
+	return Revision{ID: e.id, Parents: ids(e.links), Author: e.signer.device, Support: e.support(), AfterGap: e.doc.signedParents[e.id] != nil}
 }
 
 // History lists a resource's versions, oldest first, in the same order on every peer.

@@ -30,7 +30,7 @@ func (st story) with(log []vault.Revision) story {
 	for _, r := range log {
 		st.newest, st.versions = r.Version, st.versions+1
 		st.movedHere, st.lacking = st.movedHere || r.Action == document.MovedHere, st.lacking || r.AfterGap || r.Locked
-		if !r.SetAside && !r.Locked {
+		if r.Standing.Admitted() && !r.Locked {
 			st.paths[r.Path] = true
 		}
 		if r.Action == document.Mirrored {
@@ -71,7 +71,7 @@ func (s Scope) storyOf(resource item.ResourceID) story {
 	known = known.with(log)
 	if err != nil {
 		known.lacking = true
-	} else if plain && known.versions == doc.Versions && !slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Locked || r.SetAside }) {
+	} else if plain && known.versions == doc.Versions && !slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Locked || r.Standing.SetAside() }) {
 		s.Memory.keepStory(resource, known)
 	}
 	return known
