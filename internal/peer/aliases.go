@@ -121,15 +121,18 @@ func (as *Aliases) close() (err error) {
 }
 
 // startAll runs those that this device has a key of. One that fails does not hold up the others.
-func (as *Aliases) startAll() error {
+func (as *Aliases) startAll() (err error) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	as.unseen(func() {
+		if err = as.accountForHomes(); err != nil {
+			return
+		}
 		for _, kept := range as.table.Get() {
 			as.everyday.life.LogFailure("starting an alias", as.run(kept))
 		}
 	})
-	return nil
+	return err
 }
 
 // run starts an alias, or starts it again if this device has been given a better key of it.
@@ -188,6 +191,9 @@ func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error)
 		if device == nil {
 			return nil, nil
 		}
+		if err := as.table.Rewrite(); err != nil { // See accountForHomes.
+			return nil, err
+		}
 		contents := home.Contents{Device: device, Settings: home.Settings{Peers: links.HomePeers(as.everyday.reach.SeedsOutside(as.everyday.circle()))}}
 		if err = as.nest.CreateHome(kept.Home, contents); err == nil {
 			h, err = as.nest.OpenHome(kept.Home)
@@ -241,6 +247,13 @@ func (as *Aliases) learn() error {
 	if as.everyday.device.Chain().BeganInBrowser() { // Only a thief could have listed one.
 		return nil
 	}
+	return as.table.Edit(func(table map[identity.PersonID]keptAlias) error {
+		as.addListed(table)
+		return nil
+	})
+}
+
+func (as *Aliases) addListed(table map[identity.PersonID]keptAlias) {
 	var (
 		listed []alias.Alias
 		keys   alias.Keys
@@ -255,20 +268,17 @@ func (as *Aliases) learn() error {
 			keys = append(keys, key)
 		}
 	}
-	return as.table.Edit(func(table map[identity.PersonID]keptAlias) error {
-		for _, a := range listed {
-			if _, known := table[a.Person]; !known && len(table) < alias.MaxAliases {
-				table[a.Person] = newKeptAlias(a, nil)
-			}
+	for _, a := range listed {
+		if _, known := table[a.Person]; !known && len(table) < alias.MaxAliases {
+			table[a.Person] = newKeptAlias(a, nil)
 		}
-		for _, key := range keys {
-			if kept, known := table[key.Chain.Person()]; known {
-				kept.Keys = kept.Keys.With(key)
-				table[kept.Person] = kept
-			}
+	}
+	for _, key := range keys {
+		if kept, known := table[key.Chain.Person()]; known {
+			kept.Keys = kept.Keys.With(key)
+			table[kept.Person] = kept
 		}
-		return nil
-	})
+	}
 }
 
 // tend runs an alias, gives keys of it to new devices, and takes them from retired ones. It closes one that has ended.

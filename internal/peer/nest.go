@@ -12,9 +12,10 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store"
+	"harborline/schema"
 )
 
-// openNest opens the file that holds the aliases, and destroys what a crash left there of any that is not kept.
+// openNest opens the file that holds the aliases, and their table.
 func (as *Aliases) openNest() (err error) {
 	p := as.everyday
 	if !p.Self.IsEveryday() {
@@ -26,17 +27,47 @@ func (as *Aliases) openNest() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, as.nest.Close)
-	if as.table, err = home.LoadTable[identity.PersonID, keptAlias](as.nest.Top(), "aliases.json"); err != nil {
+	as.table, err = home.LoadTable[identity.PersonID, keptAlias](as.nest.Top(), "aliases.json")
+	if schema.CodeOf(err) == schema.CodeDamaged { // accountForHomes makes it again.
+		return nil
+	}
+	return err
+}
+
+// accountForHomes makes the table and the homes agree. The table is written before the first home, so
+// homes without one mean that the disk has lost it. A home that a sound table lacks is what a crash left of one that was never kept.
+func (as *Aliases) accountForHomes() error {
+	names, err := as.nest.Homes()
+	if err != nil {
 		return err
+	} else if !as.table.Found() {
+		return as.rebuildTable(names)
 	}
-	strays, err := as.nest.Homes()
 	for _, kept := range as.table.Get() {
-		strays = slices.DeleteFunc(strays, func(name string) bool { return name == kept.Home })
+		names = slices.DeleteFunc(names, func(name string) bool { return name == kept.Home })
 	}
-	for _, name := range strays {
+	for _, name := range names {
 		err = errors.Join(err, as.nest.DestroyHome(name))
 	}
 	return err
+}
+
+// rebuildTable gives each home the entry that the person's list has for its key. Unless all have one, it changes nothing.
+func (as *Aliases) rebuildTable(homes []string) error {
+	listed := map[identity.PersonID]keptAlias{}
+	as.addListed(listed)
+	return as.table.Edit(func(table map[identity.PersonID]keptAlias) error {
+		for _, name := range homes {
+			person, err := as.nest.PersonOf(name)
+			kept, known := listed[person]
+			if _, taken := table[person]; err != nil || !known || taken {
+				return as.nest.Damaged(errors.New("its list of sources' spaces is damaged"))
+			}
+			kept.Home = name
+			table[person] = kept
+		}
+		return nil
+	})
 }
 
 // unseen starts or stops the aliases. In a sealed home that takes a set time at least,

@@ -22,6 +22,7 @@ type File[T any] struct {
 	write   func(T) error
 	writing sync.Mutex
 	value   atomic.Pointer[T]
+	found   bool
 }
 
 // Load reads the file called name, which must end in ".json". A missing file holds
@@ -36,15 +37,20 @@ func Load[T any](h *Home, name string) (*File[T], error) {
 	} else if h.sealed && h.key == nil {
 		return nil, errLocked()
 	}
-	value, err := readJSON[T](files, path)
-	return newFile(value, func(value T) error {
+	value, found, err := readJSON[T](files, path)
+	f := newFile(value, func(value T) error {
 		text := encode(value)
 		if name != CardFile { // That is signed, and other programs may read it.
 			text = withChecksum(text)
 		}
 		return save(files, path, text)
-	}), err
+	})
+	f.found = found
+	return f, err
 }
+
+// Found reports whether [Load] read the value from a sound file.
+func (f *File[T]) Found() bool { return f.found }
 
 // checksumLine starts a file's last line. Releases up to 0.5.0 wrote none.
 const checksumLine = "\ncrc32 "
@@ -61,7 +67,7 @@ func newFile[T any](value T, write func(T) error) *File[T] {
 	return f
 }
 
-func readJSON[T any](files atrest.Files, path string) (value T, err error) {
+func readJSON[T any](files atrest.Files, path string) (value T, found bool, err error) {
 	text, err := files.ReadFile(path)
 	if body, _, summed := bytes.Cut(text, []byte(checksumLine)); summed && !bytes.Equal(withChecksum(body), text) {
 		err = errChecksum
@@ -69,9 +75,9 @@ func readJSON[T any](files atrest.Files, path string) (value T, err error) {
 		err = json.Unmarshal(body, &value)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return value, damaged(path, err)
+		return *new(T), false, damaged(path, err)
 	}
-	return value, nil
+	return value, err == nil, nil
 }
 
 func damaged(path string, cause error) error {

@@ -25,11 +25,17 @@ type Nest struct {
 func (h *Home) OpenNest(disk store.FS, lineage uint64, free func() (bytes int64, known bool)) (*Nest, error) {
 	dir := h.Path(AliasesDir)
 	c, err := container.Open(container.Config{Disk: h.LogFS(disk), Dir: dir, Hiding: h.key != nil, Lineage: lineage, Free: free})
+	nest := &Nest{c, dir}
 	if errors.Is(err, container.ErrUnreadable) {
-		return nil, schema.Errorf(schema.CodeDamaged, "cannot read the file in %s: %v", dir, container.ErrUnreadable).
-			WithHint("restore the whole home from one backup, or move that directory away to fetch its spaces again")
+		return nil, nest.Damaged(container.ErrUnreadable)
 	}
-	return &Nest{c, dir}, err
+	return nest, err
+}
+
+// Damaged returns the refusal to go on with the nest.
+func (n *Nest) Damaged(cause error) error {
+	return schema.Errorf(schema.CodeDamaged, "cannot read the file in %s: %v", n.dir, cause).
+		WithHint("restore the whole home from one backup, or move that directory away to fetch its spaces again; keep it, since it has any work that was not yet sent")
 }
 
 // Top returns the nest's own level as a home, for [Load].
@@ -37,11 +43,8 @@ func (n *Nest) Top() *Home { return n.home("") }
 
 func (n *Nest) home(name string) *Home { return &Home{dir: filepath.Join(n.dir, name), nest: n} }
 
-// CreateHome is [Create] for an inner home. It replaces whatever had the name.
+// CreateHome writes the key and the settings of an inner home. Its other files stay: if the disk has lost only those two, they may have unsent work.
 func (n *Nest) CreateHome(name string, c Contents) error {
-	if err := n.DestroyHome(name); err != nil {
-		return err
-	}
 	h := n.home(name)
 	if err := h.writeSecrets(secrets{device: c.Device}, "", osfile.Durable); err != nil {
 		return err
@@ -51,6 +54,15 @@ func (n *Nest) CreateHome(name string, c Contents) error {
 
 // OpenHome is [Open] for an inner home. Its settings and files can be read at once.
 func (n *Nest) OpenHome(name string) (*Home, error) { return n.home(name).open() }
+
+// PersonOf returns whose key an inner home has.
+func (n *Nest) PersonOf(name string) (identity.PersonID, error) {
+	device, err := n.home(name).readInnerDevice()
+	if err != nil {
+		return identity.PersonID{}, err
+	}
+	return device.Person(), nil
+}
 
 // DestroyHome overwrites an inner home, if there is one. Its settings go first, so that a crash leaves nothing that opens.
 func (n *Nest) DestroyHome(name string) error {

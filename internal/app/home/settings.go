@@ -111,7 +111,7 @@ func encodeSettings(s Settings, key *atrest.Key) []byte {
 // loadSettings reads as much of the settings as key opens.
 func (h *Home) loadSettings(key *atrest.Key) error {
 	path := h.Path(SettingsFile)
-	text, err := readJSON[json.RawMessage](h.plainFiles(), path)
+	text, _, err := readJSON[json.RawMessage](h.plainFiles(), path)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,63 @@
+package peer_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/app/home"
+	"harborline/internal/base/osfile"
+	"harborline/internal/peer"
+	"harborline/internal/sync/store"
+	"harborline/tools/testnet"
+)
+
+// damageNest returns a stopped reporter with an unsent note in a source's space. harm gets the paths of the table and of the alias's home.
+func damageNest(t *testing.T, harm func(nest *home.Nest, table, inner string) error) (rita, host *testnet.Peer) {
+	t.Helper()
+	host = testnet.Community(t, 1)[0]
+	rita = testnet.New(t, peer.InitOptions{Name: "rita"}, host)
+	rita.Config.FS = store.OS
+	rita.Start().AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t)
+	host.Stop()
+	rita.Write("tips:note", "only here", client.Local)
+	rita.Stop()
+	nest := must(must(home.Open(rita.Config.Home))(t).OpenNest(store.OS, 0, nil))(t)
+	if err := harm(nest, nest.Top().Path("aliases.json"), nest.Top().Path(must(nest.Homes())(t)[0])); err != nil {
+		t.Fatal(err)
+	}
+	if err := nest.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return rita, host
+}
+
+func TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(nest *home.Nest, table, inner string) error{
+		"table lost":    func(n *home.Nest, table, _ string) error { return n.Remove(table) },
+		"table zeroed":  func(n *home.Nest, table, _ string) error { return n.WriteFile(table, make([]byte, 99), osfile.Durable) },
+		"settings lost": func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.SettingsFile)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rita, host := damageNest(t, harm)
+			host.Start()
+			rita.Start().AwaitText("tips:note", "only here")
+		})
+	}
+}
+
+func TestAnAliasThatNothingListsAnyMoreIsNotDestroyed(t *testing.T) {
+	t.Parallel()
+	rita, _ := damageNest(t, func(n *home.Nest, table, _ string) error { return n.Remove(table) })
+	if err := os.Remove(filepath.Join(rita.Config.Home, home.StoreDir, "mesh", "profile")); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // The second start would succeed if the first had destroyed it.
+		_, err := peer.Start(t.Context(), rita.Config)
+		wantCode(t, err, client.CodeDamaged)
+	}
+}
