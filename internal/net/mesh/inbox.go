@@ -135,6 +135,7 @@ func (in *inbox) handleNotice(p parcel, fresh bool) {
 	notice, err := openNotice(m.config.Device, p.Body)
 	notice.Posted = time.Now().Add(-time.Duration(p.Age) * time.Second)
 	notice.Prompt = fresh && p.Age <= promptSeconds
+	notice.Again = m.profile.comesAgain(t)
 	if err != nil || m.config.OnNotice == nil || m.config.OnNotice(notice) == nil {
 		m.profile.noteNotice(t)
 		return

@@ -219,7 +219,10 @@ func Open(config Config) (_ *Mesh, err error) {
 
 func (m *Mesh) openCommunity() (err error) {
 	m.seeds.added = await.NewBell()
-	m.roster, m.vouchers, m.guests = openRoster(m), openVouchers(m), openGuests(m)
+	if m.roster, err = openRoster(m); err != nil {
+		return err
+	}
+	m.vouchers, m.guests = openVouchers(m), openGuests(m)
 	if m.expulsions, err = openExpulsions(m); err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type Notice struct {
 	Posted time.Time
 	// Prompt says that it did not have to wait for this device, nor long for anything else.
 	Prompt bool
+	// Again says that an earlier release took it on this device, and either acted on it or could not read it.
+	Again bool
 }
 
 const noticeDomain = "harborline mesh notice"

@@ -193,8 +193,7 @@ func (o *postOffice) written(s *stored) bool {
 	return s.written
 }
 
-// write syncs only notices: a device publishes its card and list again to a home peer that lacks
-// them, but a sender forgets a notice once it is acknowledged.
+// write is durable: a sender forgets a notice once it is acknowledged, and the device that published a card or a list may be lost.
 func (o *postOffice) write(s *stored) error {
 	disk := o.mesh.disk
 	if disk.crowded() {
@@ -210,7 +209,7 @@ func (o *postOffice) write(s *stored) error {
 	if o.written(s) { // by another copy, during the wait
 		return nil
 	}
-	if err := o.mesh.writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, s.kind == noticeParcel); err != nil {
+	if err := o.mesh.writeState(o.path(s), savedParcel{Parcel: s.parcel(), Time: time.Now().Unix()}, osfile.Durable); err != nil {
 		o.mesh.log.Error("cannot store mail: check the disk", "error", osfile.Cause(err))
 		return errStorage
 	}

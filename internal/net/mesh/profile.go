@@ -29,8 +29,9 @@ type profile struct {
 	mu       sync.Mutex
 	card     identity.Card
 	state    profileState
-	size     int  // of state.List
-	unsaved  bool // state differs from its file
+	again    map[tag]int64 // see savedProfile
+	size     int           // of state.List
+	unsaved  bool          // state differs from its file
 	resealAt time.Time
 }
 
@@ -48,11 +49,28 @@ type profileState struct {
 	Notices   map[tag]int64 // when each was handled, in Unix seconds
 }
 
+// savedProfile is the profile's file. Releases up to 0.6.0 wrote only the State.
+type savedProfile struct {
+	_     struct{} `cbor:",toarray"`
+	State profileState
+	// Again are the notices that one of those had handled. It said the same of any that it could not read, so they are fetched once more.
+	Again map[tag]int64
+}
+
+func readProfile(m *Mesh, path string) (_ profileState, again map[tag]int64) {
+	if state, err := readState[profileState](m, path); err == nil {
+		again, state.Notices = state.Notices, map[tag]int64{}
+		return state, again
+	}
+	saved := readCache[savedProfile](m, path)
+	return saved.State, saved.Again
+}
+
 func openProfile(m *Mesh) *profile {
 	p := &profile{mesh: m, path: filepath.Join(m.config.Dir, "profile")}
 	p.save = job{tasks: &m.tasks, work: func(context.Context) { p.write() }, rest: m.timing.settle}
 	p.card = mergeCards(m.person(), m.config.Device.Card(), m.config.Card)
-	if p.state = readCache[profileState](m, p.path); p.state.Writer == 0 {
+	if p.state, p.again = readProfile(m, p.path); p.state.Writer == 0 {
 		p.state = profileState{Writer: rand.Uint64() | 1, List: entries{}, Slots: map[slot]tag{}, Notices: map[tag]int64{}}
 	}
 	for key, e := range p.state.List {
@@ -83,11 +101,11 @@ func (p *profile) write() {
 		p.mu.Unlock()
 		return
 	}
-	state := p.state
+	state, again := p.state, maps.Clone(p.again)
 	state.List, state.Slots, state.Notices = maps.Clone(state.List), maps.Clone(state.Slots), maps.Clone(state.Notices)
 	p.unsaved = false
 	p.mu.Unlock()
-	p.mesh.saveCache(p.path, state)
+	p.mesh.saveCache(p.path, savedProfile{State: state, Again: again})
 }
 
 // have returns the parcels that a home peer need not send.
@@ -97,7 +115,9 @@ func (p *profile) have() []tag {
 	card := parcelOfCard(p.card)
 	tags := slices.AppendSeq([]tag{card.tag(), p.state.Published}, maps.Values(p.state.Slots))
 	oldest := time.Now().Add(-2 * noticeLifetime).Unix()
-	maps.DeleteFunc(p.state.Notices, func(_ tag, handled int64) bool { return handled < oldest })
+	expired := func(_ tag, handled int64) bool { return handled < oldest }
+	maps.DeleteFunc(p.state.Notices, expired)
+	maps.DeleteFunc(p.again, expired)
 	return slices.AppendSeq(tags, maps.Keys(p.state.Notices))
 }
 
@@ -106,6 +126,13 @@ func (p *profile) sawNotice(t tag) bool {
 	defer p.mu.Unlock()
 	_, seen := p.state.Notices[t]
 	return seen
+}
+
+func (p *profile) comesAgain(t tag) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, again := p.again[t]
+	return again
 }
 
 func (p *profile) noteNotice(t tag) {

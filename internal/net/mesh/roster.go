@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -30,12 +31,26 @@ type roster struct {
 	members map[identity.DeviceID]string
 }
 
-func openRoster(m *Mesh) *roster {
+// savedMember is a member in the roster's file. A field more or less makes the files of earlier releases unreadable.
+type savedMember struct {
+	Key     identity.DeviceID
+	Address string
+	// Bridge is unused. Only release 0.6.0 wrote it.
+	Bridge *string `cbor:",omitempty"`
+}
+
+// openRoster refuses a damaged file, since no other peer knows of those that were admitted here and have yet to join.
+func openRoster(m *Mesh) (*roster, error) {
+	saved, err := readState[[]savedMember](m, m.config.RosterFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("cannot read %s: %w; restore it from a backup, or delete it and admit again the peers that have yet to join",
+			m.config.RosterFile, osfile.Cause(err))
+	}
 	r := &roster{mesh: m, members: map[identity.DeviceID]string{}}
-	for _, member := range readCache[[]Seed](m, m.config.RosterFile) {
+	for _, member := range saved {
 		r.members[member.Key] = member.Address
 	}
-	return r
+	return r, nil
 }
 
 func (m *Mesh) membersOnly() bool { return m.config.MembersOnly != nil && m.config.MembersOnly() }
@@ -78,9 +93,9 @@ func (r *roster) add(peers ...Seed) error {
 	} else if len(members) > maxMembers {
 		return ErrRosterFull
 	}
-	list := make([]Seed, 0, len(members))
+	list := make([]savedMember, 0, len(members))
 	for key, address := range members {
-		list = append(list, Seed{Key: key, Address: address})
+		list = append(list, savedMember{Key: key, Address: address})
 	}
 	err := r.mesh.writeState(r.mesh.config.RosterFile, list, osfile.Durable)
 	if err == nil {
