@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -167,6 +168,12 @@ func (h *Home) SetPassphrase(old, passphrase Passphrase) error {
 	if s.key == nil && passphrase != "" && !h.sealed {
 		s.key = atrest.NewKey()
 	}
+	if passphrase == "" && h.sealed { // The key would go, and with it any hope of reading a mended file.
+		_, damaged, err := atrest.Tree{Dir: h.Path(UnsavedDir), Key: s.key}.Check()
+		if err = cmp.Or(err, DamagedWork(damaged)); err != nil {
+			return err
+		}
+	}
 	if err := h.writeSecrets(s, passphrase, osfile.Durable); err != nil {
 		return err
 	}
@@ -203,4 +210,13 @@ func (h *Home) Unsaved(passphrase Passphrase) (atrest.Tree, error) {
 		s.key = nil
 	}
 	return atrest.Tree{Dir: h.Path(UnsavedDir), Key: s.key}, err
+}
+
+// DamagedWork returns the error for files of [Home.Unsaved] that are damaged, or nil if there are none.
+func DamagedWork(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	return schema.Errorf(schema.CodeDamaged, "unsaved work is damaged, and has no other copy: %s", strings.Join(paths, ", ")).
+		WithHint("restore each such file from a backup of this home, or move it out of the home to go on without it")
 }

@@ -1,11 +1,13 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"harborline/internal/app/input"
 	"harborline/internal/app/reach"
+	"harborline/internal/app/unsaved"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -72,8 +74,9 @@ func (s *Service) devicesOf(who string) ([]identity.DeviceID, error) {
 	return devices, nil
 }
 
-// Verify rehashes the store and repairs it from peers.
+// Verify rehashes the store and repairs it from peers. It fails if unsaved work is damaged, which no peer can repair.
 func (s *Service) Verify(ctx context.Context) (schema.Verified, error) {
 	report, err := s.Node.Verify(ctx)
+	err = cmp.Or(err, unsaved.In(s.Home).Damaged())
 	return schema.Verified{Checked: report.Items, Blobs: report.Blobs, Damaged: report.Damaged, Repaired: report.Repaired}, err
 }

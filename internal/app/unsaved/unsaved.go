@@ -2,6 +2,7 @@
 package unsaved
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/input"
 	"harborline/internal/base/atrest"
+	"harborline/internal/base/osfile"
 	"harborline/schema"
 )
 
@@ -61,11 +63,23 @@ func (w Work) check(name string) error {
 	return err
 }
 
-// Problems has a line for the status, for as long as there is any such work.
-func (w Work) Problems() []string {
-	names, _ := w.files.Names() // List reports a failure
-	if len(names) == 0 {
-		return nil
+// Damaged reads all the work, and fails with [schema.CodeDamaged] if some of it is not whole.
+func (w Work) Damaged() error {
+	_, damaged, err := w.files.Check()
+	return cmp.Or(err, home.DamagedWork(damaged))
+}
+
+// Problems has lines for the status, for as long as there is any such work.
+func (w Work) Problems() (problems []string) {
+	names, err := w.files.Names()
+	if len(names) > 0 {
+		problems = append(problems, fmt.Sprintf("work that was unsent when you lost access is kept in %s: `harborline unsaved -o DIR` copies it out", w.files.Dir))
 	}
-	return []string{fmt.Sprintf("work that was unsent when you lost access is kept in %s: `harborline unsaved -o DIR` copies it out", w.files.Dir)}
+	nameless, failure := w.files.Nameless()
+	if err = cmp.Or(err, failure); err != nil {
+		problems = append(problems, fmt.Sprintf("cannot read the unsaved work in %s: %v", w.files.Dir, osfile.Cause(err)))
+	} else if len(nameless) > 0 {
+		problems = append(problems, home.DamagedWork(nameless).Error())
+	}
+	return problems
 }

@@ -25,12 +25,14 @@ type Tree struct {
 	Key *Key
 }
 
+const hiddenNameSize = 16
+
 func (t Tree) path(name string) string {
 	if t.Key == nil {
 		return filepath.Join(t.Dir, filepath.FromSlash(name))
 	}
 	hidden := t.Key.Derive("name " + name)
-	return filepath.Join(t.Dir, hex.EncodeToString(hidden[:16]))
+	return filepath.Join(t.Dir, hex.EncodeToString(hidden[:hiddenNameSize]))
 }
 
 // Has reports whether the file is there.
@@ -103,13 +105,51 @@ func (t Tree) Prune(keep []string) {
 	})
 }
 
-// Names lists the files, in order.
+// Names lists the files, in order, but for those that are [Tree.Nameless].
 func (t Tree) Names() ([]string, error) {
 	sealed, plain, err := t.survey()
 	if t.Key == nil {
 		return plain, err
 	}
 	return sealed, err
+}
+
+// Nameless returns the paths of the sealed files that are too damaged to give their names.
+func (t Tree) Nameless() (paths []string, err error) {
+	_, others, err := t.survey()
+	for _, name := range others {
+		if hidden, err := hex.DecodeString(name); t.Key != nil && err == nil && len(hidden) == hiddenNameSize {
+			paths = append(paths, filepath.Join(t.Dir, name))
+		}
+	}
+	return paths, err
+}
+
+// Check reads every file. It returns the names of those that are whole, and the paths of all others.
+func (t Tree) Check() (whole, damaged []string, err error) {
+	names, err := t.Names()
+	if err != nil {
+		return nil, nil, err
+	}
+	damaged, err = t.Nameless()
+	for _, name := range names {
+		if err := t.readThrough(name); err == nil {
+			whole = append(whole, name)
+		} else if !errors.Is(err, fs.ErrNotExist) { // removed meanwhile
+			damaged = append(damaged, t.path(name))
+		}
+	}
+	return whole, damaged, err
+}
+
+func (t Tree) readThrough(name string) error {
+	file, err := t.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(io.Discard, file)
+	return err
 }
 
 // survey returns the names of the files that are sealed under the key, and of all others.

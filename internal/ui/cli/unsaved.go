@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"harborline/internal/app/home"
@@ -29,7 +30,7 @@ func (u unsavedCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
-	names, err := work.Names()
+	names, damaged, err := work.Check()
 	if err != nil {
 		return fileError("read", err)
 	}
@@ -39,7 +40,14 @@ func (u unsavedCmd) Run(ctx context.Context, e *env) error {
 				return fileError("write", err)
 			}
 		}
-		e.note("Copied %s to %s. Delete %s once you no longer need it there.", count(len(names), "file"), u.Output, work.Dir)
+		e.note("Copied %s to %s.", count(len(names), "file"), u.Output)
+		if len(damaged) == 0 {
+			e.note("Delete %s once you no longer need it there.", work.Dir)
+		}
 	}
-	return list(e, names, "No unsaved work was exported.", func(name string) []string { return []string{name} })
+	if len(names) == 0 && len(damaged) > 0 {
+		return home.DamagedWork(damaged)
+	}
+	err = list(e, names, "No unsaved work was exported.", func(name string) []string { return []string{name} })
+	return cmp.Or(err, home.DamagedWork(damaged))
 }
