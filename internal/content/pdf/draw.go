@@ -74,9 +74,9 @@ func draw(input []byte, out io.Writer) error {
 	return json.NewEncoder(out).Encode(drawAnswer{Drawing: drawing})
 }
 
-func (f *File) render(index, width, height int) (*responses.RenderPageInPixels, error) {
+func (f *File) render(index, width, height int, format requests.RenderImageFormat) (*responses.RenderPageInPixels, error) {
 	return f.engine.RenderPageInPixels(&requests.RenderPageInPixels{
-		Page: f.page(index), Width: width, Height: height,
+		Page: f.page(index), Width: width, Height: height, ImageFormat: format,
 		RenderFlags: enums.FPDF_RENDER_FLAG_ANNOT, RenderForm: true, Document: &f.document,
 	})
 }
@@ -85,7 +85,7 @@ func (f *File) render(index, width, height int) (*responses.RenderPageInPixels, 
 func (f *File) Scan(index int) []byte { return f.picture(index, scanSize, scanSize) }
 
 func (f *File) picture(index, width, height int) []byte {
-	drawn, err := f.render(index, width, height)
+	drawn, err := f.render(index, width, height, requests.RenderImageFormatRGBA)
 	if err != nil {
 		return nil
 	}

@@ -16,7 +16,7 @@ const (
 	pageQuality           = 88
 	// scanSize is the longer side of a page whose words are to be recognised: 300 dots to the inch of A4.
 	scanSize = 3500
-	// searchTime bounds the search for words that do not show. A letter shows if it is minLetter pixels long, and its shades differ by minContrast.
+	// searchTime bounds the search for words that do not show. A letter shows if it is minLetter pixels long, and changes the page's shades by minContrast.
 	searchTime             = 40 * time.Second
 	minLetter, minContrast = 4, 32
 	// maxTime, maxMemory and maxDrawn bound that process and its answer.

@@ -3,15 +3,11 @@ package pdf
 import (
 	"context"
 	"encoding/json"
-	"image"
-	"image/color"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/requests"
-	"github.com/klippa-app/go-pdfium/responses"
 
 	"harborline/internal/base/sandbox"
 )
@@ -44,8 +40,10 @@ func findUnseen(input []byte, out io.Writer) error {
 		return err
 	}
 	hidden := Hidden{Total: file.Pages}
-	for i, began := 0, time.Now(); i < file.Pages && time.Since(began) < searchTime; i++ {
-		words, err := file.unseen(i)
+	ctx, cancel := context.WithTimeout(context.Background(), searchTime)
+	defer cancel()
+	for i := 0; i < file.Pages && ctx.Err() == nil; i++ {
+		words, err := file.unseen(ctx, i)
 		if err != nil {
 			break
 		}
@@ -54,66 +52,25 @@ func findUnseen(input []byte, out io.Writer) error {
 	return json.NewEncoder(out).Encode(hidden)
 }
 
-func (f *File) unseen(index int) (string, error) {
-	text, err := f.engine.GetPageTextStructured(&requests.GetPageTextStructured{Page: f.page(index), Mode: requests.GetPageTextStructuredModeChars})
-	if err != nil || len(text.Chars) == 0 {
-		return "", err
-	}
-	drawn, err := f.render(index, pageWidth, pageHeight)
-	if err != nil {
-		return "", err
-	}
-	defer drawn.Cleanup()
-	picture := drawn.Result.RenderedImage
+// unseen returns the words of a page that have a letter or a digit that does not show.
+func (f *File) unseen(ctx context.Context, index int) (string, error) {
+	letters, err := f.judgeLetters(ctx, index)
 	var hidden []string
 	var word strings.Builder
-	unseen, letters := 0, 0
-	for _, char := range append(text.Chars, &responses.GetPageTextStructuredChar{}) {
-		if strings.TrimSpace(char.Text) == "" {
-			if 2*unseen > letters {
-				hidden = append(hidden, word.String())
-			}
-			word.Reset()
-			unseen, letters = 0, 0
+	whole := true
+	for _, l := range append(letters, letter{}) {
+		if strings.TrimSpace(l.text) != "" {
+			word.WriteString(l.text)
+			whole = whole && l.shows
 			continue
 		}
-		box, err := f.inPixels(index, char.PointPosition, picture.Bounds().Size())
-		if err != nil {
-			return "", err
+		if !whole {
+			hidden = append(hidden, word.String())
 		}
-		word.WriteString(char.Text)
-		if letters++; max(box.Dx(), box.Dy()) < minLetter || isFlat(picture, box.Inset(-1)) {
-			unseen++
-		}
+		word.Reset()
+		whole = true
 	}
-	return strings.Join(hidden, " "), nil
-}
-
-func (f *File) inPixels(index int, at responses.CharPosition, size image.Point) (image.Rectangle, error) {
-	var corners [2]image.Point
-	for i, corner := range [2][2]float64{{at.Left, at.Top}, {at.Right, at.Bottom}} {
-		pixel, err := f.engine.FPDF_PageToDevice(&requests.FPDF_PageToDevice{Page: f.page(index), SizeX: size.X, SizeY: size.Y, PageX: corner[0], PageY: corner[1]})
-		if err != nil {
-			return image.Rectangle{}, err
-		}
-		corners[i] = image.Pt(pixel.DeviceX, pixel.DeviceY)
-	}
-	return image.Rectangle{corners[0], corners[1]}.Canon(), nil
-}
-
-// isFlat reports whether a part of a picture has too little contrast to show a letter, as one outside it has.
-func isFlat(picture image.Image, part image.Rectangle) bool {
-	darkest, lightest := 255, 0
-	part = part.Intersect(picture.Bounds())
-	for y := part.Min.Y; y < part.Max.Y; y++ {
-		for x := part.Min.X; x < part.Max.X; x++ {
-			shade := int(color.GrayModel.Convert(picture.At(x, y)).(color.Gray).Y)
-			if darkest, lightest = min(darkest, shade), max(lightest, shade); lightest-darkest >= minContrast {
-				return false
-			}
-		}
-	}
-	return true
+	return strings.Join(hidden, " "), err
 }
 
 // IsMostlyPicture reports whether pictures take up half of a page, as in a scan.
