@@ -23,5 +23,5 @@ Where letters overlap, the page is drawn again without each of their runs in tur
 
 ## Cost
 
-A page is drawn at least twice. Ten ordinary PDFs from Chromium, LibreOffice and two Debian manuals, 73 pages in all, have no word reported. They took 6 to 75 ms a page, and up to 550 ms in italics, whose letters overlap.
+A page is drawn at least twice. Ten ordinary PDFs from Chromium, LibreOffice and two Debian manuals, 73 pages in all, have no word reported. The earlier search returned something for 23 of those pages, which may have been punctuation that was then dropped. The new one took 6 to 75 ms a page, and up to 550 ms in italics, whose letters overlap.
 A scan with a layer of invisible recognised text is now asked about, since nothing shows that those words are the picture's.
