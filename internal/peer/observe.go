@@ -104,9 +104,6 @@ func (p *Peer) receiveNotice(notice mesh.Notice) error {
 	if p.role == mesh.RoleCommunity || p.Contacts.IsRetired(notice.From) || p.Self.IsAlias && notice.Kind != invitations.AcceptanceKind {
 		return nil
 	}
-	if notice.Again && notice.Kind == joining.GrantNoticeKind { // Its space may have been declined or left since.
-		return nil
-	}
 	handlers := map[string]func(mesh.Notice) error{
 		joining.GrantNoticeKind:    p.Joining.ReceiveGrantNotice,
 		invitations.AcceptanceKind: p.Invitations.ReceiveAcceptance,

@@ -4,8 +4,8 @@
 
 **Cause.** Release 0.5.0 marks a notice that it cannot read as handled.
 
-**Fix.** After an upgrade those notices are fetched once more. Acceptances and verdicts are acted on. Notices of grants are not, since the space may have been left since, so one of those that was swallowed stays lost.
+**Fix.** After an upgrade those notices are fetched once more. All are acted on, except the notice of a grant that the device has already, or of a space that it has stopped asking for. A stranger's notice that was declined is shown once more.
 
 **Cost.** The cached profile has a new format.
 
-**Tests.** `TestMailThatAnEarlierReleaseTookComesOnceMore`.
+**Tests.** `TestMailThatAnEarlierReleaseTookComesOnceMore`, `TestAGrantsNoticeThatAnEarlierReleaseSwallowed`.

@@ -76,6 +76,9 @@ func (s *Service) ReceiveGrantNotice(received mesh.Notice) error {
 		s.Log.Warn("dropped a malformed notice")
 		return nil //nolint:nilerr // it would be no better the next time
 	}
+	if received.Again && s.hasAnswered(payload.Link) {
+		return nil
+	}
 	notice := PendingNotice{From: received.From.Person(), grantNotice: payload}
 	if s.followsAtOnce(notice.From) {
 		if err := s.Follow(notice.Link); err != nil {
@@ -117,6 +120,16 @@ func (s *Service) ReceiveGrantNotice(received mesh.Notice) error {
 		s.Log.Warn("dropped a stranger's notice: too many are waiting")
 	}
 	return err
+}
+
+// hasAnswered reports whether this device has the grant that a link names, or has stopped asking for its space.
+func (s *Service) hasAnswered(link links.Link) (answered bool) {
+	_ = s.Node.Graph(link.Space, func(g *authority.Graph) { // A space that has not arrived has no records.
+		if answered = link.Grant == nil; !answered {
+			_, answered = g.Position(*link.Grant)
+		}
+	})
+	return answered || s.Arrival.IsCancelled(link.Space)
 }
 
 // followsAtOnce reports whether a person's grants need no consent. Following

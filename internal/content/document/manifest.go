@@ -96,7 +96,7 @@ func (m *Manifest) append(b []byte) []byte {
 	format := byte(provenanceFormat)
 	if m.public {
 		format, flags = plainFormat, flags|flagPublic
-	} else if flags |= byte(m.Marks); !m.Shows.IsZero() {
+	} else if flags |= m.Marks.flags(); !m.Shows.IsZero() {
 		flags |= flagShows
 	}
 	b = append(b, format, flags, byte(m.depth))
@@ -147,7 +147,7 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	m.Path = string(r.Take(int(r.Uint16())))
 	if m.Written = m.Time; format == provenanceFormat {
 		m.Provenance = parseProvenance(&r)
-		m.Marks, flags = Marks(flags)&allMarks, flags&^byte(allMarks)
+		m.Marks, flags = parseMarks(flags), flags&^byte(allMarks)
 		if flags&flagShows != 0 {
 			if m.Shows = parseShown(&r); !m.Shows.IsZero() {
 				flags &^= flagShows

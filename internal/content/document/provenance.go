@@ -70,7 +70,26 @@ const (
 	Unbased
 
 	allMarks = Final | Mergeable | Apart | Unbased
+
+	// OwnChunks is content that an application cut. Releases up to 0.6.0 left it unmarked.
+	// It is stored in the bit of [Final], which only a deletion has.
+	OwnChunks Marks = 1
 )
+
+func (m Marks) flags() byte {
+	if m.Has(OwnChunks) {
+		m ^= OwnChunks | Final
+	}
+	return byte(m)
+}
+
+func parseMarks(flags byte) Marks {
+	m := Marks(flags) & allMarks
+	if m.Has(Final) && flags&flagDeleted == 0 {
+		m ^= OwnChunks | Final
+	}
+	return m
+}
 
 // Has reports whether a mark is set.
 func (m Marks) Has(mark Marks) bool { return m&mark != 0 }

@@ -168,8 +168,10 @@ func without(versions, others []item.ID) []item.ID {
 // marks returns those of the version that an edit is about to publish.
 func (e *edit) marks() document.Marks {
 	switch {
-	case e.meta.Deleted && e.yields, e.ownChunks:
+	case e.meta.Deleted && e.yields:
 		return 0
+	case e.ownChunks:
+		return document.OwnChunks
 	case e.meta.Deleted:
 		return document.Final
 	case e.unbased:

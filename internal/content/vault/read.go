@@ -26,7 +26,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 			return s, nil, Entry{}, err
 		}
 		entry := ver.entry()
-		entry.Edits = ver.Edits
+		entry.Edits, entry.Marks = ver.Edits, s.marksOf(ver)
 		return s, ver, entry, nil
 	}
 	shown, err := s.view(resource)
@@ -39,7 +39,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 		return s, nil, Entry{}, err
 	}
 	entry := shown.entry()
-	entry.Edits = shown.Edits
+	entry.Edits, entry.Marks = shown.Edits, s.marksOf(shown.version)
 	return s, shown.version, entry, nil
 }
 
