@@ -26,26 +26,31 @@ var (
 func TestFaultSchedules(t *testing.T) {
 	slow.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		runSchedule(t, seed, "", func(t *testing.T) { playSchedule(t, seed, 0, brief) })
-		runSchedule(t, seed, "with long faults", func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
-		runSchedule(t, seed, "with a removed signer", func(t *testing.T) { playLate(t, seed) })
-		runSchedule(t, seed, "with a host that is rolled back", func(t *testing.T) { playRollback(t, seed) })
-		runSchedule(t, seed, "with planned stops", func(t *testing.T) { playParting(t, seed) })
-		runSchedule(t, seed, "with a wrong date", func(t *testing.T) { playWrongClocks(t, seed) })
-		runSchedule(t, seed, "with removals and a wrong clock", func(t *testing.T) { playRemovals(t, seed) })
-		runSchedule(t, seed, "with relays", func(t *testing.T) { playRelayed(t, seed) })
-		runSchedule(t, seed, "with light devices", func(t *testing.T) { playLight(t, seed) })
-		runSchedule(t, seed, "with erasures", func(t *testing.T) { playErasing(t, seed) })
-		runSchedule(t, seed, "with previews", func(t *testing.T) { playPreviewed(t, seed, deviceDownlinks) })
-		runSchedule(t, seed, "with previews from slow hosts", func(t *testing.T) { playPreviewed(t, seed, hostUplinks) })
-		runSchedule(t, seed, "with a move to other hosts", func(t *testing.T) { playMove(t, seed) })
-		runSchedule(t, seed, "with hosts that retire", func(t *testing.T) { playRetiring(t, seed) })
-		runSchedule(t, seed, "with hosts that replace each other", func(t *testing.T) { playRepairing(t, seed) })
-		if seed%2 == 0 {
-			runSchedule(t, seed, "with hosts that share the audience", func(t *testing.T) { playSchedule(t, seed, 3, brief) })
-		} else {
-			runSchedule(t, seed, "with thinning", func(t *testing.T) { playThinning(t, seed) })
-		}
+		playSeed(t, seed)
+	}
+}
+
+// playSeed plays each kind of schedule.
+func playSeed(t *testing.T, seed uint64) {
+	runSchedule(t, seed, "", func(t *testing.T) { playSchedule(t, seed, 0, brief) })
+	runSchedule(t, seed, "with long faults", func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
+	runSchedule(t, seed, "with a removed signer", func(t *testing.T) { playLate(t, seed) })
+	runSchedule(t, seed, "with a host that is rolled back", func(t *testing.T) { playRollback(t, seed) })
+	runSchedule(t, seed, "with planned stops", func(t *testing.T) { playParting(t, seed) })
+	runSchedule(t, seed, "with a wrong date", func(t *testing.T) { playWrongClocks(t, seed) })
+	runSchedule(t, seed, "with removals and a wrong clock", func(t *testing.T) { playRemovals(t, seed) })
+	runSchedule(t, seed, "with relays", func(t *testing.T) { playRelayed(t, seed) })
+	runSchedule(t, seed, "with light devices", func(t *testing.T) { playLight(t, seed) })
+	runSchedule(t, seed, "with erasures", func(t *testing.T) { playErasing(t, seed) })
+	runSchedule(t, seed, "with previews", func(t *testing.T) { playPreviewed(t, seed, deviceDownlinks) })
+	runSchedule(t, seed, "with previews from slow hosts", func(t *testing.T) { playPreviewed(t, seed, hostUplinks) })
+	runSchedule(t, seed, "with a move to other hosts", func(t *testing.T) { playMove(t, seed) })
+	runSchedule(t, seed, "with hosts that retire", func(t *testing.T) { playRetiring(t, seed) })
+	runSchedule(t, seed, "with hosts that replace each other", func(t *testing.T) { playRepairing(t, seed) })
+	if seed%2 == 0 {
+		runSchedule(t, seed, "with hosts that share the audience", func(t *testing.T) { playSchedule(t, seed, 3, brief) })
+	} else {
+		runSchedule(t, seed, "with thinning", func(t *testing.T) { playThinning(t, seed) })
 	}
 }
 

@@ -138,7 +138,7 @@ func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 	s := c.space
 	switch {
-	case !c.records.heard || !c.link.well() || later(c.opened, c.link.renewal.answeredAt).Before(s.n.wokeAt):
+	case !c.records.heard || !c.link.well() || c.unheardSinceWaking():
 		return freshness.Calling
 	case len(c.records.missing) > 0 && (c.host || c.opener && c.membership != authority.Former):
 		return freshness.Announced
@@ -146,6 +146,11 @@ func (sg *standing) progress(c *channel, sc *scope) freshness.Progress {
 		return freshness.Calling
 	}
 	return c.progress().agreement(sc)
+}
+
+// unheardSinceWaking reports whether all that the other end has said may date from before this node slept.
+func (c *channel) unheardSinceWaking() bool {
+	return later(c.opened, c.link.renewal.answeredAt).Before(c.space.n.wokeAt)
 }
 
 // calling reports whether a first attempt to reach a peer is under way.

@@ -91,6 +91,7 @@ func (sg *standing) step() {
 	whole := sg.situation(nil)
 	sg.stepAt = s.fresh.Step(whole, sg.parts(whole))
 	s.wakeAt(sg.stepAt)
+	sg.askForProof()
 	if !s.witnessed && s.fresh.Phase() != freshness.Unproven {
 		sg.becomeIntact()
 	}
@@ -124,6 +125,18 @@ func (sg *standing) step() {
 	}
 	if was.state = sg.told.state; was != sg.told || phase != s.fresh.Phase() {
 		s.wakeChannels()
+	}
+}
+
+// askForProof has an unproven host ask each peer whose word would count, and is too old. No event has to remember to.
+func (sg *standing) askForProof() {
+	if !sg.space.fresh.Proving() {
+		return
+	}
+	for _, c := range sg.space.channels {
+		if r := &c.link.renewal; !r.wanted && r.askedAt.IsZero() && c.unheardSinceWaking() && c.matters() {
+			c.lease.renewSoon()
+		}
 	}
 }
 
