@@ -127,7 +127,9 @@ func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 		t.Errorf("hosts that were named by hand became %+v", hosts)
 	}
 
-	must(ana.AddHost(ctx, "pinned", spare.Running.Self.Address()))(t)
+	if _, err := ana.AddHost(ctx, "pinned", spare.Running.Self.Address()); err != nil && client.CodeOf(err) != client.CodeTimeout { // The dead host cannot seat it.
+		t.Fatal(err)
+	}
 	abandon := client.AbandonRequest{Space: "pinned", Hosts: []string{dead.Self.Card}, AcceptCost: true, Recovery: string(anasKey.Marshal())}
 	if hosts := must(ana.AbandonHosts(ctx, abandon))(t); len(hosts) != 1 || hosts[0].Device != spare.Self.Device {
 		t.Errorf("the hosts are %+v", hosts)

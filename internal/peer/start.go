@@ -175,6 +175,7 @@ func (p *Peer) openStore() (err error) {
 		Device:       p.device,
 		Community:    p.role == mesh.RoleCommunity,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
+		Alias:        p.Self.IsAlias,
 		Store:        p.store,
 		Archive:      old,
 		ArchiveBatch: p.config.ArchiveBatch,

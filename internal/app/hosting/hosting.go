@@ -180,6 +180,7 @@ func (s *Service) Add(ctx context.Context, req schema.HostRequest) ([]schema.Hos
 		ctx, cancel := s.Life.Bound(ctx, seatWait)
 		defer cancel()
 		_, _ = s.Node.Cuts.AwaitConfirmed(ctx, space, added...) // The list says whether it is still joining.
+		err = s.checkCanSeat(space, card)
 	}
 	return s.hostsAfter(space, err)
 }

@@ -18,6 +18,8 @@ type proof struct {
 	done   bool
 	// heard has the hosts and admins' devices whose records have all come since then, with what each last claimed.
 	heard map[identity.DeviceID]protocol.Standing
+	// standby is the device that an owner has called its trustees' standby. That has no store, and so no records to wait for.
+	standby identity.DeviceID
 	// vigil rests on this process's memory, so it ends with the proof.
 	vigil vigil
 }
@@ -47,6 +49,9 @@ func (c *Copy) prove(s Situation) {
 				pr.heard = map[identity.DeviceID]protocol.Standing{}
 			}
 			pr.heard[p.ID] = p.Says
+			if p.Role == Owner && p.says(protocol.OwnsAlone) {
+				pr.standby = s.Standby
+			}
 		}
 	}
 	switch awaited := c.Awaited(s); {
@@ -80,7 +85,7 @@ func (c *Copy) Awaited(s Situation) (a Awaited) {
 		return heard || id == s.Self
 	}
 	if a.Hosts = slices.DeleteFunc(s.Voters.All(), heard); s.alone() || len(a.Hosts) == 0 && !c.hostsSuffice(s) {
-		a.Admins = slices.DeleteFunc(slices.Clone(s.Admins), heard)
+		a.Admins = slices.DeleteFunc(without(s.Admins, []identity.DeviceID{c.proof.standby}), heard)
 	}
 	return a
 }

@@ -33,6 +33,8 @@ type Situation struct {
 	Others int
 	// Admins are the live devices of the space's owners and admins. Only a host that is no witness needs them.
 	Admins []identity.DeviceID
+	// Standby is the one among them that may be the trustees' standby, or zero. Only the other owner can tell.
+	Standby identity.DeviceID
 }
 
 // Role is what another peer is to the space.

@@ -85,6 +85,8 @@ const (
 	// Borrows means that it is a device that uses the channel only for the blobs of a backlog, and Lends that it would send some.
 	Borrows
 	Lends
+	// OwnsAlone means that it is an owner's device, and that the other owner is a standby, which runs only during a takeover.
+	OwnsAlone
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

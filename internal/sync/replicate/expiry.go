@@ -88,8 +88,13 @@ func (x *expiries) overdue() bool {
 }
 
 // bars reports whether a peer's time is up, though nobody has revoked its grant yet.
+// A node that leaves the revoking to the hosts goes by its own clock, since they may be out of reach for a whole lease.
+// If that clock is fast, the peer is still served by them.
 func (x *expiries) bars(peer identity.DeviceID) bool {
-	date := max(x.unsigned, x.alleged)
+	s, date := x.space, max(x.unsigned, x.alleged)
+	if !s.host && len(x.dates) > 0 && !s.graph.IsHost(peer) && len(s.graph.Hosts()) > 0 {
+		date = max(date, x.ended())
+	}
 	return date != 0 && x.space.graph.Overstays(peer, date)
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	Community bool
 	// HostsOnly keeps the node from ever dialling a device that is not a host.
 	HostsOnly bool
+	// Alias is set for a reporter's alias, whose only fellow owner is ever its trustees' standby.
+	Alias bool
 	// Dial connects to a peer of a space. It fails at once if no address is known.
 	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
 	// DialDirectly is Dial for a neighbour. It goes through no community peer.

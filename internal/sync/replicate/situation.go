@@ -32,7 +32,7 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 			st.Others = sg.others(sc)
 		}
 		if s.host && !s.fresh.Proven() {
-			st.Admins = s.graph.Admins()
+			st.Admins, st.Standby = s.graph.Admins(), s.graph.PossibleStandby()
 		}
 	}
 	if !s.witnessed && !s.host && s.elections.awaitsSeat() { // It starts as a host, and is filled like one.

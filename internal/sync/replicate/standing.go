@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/base/flat"
+	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
@@ -244,6 +245,9 @@ func (sg *standing) claims(toHost bool) protocol.Standing {
 	}
 	if s.host && !toHost {
 		st = s.damage.claims(s, st)
+	}
+	if toHost && s.n.cfg.Alias && s.graph != nil && s.graph.PossibleStandby() != (identity.DeviceID{}) {
+		st |= protocol.OwnsAlone
 	}
 	if s.room.short() {
 		st |= protocol.NoRoom

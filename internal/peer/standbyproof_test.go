@@ -1,0 +1,20 @@
+package peer_test
+
+import (
+	"testing"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+func TestALoneHostDoesNotWaitForTheTrusteesStandby(t *testing.T) {
+	t.Parallel()
+	host := testnet.Community(t, 1)[0]
+	rita, lawyer := newDecider(t, "Rita", host), newDecider(t, "Ann", host)
+	source, _ := admitSource(t, rita.Peer, "tips")
+	rita.propose(t, client.OwnersRequest{Space: "tips", Trustees: &client.Quorum{People: []string{lawyer.Self.Card}, Need: 1}})
+	host.Stop()
+	host.Start()
+	source.Write("tips:ledger", "the ledger", client.Saved)
+	rita.AwaitText("tips:ledger", "the ledger")
+}
