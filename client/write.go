@@ -25,7 +25,7 @@ func writeParams(o WriteOptions, doc Doc, more ...string) url.Values {
 	if o.Size > 0 {
 		more = append(more, "size", strconv.FormatInt(o.Size, 10))
 	}
-	more = append(more, "confirmed", flag(o.Confirmed), "keep_metadata", flag(o.KeepMetadata), "bring_back", flag(o.BringBack))
+	more = append(more, "confirmed", flag(o.Confirmed), "answers", o.Answers, "keep_metadata", flag(o.KeepMetadata), "bring_back", flag(o.BringBack))
 	return docParams(doc, append(more, "executable", flag(o.Executable), "wait", string(o.Wait), "timeout", nanoseconds(o.Timeout),
 		"base", o.Base, "fork", flag(o.Fork), "merge", strings.Join(o.Merge, ","), "create", flag(o.Create))...)
 }

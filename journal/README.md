@@ -171,6 +171,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Damage](damage.md) | A space that has lost a record stays closed until it is back. Each kind of entry is damaged in turn, and compared with a sound twin |
 | [The guard's record of downloads is a log](handouts.md) | It has no cap, and exporting 20,000 files takes 4.2 s against 8.2 |
 | [The search index is sealed batches on the disk](search-on-disk.md) | A start reads no document again, and an erasure rewrites only the batches that need it. Tesseract runs under Landlock |
+| [Text goes to new readers through one door](one-door.md) | It compares versions and no words. Copies and moves to more readers now need the hosts |
 | [The rebuilt delivery on separate machines](climb.md) | What the largest spaces do at their full rate, on real links |
 | [Figures of earlier versions](earlier-figures.md) | The whole network, long histories and folders, as they were last timed |
 

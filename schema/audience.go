@@ -9,6 +9,9 @@ type Consent struct {
 	Confirmed bool `json:"confirmed,omitempty"`
 	// KeepMetadata sends the file as it is, where the default is a cleaned copy.
 	KeepMetadata bool `json:"keep_metadata,omitempty"`
+	// Answers is the [Disclosure.Question] that the user was shown. If that has changed since, the write fails with [CodeConflict].
+	// Without it, Confirmed covers whatever is there.
+	Answers string `json:"answers,omitempty"`
 }
 
 // Disclosure is what a write would show, and to whom. It comes with an error of [CodeHeld].
@@ -22,6 +25,8 @@ type Disclosure struct {
 	Removed  []Warning `json:"removed,omitempty"`
 	// Version is the one that was examined, if the content is a document's. Pass it as the Base of the confirmed write.
 	Version string `json:"version,omitempty"`
+	// Question stands for all of this, if the content is a document's. Pass it as [Consent.Answers].
+	Question string `json:"question,omitempty"`
 }
 
 // WarningKind says what a [Warning] gives away.

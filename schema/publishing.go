@@ -16,6 +16,8 @@ type PublishRequest struct {
 	Replace bool `json:"replace,omitempty"`
 	// Despite publishes even if warnings stay in the copy. Without it they hold the document back.
 	Despite bool `json:"despite,omitempty"`
+	// Answers is the [Published.Question] that the user was shown. If that has changed since, the request fails with [CodeConflict].
+	Answers string `json:"answers,omitempty"`
 	// KeepMetadata publishes the file as it is, instead of a cleaned copy.
 	KeepMetadata bool `json:"keep_metadata,omitempty"`
 	DryRun       bool `json:"dry_run,omitempty"`
@@ -44,8 +46,10 @@ type Published struct {
 	Held bool `json:"held,omitempty"`
 	// Update means that the public document existed already.
 	Update bool `json:"update,omitempty"`
-	// From is the version that was examined. Pass it as Version to publish exactly that.
+	// From is the version that was examined.
 	From string `json:"from"`
+	// Question stands for what was examined and found. Pass it as Answers to publish only if the document is still the same.
+	Question string `json:"question,omitempty"`
 	// Warnings is all that was found, and Removed the part of it that the public copy lacks.
 	Warnings []Warning `json:"warnings"`
 	Removed  []Warning `json:"removed"`

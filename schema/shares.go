@@ -12,6 +12,8 @@ type ShareRequest struct {
 	Until time.Time `json:"until,omitzero"`
 	// Confirmed goes ahead despite metadata in the file.
 	Confirmed bool `json:"confirmed,omitempty"`
+	// Answers is as in [Consent].
+	Answers string `json:"answers,omitempty"`
 	Waiting
 }
 

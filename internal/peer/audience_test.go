@@ -226,6 +226,7 @@ func TestACancelledPublicationIsUndone(t *testing.T) {
 	old := n.publish("paper:old.md")
 	n.editor.Write("paper:old.md", "Second.", client.Saved)
 	n.editor.Write("paper:new.md", "Never.", client.Saved)
+	justHeard(n.editor)
 	n.host.Stop() // so that publishing waits
 	n.reporter.Stop()
 	n.intern.Stop()

@@ -214,10 +214,6 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if base, _ := c.finder.Version(at, opts.Base); opts.Base != "" && base != original.Version {
 		return schema.Written{}, c.Documents.Conflict(original, "has changed since the version that was to be moved")
 	}
-	if len(original.Heads) > 1 {
-		return schema.Written{}, schema.Errorf(schema.CodeConflict, "%q has versions that were made apart, and only one would move", original.Path).
-			WithHint("choose between them first")
-	}
 	target, err := receiver.Names.Scope(to.Scope)
 	if err == nil {
 		err = cmp.Or(c.Names.Require(at.Scope, authority.Write), receiver.Names.Require(target, authority.Write))
@@ -225,8 +221,11 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if err != nil {
 		return schema.Written{}, err
 	}
-	passed, _, err := c.disclosure.PassDocument(ctx, at, target, opts.Consent)
-	if err != nil {
+	passed, err := c.Documents.ClearMove(ctx, at, target, to.Path, opts)
+	if original = passed.Current; len(original.Heads) > 1 {
+		return schema.Written{}, schema.Errorf(schema.CodeConflict, "%q has versions that were made apart, and only one would move", original.Path).
+			WithHint("choose between them first")
+	} else if err != nil {
 		return schema.Written{}, locate.About(from, err)
 	}
 	copying := schema.WriteOptions{Wait: schema.Local, Create: true, Consent: schema.Consent{Confirmed: true, KeepMetadata: true}}
@@ -236,7 +235,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if err := c.departures.Depart(original); err != nil {
 		return schema.Written{}, err
 	}
-	moved, err := receiver.Documents.PutMoved(ctx, to, passed.Content, copying)
+	moved, err := receiver.Documents.PutMoved(ctx, to, passed, copying)
 	if moved.Version == "" {
 		c.departures.Departed(original)
 	}

@@ -110,21 +110,3 @@ func TestACopyIntoASourcesSpaceIsCleanedAndOneOutOfItAsks(t *testing.T) {
 	_, err := n.editor.Copy(ctx, client.Selection{Doc: client.Doc{Scope: tips}, Query: "memo"}, testnet.Doc("paper:back"), local)
 	wantCode(t, err, client.CodeHeld)
 }
-
-func TestKnownIssueACopyMadeOfflineKeepsWordsThatWereRedactedMeanwhile(t *testing.T) {
-	const story, copied, named, redacted = "paper:story.md", "wide:story.md", "Ines told us.\n", "A clerk told us.\n"
-	n := twoPublishers(t)
-	gus := testnet.Device(t, "gus", n.host)
-	newSpace(t, n.reporter, "wide", n.host)
-	n.reporter.Share(gus, "wide", client.Read)
-	n.editor.Write(story, named, client.Replicated)
-	n.reporter.AwaitText(story, named)
-	n.reporter.Stop()
-	n.editor.Write(story, redacted, client.Replicated)
-	gus.Stop()
-	n.whileAlone(func() {
-		must(n.reporter.Copy(t.Context(), client.Selection{Doc: testnet.Doc(story)}, testnet.Doc(copied), confirmed))(t)
-	})
-	n.reporter.Start().AwaitText(story, redacted)
-	gus.Start().AwaitText(copied, named)
-}

@@ -112,7 +112,7 @@ func TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach(t *testing.T) 
 }
 
 func TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater(t *testing.T) {
-	for want, erasesPublished := range map[string]bool{"": true, "Ines told us.": false} {
+	for _, erasesPublished := range []bool{true, false} {
 		t.Run(fmt.Sprint(erasesPublished), func(t *testing.T) {
 			n, ctx, story, moved := twoPublishers(t), t.Context(), "paper:story.md", "paper/probe:story.md"
 			n.editor.Write(story, "Ines told us.", client.Replicated)
@@ -128,7 +128,8 @@ func TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater(t *testing.
 			n.editor.Write(moved, "A clerk told us.", client.Saved)
 			must(n.editor.Erase(ctx, eraseOf(moved, first)))(t)
 			n.reporterReturns()
-			n.serves(link, want)
+			n.awaitNeverPublic()
+			n.serves(link, "")
 		})
 	}
 }
@@ -138,7 +139,7 @@ func TestAMoveThatACrashCutShortIsFinishedThoughAColleagueHasEdited(t *testing.T
 	c.withGroups("old")
 	documents, old, story := c.ana.Running.Documents, must(c.ana.Running.Names.Scope("news/old"))(t), located(t, c.ana, "news:story.md")
 	must(documents.Moves().Announce(ctx, moves.Plan{From: story.Doc(), To: old, Path: "story.md"}))(t)
-	if _, _, err := documents.Vault.Copy(ctx, story.Scope, story.Resource, old, "story.md"); err != nil {
+	if _, _, err := documents.Vault.Copy(ctx, story.Scope, story.Resource, [32]byte{}, old, "story.md"); err != nil {
 		t.Fatal(err)
 	}
 	c.ben.Write("news:story.md", bensEdit, client.Saved)
@@ -226,7 +227,7 @@ func TestAMoveOntoADocumentThatBeganAlikeIsRefused(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	c.withGroups("desk", "legal")
 	v, story := c.ana.Running.Documents.Vault, located(t, c.ana, "news:story.md")
-	if _, _, err := v.Copy(ctx, story.Scope, story.Resource, must(c.ana.Running.Names.Scope("news/desk"))(t), "story.md"); err != nil { // the same time and bytes
+	if _, _, err := v.Copy(ctx, story.Scope, story.Resource, [32]byte{}, must(c.ana.Running.Names.Scope("news/desk"))(t), "story.md"); err != nil { // the same time and bytes
 		t.Fatal(err)
 	}
 	must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/legal:story.md"), confirmedAndSaved))(t)
@@ -250,7 +251,7 @@ func TestALaterAdminWhoErasesAStrayCopyLeavesTheHistoryOfTheStory(t *testing.T) 
 			c.withGroups("desk", "legal")
 			newSpace(t, c.ana, "other", c.host)
 			v, story, desk := c.ana.Running.Documents.Vault, located(t, c.ana, "news:story.md"), must(c.ana.Running.Names.Scope("news/desk"))(t)
-			stray, _, err := v.Copy(ctx, story.Scope, story.Resource, desk, "story.md")
+			stray, _, err := v.Copy(ctx, story.Scope, story.Resource, [32]byte{}, desk, "story.md")
 			if err != nil {
 				t.Fatal(err)
 			}

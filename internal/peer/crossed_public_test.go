@@ -151,6 +151,7 @@ func TestErasingAVersionTakesDownAPublicationOfItThatComesLater(t *testing.T) {
 	slip := n.editor.Write(story.String(), "Ines told us.", client.Saved)
 	n.reporter.AwaitText(story.String(), "Ines told us.")
 	n.whileAlone(func() {
+		justHeard(n.reporter)
 		must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: story, Wait: client.Local}))(t)
 	})
 	n.editor.Write(story.String(), "A clerk told us.", client.Saved)
@@ -186,6 +187,7 @@ func (n paper) updateIsWithdrawn(name string) (update client.Published, err erro
 	for _, p := range []*testnet.Peer{n.reporter, n.intern, n.host} {
 		p.Stop()
 	}
+	justHeard(n.editor)
 	var waiting sync.WaitGroup
 	waiting.Go(func() {
 		update, err = n.editor.Publish(n.Context(), client.PublishRequest{Doc: testnet.Doc("paper:" + name)})

@@ -32,6 +32,7 @@ func TestAnUnansweredPublicationIsUndoneThoughItsIntentIsDamaged(t *testing.T) {
 				t.Parallel()
 				d, disk := deskThatCanFill(t)
 				d.host.Stop()
+				justHeard(d.ana)
 				original, earlier := located(t, d.ana, req.Doc.String()).Doc(), located(t, d.ana, "desk:public").Doc()
 				before := d.ana.Running.Publishing.Publications().Copies(earlier)[0]
 				crashWhilePublishing(t, d, disk, req, damage, func() bool {
@@ -102,6 +103,7 @@ func TestADocumentWithManyPublicCopiesIsPublishedOrUndoneInAll(t *testing.T) {
 
 	d.ana.Write("desk:story", slip, client.Saved)
 	d.host.Stop()
+	justHeard(d.ana)
 	crashWhilePublishing(t, d, disk, req, func([]byte) []byte { return nil }, func() bool { return allHave(slip) })
 	until(t, "every copy to be put back", func() bool { return allHave(text) && len(intentFiles(t, d)) == 0 })
 }

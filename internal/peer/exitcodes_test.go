@@ -198,6 +198,7 @@ func TestUndoingAnUpdatePutsThePublicNameBack(t *testing.T) {
 		}
 	}
 	d.host.Stop()
+	justHeard(d.ana)
 	ctx, cancel := context.WithCancel(t.Context())
 	req := client.PublishRequest{Doc: testnet.Doc("desk:public"), As: "update", Timeout: client.Duration(10 * testnet.Patience)}
 	go func() { _, _ = d.ana.Publish(ctx, req) }()

@@ -162,13 +162,14 @@ func TestWorkOnADraftFromBeforeTheShareIsNotPassedOn(t *testing.T) {
 	s.wantNeverSent(t, "sold")
 }
 
-// justCutOff shares as a device does in the seconds before it notices that it is offline.
+// justCutOff shares as a device does that is cut off just after it has heard from the hosts.
 func justCutOff(p *testnet.Peer) *guests.Service {
-	s := p.Running.Guests
+	s, door := p.Running.Guests, *p.Running.Door
+	door.Hear = func(context.Context, vault.Scope) error { return nil }
 	return &guests.Service{
 		Device: s.Device, Node: s.Node, Vault: s.Vault,
 		Life: s.Life, Catalog: s.Catalog, Names: s.Names, Ledger: s.Ledger, Access: s.Access, Finder: s.Finder, Disclosure: s.Disclosure,
-		AwaitUpToDate: func(context.Context, vault.Scope, client.Duration) error { return nil },
+		Door: &door,
 	}
 }
 
@@ -277,7 +278,7 @@ func TestADeviceThatMayHaveMissedARedactionSharesNothing(t *testing.T) {
 	s.wantNeverSent(t, "Ines")
 }
 
-func TestKnownIssueARedactionThatCrossedAShareIsHeldBackFromTheGuest(t *testing.T) {
+func TestAGuestLosesTheTextFromBeforeARedactionThatIsHeldBack(t *testing.T) {
 	const story, named, redacted = "news:story.md", "Ines told us.\n", "A clerk told us.\n"
 	c := newColleagues(t)
 	gus := testnet.Device(t, "gus", c.host)
@@ -292,5 +293,23 @@ func TestKnownIssueARedactionThatCrossedAShareIsHeldBackFromTheGuest(t *testing.
 		shares, _ := c.ana.Shares(t.Context(), testnet.Doc(story))
 		return len(shares) == 1 && shares[0].HeldBack
 	})
-	c.ana.AwaitText(shared.Group+":story.md", named)
+	awaitTakenBack(t, c.ana, shared.Group+":story.md")
+	must(c.ana.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc(story), Who: gus.Self.Card, Level: client.Read, Confirmed: true}))(t)
+	c.ana.AwaitText(shared.Group+":story.md", redacted)
+}
+
+func TestAGuestLosesANameThoughTheCutRepeatsADraftFromBeforeTheShare(t *testing.T) {
+	c := newColleagues(t)
+	gus := testnet.Device(t, "gus", c.host)
+	c.ana.Write("news:story.md", draft+"Ines told us.\n", client.Saved)
+	shared := must(c.ana.ShareDocument(t.Context(), client.ShareRequest{Doc: testnet.Doc("news:story.md"), Who: gus.Self.Card, Level: client.Read}))(t)
+	c.ana.Write("news:story.md", draft, client.Saved)
+	awaitTakenBack(t, c.ana, shared.Group+":story.md")
+}
+
+func awaitTakenBack(t *testing.T, p *testnet.Peer, guestCopy string) {
+	t.Helper()
+	until(t, "the guest's copy to be taken back", func() bool {
+		return client.CodeOf(errorOf(p.ReadAll(t.Context(), testnet.Doc(guestCopy), ""))) == client.CodeNotFound
+	})
 }

@@ -2,7 +2,6 @@ package peer_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"harborline/client"
@@ -85,12 +84,11 @@ func TestAFileFromAWriterWhoHadNotHeardOfAShareIsHeld(t *testing.T) {
 	}, func() { c.ben.Write("news:story.md", file, client.Local) })
 	c.ana.AwaitText("news:story.md", file)
 	testnet.Eventually(t, "a round", func() error { return c.ana.Running.Guests.Tend(t.Context(), located(t, c.ana, "news:story.md")) })
-	if text := string(must(c.ana.ReadAll(t.Context(), testnet.Doc(s.copy), ""))(t)); strings.Contains(text, "Ines") {
-		t.Fatalf("the guest's copy has become %q", text)
-	}
+	awaitTakenBack(t, s.gus.Start(), s.copy)
+	s.wantNeverSent(t, "Ines")
 	share.Confirmed = true
 	must(c.ana.ShareDocument(t.Context(), share))(t)
-	s.gus.Start().AwaitText(s.copy, file)
+	s.gus.AwaitText(s.copy, file)
 	c.ana.Write("news:story.md", file+"More.\n", client.Saved)
 	s.gus.AwaitText(s.copy, file+"More.\n")
 }

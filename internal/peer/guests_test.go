@@ -307,7 +307,7 @@ func TestNewMetadataReachesAGuestOnlyWithConsent(t *testing.T) {
 	unreadable := fmt.Sprintf("%c%c%c\xff a format that nobody can check", 0, 1, 2)
 	s.reporter.Write(storyDoc, unreadable, client.Saved)
 	until(t, "the hold", func() bool { return len(must(s.editor.Shares(ctx, testnet.Doc(storyDoc)))(t)[0].Held) > 0 })
-	s.editor.AwaitText(s.copy, "One.\n\nTwo.\n\nThree.\n")
+	awaitTakenBack(t, s.gus, s.copy)
 	request := client.ShareRequest{Doc: testnet.Doc(storyDoc), Who: "gus", Level: client.Read}
 	_, err := s.editor.ShareDocument(ctx, request)
 	wantCode(t, err, client.CodeHeld)

@@ -274,7 +274,7 @@ func TestAMoveThatACrashLeftUnstoredCanBeRepeated(t *testing.T) {
 	c.withArchive()
 	c.ana.Write("news:drafts/one.md", "one", client.Saved)
 	at, archive := located(t, c.ana, "news:drafts/one.md"), must(c.ana.Running.Names.Scope("archive"))(t)
-	if _, _, err := c.ana.Running.Documents.Vault.Copy(ctx, at.Scope, at.Resource, archive, "drafts/one.md"); err != nil {
+	if _, _, err := c.ana.Running.Documents.Vault.Copy(ctx, at.Scope, at.Resource, [32]byte{}, archive, "drafts/one.md"); err != nil {
 		t.Fatal(err)
 	}
 	must(c.ana.MoveTree(ctx, testnet.Doc("news:drafts"), testnet.Doc("archive:drafts"), client.WriteOptions{}))(t)
@@ -297,7 +297,7 @@ func TestTheNextStartFinishesAMoveThatWasOnlyPlannedAndCopied(t *testing.T) {
 	documents, archive := c.ana.Running.Documents, must(c.ana.Running.Names.Scope("archive"))(t)
 	copied, notReached := located(t, c.ana, "news:one.md"), located(t, c.ana, "news:story.md")
 	must(documents.Moves().Announce(ctx, moves.Plan{From: copied.Doc(), To: archive, Path: "one.md"}, moves.Plan{From: notReached.Doc(), To: archive, Path: "story.md"}))(t)
-	if _, _, err := documents.Vault.Copy(ctx, copied.Scope, copied.Resource, archive, "one.md"); err != nil {
+	if _, _, err := documents.Vault.Copy(ctx, copied.Scope, copied.Resource, [32]byte{}, archive, "one.md"); err != nil {
 		t.Fatal(err)
 	}
 	c.awaitPaths(c.ben, "news", "one.md", "story.md")
@@ -312,7 +312,7 @@ func TestTheNextStartFinishesAMoveWhoseCopyWasRenamed(t *testing.T) {
 	c.withGroups("old")
 	documents, old, story := c.ana.Running.Documents, must(c.ana.Running.Names.Scope("news/old"))(t), located(t, c.ana, "news:story.md")
 	must(documents.Moves().Announce(ctx, moves.Plan{From: story.Doc(), To: old, Path: "story.md"}))(t)
-	if _, _, err := documents.Vault.Copy(ctx, story.Scope, story.Resource, old, "story.md"); err != nil {
+	if _, _, err := documents.Vault.Copy(ctx, story.Scope, story.Resource, [32]byte{}, old, "story.md"); err != nil {
 		t.Fatal(err)
 	}
 	c.ben.AwaitText("news/old:story.md", draft)

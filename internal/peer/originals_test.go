@@ -70,7 +70,7 @@ func (n paper) moveAsBefore(mover *testnet.Peer, from, to client.Doc) {
 		return len(copies) == 1 && copies[0].Link.Serial == 0
 	})
 	target := must(mover.Running.Names.Scope(to.Scope))(n.T)
-	moved, seen, err := mover.Running.Publishing.Vault.Copy(n.Context(), at.Scope, at.Resource, target, to.Path)
+	moved, seen, err := mover.Running.Publishing.Vault.Copy(n.Context(), at.Scope, at.Resource, [32]byte{}, target, to.Path)
 	if err != nil {
 		n.Fatal(err)
 	}

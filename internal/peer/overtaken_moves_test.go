@@ -61,6 +61,7 @@ func TestAMoveFromASourcesSpaceThatWasBrokenOffIsNamedUntilItsOriginalGoes(t *te
 	}
 	impatient := agreed
 	impatient.Timeout = time.Millisecond
+	must(c.ana.Running.For("harbour"))(t).Door.Hear = heardAlready
 	_, err := c.ana.Move(ctx, from, testnet.Doc("news:tip.md"), impatient)
 	wantCode(t, err, client.CodeInDoubt)
 	c.ana.Stop()

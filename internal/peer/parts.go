@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/devices"
 	"harborline/internal/app/disclosure"
 	"harborline/internal/app/documents"
+	"harborline/internal/app/door"
 	"harborline/internal/app/erasing"
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
@@ -71,6 +72,7 @@ type parts struct {
 	finder      *locate.Finder
 	Progress    *progress.Tracker
 	disclosure  *disclosure.Checker
+	Door        *door.Door
 	Publishing  *publishing.Service
 	Documents   *documents.Service
 	Comments    *comments.Service
@@ -125,6 +127,7 @@ func newParts(guestPauseSlack time.Duration) parts {
 		finder:      new(locate.Finder),
 		Progress:    new(progress.Tracker),
 		disclosure:  new(disclosure.Checker),
+		Door:        new(door.Door),
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
 		Comments:    new(comments.Service),
@@ -222,7 +225,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Access = access.Service{
 		Device: p.device, Counters: p.counters, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
-		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting, Moving: kept.moves,
+		Names: p.Names, Ledger: p.ledger, Hosting: p.Hosting, Moving: kept.moves, Door: p.Door,
 		Holder: func(space authority.SpaceID) *access.Service { return p.holder(space).Access },
 		Guests: p.Guests.Readers,
 	}
@@ -253,13 +256,17 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Publishing = publishing.Service{
 		Home: p.home, Unreleased: kept.unreleased, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure,
-		Holder:     func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
+		Disclosure: p.disclosure, Door: p.Door, Review: p.originals.Review,
+		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
 	}
 	*p.Documents = documents.Service{
 		Device: p.device, Home: p.home, Node: p.node, Role: p.role, Settling: p.settling, Pinned: p.pinned, Moving: kept.moves, Vault: p.vault, TypingSlack: p.config.TypingSlack,
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure, Publishing: p.Publishing, Guests: p.Guests, Handouts: p.handouts,
+		Disclosure: p.disclosure, Door: p.Door, Publishing: p.Publishing, Guests: p.Guests, Handouts: p.handouts,
+	}
+	*p.Door = door.Door{
+		Node: p.node, Vault: p.vault, Finder: p.finder, Settler: p.Documents.Settler(), Guard: p.disclosure.Guard, Guests: p.Guests,
+		Hear: door.Hosts{Waiter: p.Arrival}.Hear,
 	}
 	p.departures = moves.Departures{Table: kept.departures, Service: p.Documents.Moves()}
 	*p.Comments = comments.Service{
@@ -274,7 +281,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Guests = guests.Service{
 		Device: p.device, Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Disclosure: p.disclosure,
-		AwaitUpToDate: p.finder.AwaitUpToDate,
+		Door: p.Door,
 	}
 	*p.Erasing = erasing.Service{
 		Node: p.node, Vault: p.vault,

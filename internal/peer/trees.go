@@ -9,6 +9,6 @@ func (c Combined) Trees() tree.Service {
 		if err != nil {
 			return tree.Side{}, err
 		}
-		return tree.Side{Documents: q.Documents, Names: q.Names, Finder: q.finder, Progress: q.Progress, Disclosure: q.disclosure, Publishing: q.Publishing}, nil
+		return tree.Side{Documents: q.Documents, Names: q.Names, Finder: q.finder, Progress: q.Progress, Door: q.Door, Publishing: q.Publishing}, nil
 	}}
 }

@@ -18,6 +18,7 @@ func TestAnUnansweredPublicationIsUndoneAfterARestart(t *testing.T) {
 			t.Parallel()
 			d, disk := deskThatCanFill(t)
 			d.host.Stop()
+			justHeard(d.ana)
 			ctx, cancel := context.WithCancel(t.Context())
 			ended := make(chan error)
 			go func() {
@@ -54,20 +55,6 @@ func TestAnAnsweredPublicationKeepsItsOriginalThroughAPowerCut(t *testing.T) {
 	if copies := d.ana.Running.Publishing.Publications().Copies(located(t, d.ana, "desk:story").Doc()); len(copies) != 1 {
 		t.Errorf("the story has %d public copies", len(copies))
 	}
-}
-
-func TestAnOfflinePublicationGoesUpThoughAColleagueAddedWords(t *testing.T) {
-	n := twoPublishers(t)
-	n.editor.Write("paper:story.md", "A story.", client.Replicated)
-	n.reporter.AwaitText("paper:story.md", "A story.")
-	var link string
-	n.whileAlone(func() {
-		link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("paper:story.md"), Wait: client.Local}))(t).Link
-		n.reporter.Write("paper:story.md", "A next draft.", client.Local)
-	})
-	n.editor.Write("paper:story.md", "A story. And more.", client.Replicated)
-	n.reporterReturns()
-	n.serves(link, "A story.")
 }
 
 // outsidersTake reports whether a follower would accept a version that the reporter has, from any host.

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/seal"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/load/plan"
@@ -109,7 +110,7 @@ func (w *writer) seal(id plan.WriteID) (*item.Item, error) {
 	body := item.Body{Kind: item.Part, Nonce: seal.NewKey()}
 	var key *document.PublicKey
 	if public {
-		key = document.NewPublicKey(w.publishing)
+		key = document.DerivePublicKey(w.publishing, identity.NewSeed())
 		body.Nonce = key.Nonce()
 	}
 	written, err := document.Draft{Public: public, Sink: func(batch document.Batch) (item.ID, error) {

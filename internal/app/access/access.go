@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/describe"
+	"harborline/internal/app/door"
 	"harborline/internal/app/hosting"
 	"harborline/internal/app/input"
 	"harborline/internal/app/joining"
@@ -47,6 +48,7 @@ type Service struct {
 	Ledger   *records.Ledger
 	Hosting  *hosting.Service
 	Moving   *moves.Open
+	Door     *door.Door
 
 	// Holder returns the one that acts in a space, which for a source's space is that of an alias.
 	Holder func(space authority.SpaceID) *Service

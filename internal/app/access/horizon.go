@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/door"
 	"harborline/internal/app/records"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
@@ -29,6 +30,7 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 		return err
 	}
 	asked := time.Now()
+	ctx = door.Begin(ctx, 0)
 	for _, opening := range opened {
 		in := vault.Scope{Space: space, ID: opening.Scope}
 		if opening.Same && !s.Vault.LacksInventory(in) { // The new grant may come to be their only one, and must not rest on that.
@@ -43,6 +45,11 @@ func (s *Service) closePast(ctx context.Context, space authority.SpaceID, terms 
 			return s.Arrival.ErrBehind(space, r.State)
 		}
 		s.Life.WaitWhile(ctx, func() bool { return s.Vault.AwaitsKey(in) })
+		if !opening.History && !opening.Same {
+			if err := s.Door.SettleScope(ctx, in); err != nil {
+				return err
+			}
+		}
 		if err := s.drawHorizon(ctx, in, opening); errors.Is(err, vault.ErrNewHorizon) {
 			return schema.Errorf(schema.CodeUnavailable, "nothing was granted: %v", err).WithHint("try again in a moment")
 		} else if err != nil {

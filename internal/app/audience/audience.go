@@ -62,6 +62,8 @@ type Passage struct {
 	From []vault.Scope
 	To   vault.Scope
 	Over Target
+	// ToGuest is set in place of To if it goes, as it is, to someone whom the user has named.
+	ToGuest bool
 	// Name is what to call it in a message.
 	Name string
 	// Publishing means that the user has asked for the public as its audience in so many words.
@@ -95,6 +97,9 @@ func (g Guard) Gain(from, to vault.Scope) Gain {
 }
 
 func (g Guard) gainOf(p Passage) Gain {
+	if p.ToGuest {
+		return Gain{}
+	}
 	gain := Gain{Anyone: isPublic(p.To)}
 	for _, from := range p.From {
 		gain.People = append(gain.People, g.GainOver(vault.Doc{Scope: from}, p.To, p.Over).People...)
@@ -119,7 +124,7 @@ type Passed struct {
 // Pass returns the content to write. If that needs consent which p lacks, it
 // also fails with [schema.CodeHeld]. It reads only the start of a file that no rule concerns.
 func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, error) {
-	if g.synced == nil {
+	if g.synced == nil && len(p.From) == 0 {
 		g = g.Towards(p.To)
 	}
 	if len(p.From) == 0 && !p.Confirmed && g.mayRecognise() { // 5
@@ -134,14 +139,15 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 		}
 	}
 	out, gain := Passed{Content: content}, g.gainOf(p)
-	if !g.Examines(p.To) && (p.Confirmed || !gain.Any() && len(p.Doubts) == 0) {
+	cleans := !p.ToGuest && g.Examines(p.To)
+	if !cleans && (p.Confirmed || !gain.Any() && !p.ToGuest && len(p.Doubts) == 0) {
 		return out, nil
 	}
 	out.Anyone = gain.Anyone
 	if len(gain.People) > 0 {
 		out.Readers = g.Describe(ctx, p.To, p.Over, gain.People)
 	}
-	if err := out.examine(ctx, g.Examines(p.To) && !p.KeepMetadata); err != nil { // 2, 3
+	if err := out.examine(ctx, cleans && !p.KeepMetadata); err != nil { // 2, 3
 		return Passed{}, err
 	}
 	out.Warnings = slices.Concat(p.Doubts, out.Warnings)

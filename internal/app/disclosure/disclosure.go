@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/folder"
 	"harborline/internal/app/handouts"
-	"harborline/internal/app/locate"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/settle"
@@ -205,47 +203,6 @@ func (c *Checker) PassBack(ctx context.Context, old vault.Entry, consent schema.
 		return nil
 	}
 	return audience.Held(old.Path, schema.Disclosure{Readers: c.describeReaders(ctx, old.Scope, audience.Target{}, readers)})
-}
-
-// Doubts returns the [audience.Passage.Doubts] of a stored version.
-func (c *Checker) Doubts(ctx context.Context, file vault.Entry) []schema.Warning {
-	return settle.Settler{Vault: c.Vault, Node: c.Node, Device: c.Device.ID()}.Doubts(ctx, file)
-}
-
-// CheckNoneLost refuses to give a text to new readers while the version that followed it may be one that the disk has lost.
-func (c *Checker) CheckNoneLost(file vault.Entry) error {
-	return c.Node.Reader.Unlisted(file.Scope.Space, file.Scope.ID)
-}
-
-// PassDocument takes the current version of a document through the guard, on its way to another scope.
-func (c *Checker) PassDocument(ctx context.Context, at locate.Document, to vault.Scope, consent schema.Consent) (audience.Passed, item.ID, error) {
-	if err := c.Catalog.CheckNotGuestCopy(at.Scope, "moved"); err != nil && to != at.Scope {
-		return audience.Passed{}, item.ID{}, err
-	}
-	content, err := c.Vault.Open(at.Scope, at.Resource, item.ID{})
-	if err == nil {
-		err = cmp.Or(c.CheckNoneLost(content.Entry), audience.CheckSize(to, content.Entry.Size))
-	}
-	if err != nil {
-		return audience.Passed{}, item.ID{}, err
-	}
-	var doubts []schema.Warning
-	if to != at.Scope {
-		doubts = c.Doubts(ctx, content.Entry)
-	}
-	passed, err := c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{at.Scope}, To: to, Name: content.Entry.Path, Doubts: doubts, Consent: consent}, content)
-	if held, ok := errors.AsType[*schema.Error](err); ok && held.Disclosure != nil {
-		held.Disclosure.Version = content.Entry.Version.String()
-	}
-	return passed, content.Entry.Version, err
-}
-
-// PassCopy takes all or part of a current version through the guard, on its way into a new document.
-func (c *Checker) PassCopy(ctx context.Context, of vault.Entry, content io.Reader, to vault.Scope, consent schema.Consent) (audience.Passed, error) {
-	if err := c.CheckNoneLost(of); err != nil {
-		return audience.Passed{}, err
-	}
-	return c.Guard().Pass(ctx, audience.Passage{From: []vault.Scope{of.Scope}, To: to, Name: of.Path, Doubts: c.Doubts(ctx, of), Consent: consent}, content)
 }
 
 // PassOnward takes an edit through the guard if its document has moved away, since to accept it is to write there.

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/door"
 	"harborline/internal/app/guests"
 	"harborline/internal/app/handouts"
 	"harborline/internal/app/home"
@@ -57,6 +58,7 @@ type Service struct {
 	Finder     *locate.Finder
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
+	Door       *door.Door
 	Publishing *publishing.Service
 	Guests     *guests.Service
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 
+	"harborline/internal/app/door"
 	"harborline/internal/app/leftovers"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/moves"
@@ -80,7 +81,7 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 			return vault.Entry{}, err
 		}
 		takedown = s.Publishing.LeavingPublic(at, target)
-		moved, err := s.moveGuarded(ctx, at, target, to.Path, opts.Consent)
+		moved, err := s.moveGuarded(ctx, at, target, to.Path, opts)
 		if err == nil && takedown == nil && target != at.Scope && target != publication.ScopeOf(target.Space) {
 			takedown, err = s.Publishing.Moved(ctx, at.Doc(), vault.Doc{Scope: moved.Scope, Resource: moved.Resource})
 		}
@@ -152,8 +153,17 @@ func (s *Service) copyCleaned(ctx context.Context, original item.ResourceID, to 
 	return s.Vault.Put(ctx, to, vault.Write{Path: path, New: true, Action: document.MovedHere, Origin: original}, cleaned)
 }
 
+// ClearMove takes a document through the door, on its way to another scope.
+func (s *Service) ClearMove(ctx context.Context, at locate.Document, to vault.Scope, path string, opts schema.WriteOptions) (door.Cleared, error) {
+	base, err := s.Finder.Version(at, opts.Base)
+	if err := cmp.Or(s.Catalog.CheckNotGuestCopy(at.Scope, "moved"), err); err != nil {
+		return door.Cleared{}, err
+	}
+	return s.Door.Clear(door.Begin(ctx, opts.Timeout), door.Exit{From: at.Doc(), Expected: base, To: to, Path: path, Consent: opts.Consent})
+}
+
 // moveGuarded renames a document, or begins its move to another scope if the guard lets it.
-func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.Scope, path string, consent schema.Consent) (vault.Entry, error) {
+func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.Scope, path string, opts schema.WriteOptions) (vault.Entry, error) {
 	if at.Scope == to {
 		return s.Vault.Rename(ctx, at.Scope, at.Resource, path)
 	}
@@ -171,20 +181,21 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 		s.Moves().Add(m)
 		return copied, nil
 	}
-	passed, version, err := s.Disclosure.PassDocument(ctx, at, to, consent)
+	passed, err := s.ClearMove(ctx, at, to, path, opts)
 	if err != nil {
 		return vault.Entry{}, err
 	}
+	version, content := passed.Entry.Version, io.Reader(passed)
 	plan := moves.Plan{From: at.Doc(), To: to, Path: path}
 	if passed.Cleaned || to == publication.ScopeOf(to.Space) {
 		plan.Seen = version
 	}
 	if passed.Cleaned { // It is in memory already.
-		cleaned, err := io.ReadAll(passed.Content)
+		cleaned, err := io.ReadAll(passed)
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		plan.Cleaned, passed.Content = sha256.Sum256(cleaned), bytes.NewReader(cleaned)
+		plan.Cleaned, content = sha256.Sum256(cleaned), bytes.NewReader(cleaned)
 	}
 	done, err := s.Moves().Announce(ctx, plan)
 	defer done()
@@ -195,13 +206,15 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	seen := []item.ID{version}
 	switch {
 	case to == publication.ScopeOf(to.Space):
-		copied, err = s.Publishing.MoveToPublic(ctx, to, path, passed.Content)
+		copied, err = s.Publishing.MoveToPublic(ctx, to, path, content)
 	case passed.Cleaned:
-		copied, err = s.copyCleaned(ctx, at.Resource, to, path, passed.Content)
+		copied, err = s.copyCleaned(ctx, at.Resource, to, path, content)
 	default:
-		copied, seen, err = s.Vault.Copy(ctx, at.Scope, at.Resource, to, path)
+		copied, seen, err = s.Vault.Copy(ctx, at.Scope, at.Resource, version, to, path)
 	}
-	if err == nil {
+	if errors.Is(err, vault.ErrChanged) {
+		err = door.ErrChanged(passed.Current.Path)
+	} else if err == nil {
 		s.Moves().Add(moves.Move{From: at.Doc(), Seen: seen, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version})
 	}
 	return copied, err

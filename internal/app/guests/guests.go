@@ -12,12 +12,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"harborline/internal/app/access"
 	"harborline/internal/app/audience"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/disclosure"
+	"harborline/internal/app/door"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
@@ -48,8 +50,7 @@ type Service struct {
 	Access     *access.Service
 	Finder     *locate.Finder
 	Disclosure *disclosure.Checker
-	// AwaitUpToDate is [locate.Finder.AwaitUpToDate].
-	AwaitUpToDate func(context.Context, vault.Scope, schema.Duration) error
+	Door       *door.Door
 
 	// turns lets one goroutine at a time work on the shares of a document.
 	turns await.Locks[item.ResourceID]
@@ -73,28 +74,14 @@ func (s *Service) Share(ctx context.Context, req schema.ShareRequest) (schema.Sh
 	if err := s.Access.Reach.CheckMayEnter(at.Scope.Space, card.Person); err != nil {
 		return schema.Shared{}, err
 	}
-	// The guest would get what a missed redaction took out, and the redaction would be held back as an earlier draft.
-	if err := s.AwaitUpToDate(ctx, at.Scope, req.Timeout); err != nil {
-		return schema.Shared{}, locate.About(req.Doc, cmp.Or(s.Disclosure.CheckNoneLost(vault.Entry{Scope: at.Scope}), err))
+	original, err := s.Door.Clear(door.Begin(ctx, time.Duration(req.Timeout)), door.Exit{From: at.Doc(), ToGuest: true, Consent: schema.Consent{Confirmed: req.Confirmed, Answers: req.Answers}})
+	if err != nil {
+		return schema.Shared{}, locate.About(req.Doc, err)
 	}
 	if err := s.turns.Lock(ctx, at.Resource); err != nil {
 		return schema.Shared{}, err
 	}
 	defer s.turns.Unlock(at.Resource)
-	original, err := s.Vault.Open(at.Scope, at.Resource, item.ID{})
-	if err == nil {
-		err = s.Disclosure.CheckNoneLost(original.Entry)
-	}
-	if err != nil {
-		return schema.Shared{}, locate.About(req.Doc, err)
-	}
-	if !req.Confirmed {
-		if found, err := s.examine(ctx, original.Entry); err != nil {
-			return schema.Shared{}, err
-		} else if found = append(s.settler().Doubts(ctx, original.Entry), found...); len(found) > 0 {
-			return schema.Shared{}, audience.Held(original.Entry.Path, schema.Disclosure{Warnings: found})
-		}
-	}
 	l, exists := s.linkTo(at, card.Person)
 	if exists {
 		err = s.refresh(ctx, l, original.Entry, req.Confirmed)
@@ -195,7 +182,7 @@ func (s *Service) linkTo(at locate.Document, person identity.PersonID) (link, bo
 }
 
 // begin makes a share's group, its note and its copy. Until the grant follows, only admins can read those.
-func (s *Service) begin(ctx context.Context, original *vault.Reader, person identity.PersonID) (link, error) {
+func (s *Service) begin(ctx context.Context, original door.Cleared, person identity.PersonID) (link, error) {
 	team := original.Entry.Scope
 	l := link{
 		Share: note.Share{Resource: original.Entry.Resource, Version: original.Entry.Version, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
@@ -224,7 +211,7 @@ func (s *Service) begin(ctx context.Context, original *vault.Reader, person iden
 	}
 	s.Catalog.ForgetNotes(team)
 	// The names of its folders are the team's business.
-	_, err := s.Vault.Put(ctx, l.group, vault.Write{New: true, Seed: l.group.ID, Path: path.Base(original.Entry.Path), Action: document.Mirrored}, original)
+	_, err := s.Vault.Put(ctx, l.group, vault.Write{New: true, Seed: l.group.ID, Path: path.Base(original.Current.Path), Action: document.Mirrored}, original)
 	return l, err
 }
 

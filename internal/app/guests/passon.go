@@ -56,7 +56,7 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 		if held, err := r.holdBack(original.Entry); err != nil {
 			return err
 		} else if held {
-			return r.tellOfHold(r.link, true)
+			return errors.Join(r.takeBack(original.Entry, heads), r.tellOfHold(r.link, true))
 		}
 	}
 	r.held.Delete(r.group)

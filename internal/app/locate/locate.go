@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"harborline/internal/app/arrival"
 	"harborline/internal/app/catalog"
@@ -102,20 +101,6 @@ func (f *Finder) unlessMissed(in vault.Scope, here func() bool) error {
 		return nil
 	}
 	return f.notCurrent(in, state)
-}
-
-// AwaitUpToDate waits until this peer has the current version of each of a scope's documents, and refuses once the time is up.
-func (f *Finder) AwaitUpToDate(ctx context.Context, in vault.Scope, timeout schema.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(time.Duration(timeout), arrival.JoinWait))
-	defer cancel()
-	state := f.Node.AwaitFreshness(ctx, in.Space, in.ID, func(r freshness.Report) bool { return r.State.UpToDate() || r.State == freshness.Full }).State
-	if state == freshness.Full {
-		return f.Names.Arrival.ErrBehind(in.Space, state)
-	} else if !state.UpToDate() {
-		return schema.Errorf(schema.CodeUnavailable, "this peer may have missed a colleague's changes in %s: %s", f.Catalog.ScopePath(in), arrival.Reasons[state]).
-			WithHint("nothing was done; try again when `harborline status` shows the space in sync")
-	}
-	return nil
 }
 
 func (f *Finder) notCurrent(in vault.Scope, state freshness.State) error {

@@ -41,7 +41,7 @@ func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (ori
 	if public := publication.ScopeOf(space); s.administers(public) {
 		failed = errors.Join(failed, register.TellWithdrawals(space))
 	}
-	return originals, errors.Join(failed, s.tidyPublic(ctx, space), s.reviewUnreleased())
+	return originals, errors.Join(failed, s.publishDeferred(ctx, space), s.tidyPublic(ctx, space), s.reviewUnreleased())
 }
 
 // watchAbroad withdraws the copies whose originals are in another space, where nobody would see them end.

@@ -4,27 +4,66 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"harborline/internal/app/describe"
+	"harborline/internal/app/door"
 	"harborline/internal/app/publication"
-	"harborline/internal/app/settle"
 	"harborline/internal/app/trails"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
 
 // Hosts cannot tell what a public document is a copy of, so they cannot know that its story has been withdrawn or deleted.
-// A device that is not up to date therefore puts nothing up: it signs the copy for members only.
+// A device that cannot hear from them therefore puts nothing up: it signs the copy for members only.
 // Once it has caught up, it withdraws the copy or signs it for everyone.
 
-// signingFor decides that for a write. An update of a copy that is up needs no check, since hosts let its withdrawal win.
-func (s *Service) signingFor(original, public vault.Scope, w vault.Write) vault.Signing {
-	before, err := s.Vault.Stat(public, w.Resource, item.ID{})
-	if original == public || err == nil && !before.Deleted && !s.Vault.IsProvisional(before) || s.knowsAll(original, public) {
-		return vault.Final
+// clear takes a story through the door. If the hosts cannot be heard from, it says so, and the text must stay private for now.
+func (s *Service) clear(ctx context.Context, from vault.Doc, version item.ID, public vault.Scope, req schema.PublishRequest) (_ door.Cleared, heard bool, _ error) {
+	exit := door.Exit{From: from, Version: version, To: public, Publishing: true, Consent: schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata, Answers: req.Answers}}
+	patience := hearingWait
+	if s.Node.Freshness(public.Space, public.ID).State == freshness.Offline {
+		patience = time.Millisecond
 	}
-	return vault.Provisional
+	if text, err := s.clearNow(door.Begin(ctx, patience), exit); !door.IsUnheard(err) {
+		return text, true, err
+	}
+	held, err := s.Door.Prepare(ctx, exit)
+	return held.Text, false, err
+}
+
+// clearNow also hears of withdrawals.
+func (s *Service) clearNow(ctx context.Context, exit door.Exit) (door.Cleared, error) {
+	if exit.From.Scope != exit.To {
+		if err := s.Door.Hear(ctx, exit.To); err != nil {
+			return door.Cleared{}, err
+		}
+	}
+	return s.Door.Clear(ctx, exit)
+}
+
+// isUntouched reports whether the story of a provisional copy is still as it was when that was made.
+func (s *Service) isUntouched(ctx context.Context, link publication.Link, public vault.Entry) (bool, error) {
+	answer := schema.Consent{Confirmed: true, KeepMetadata: true, Answers: s.Unreleased.Get()[public.Resource].Question} // The copy has been cleaned already.
+	for _, next := range s.Vault.Trail(link.Original).Docs[1:] {                                                         // A move of that very version changes nothing.
+		end, err := s.Vault.Stat(link.Original.Scope, link.Original.Resource, item.ID{})
+		there := s.Node.Reader.History(next.Scope.Space, next.Resource)
+		if err != nil || !slices.Equal(end.Parents, []item.ID{link.Source}) || len(there) == 0 || there[0].AfterGap {
+			return false, err
+		}
+		link.Original, link.Source, answer.Answers = next, there[0].ID, ""
+	}
+	text, err := s.clearNow(door.Begin(ctx, 0), door.Exit{From: link.Original, Version: link.Source, To: public.Scope, Publishing: true, Consent: answer})
+	if err != nil {
+		if code := describe.DocumentError(err).Code; code == schema.CodeConflict || code == schema.CodeNotFound {
+			err = nil
+		}
+		return false, err
+	}
+	return answer.Answers != "" || len(text.Doubts) == 0 && slices.Equal(text.Current.Heads, []item.ID{link.Source}), nil
 }
 
 func (s *Service) knowsAll(original, public vault.Scope) bool {
@@ -34,28 +73,31 @@ func (s *Service) knowsAll(original, public vault.Scope) bool {
 // release signs this device's provisional copy for everyone, if it should be up.
 func (s *Service) release(ctx context.Context, held publication.Standing) error {
 	public := held.Public
+	if _, open := s.unanswered.Load(public.Version); open || !s.knowsAll(held.Link.Original.Scope, public.Scope) {
+		return trails.ErrTooEarly
+	}
+	var link publication.Link
+	if err := s.Vault.WithEveryRead(func() { link, _ = s.Publications().OriginalOf(public.Resource) }); err != nil {
+		return trails.ErrTooEarly
+	}
+	untouched, err := s.isUntouched(ctx, link, public)
+	if err != nil {
+		return errors.Join(err, trails.ErrTooEarly)
+	}
 	unlock, err := s.lockPublic(ctx, public.Scope)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if _, open := s.unanswered.Load(public.Version); open || !s.knowsAll(held.Link.Original.Scope, public.Scope) || !s.knowsAll(held.Trail.Last().Scope, public.Scope) {
-		return trails.ErrTooEarly
-	}
 	// It may have caught up only since the copy was judged.
 	register, stands := s.Publications(), false
 	if err := s.Vault.WithEveryRead(func() { stands = register.Stands(public) }); err != nil {
 		return trails.ErrTooEarly
 	} else if !stands {
 		return nil
-	}
-	link, _ := register.OriginalOf(public.Resource)
-	settler := settle.Settler{Vault: s.Vault, Node: s.Node, Device: public.Author}
-	if missed, err := settler.MissedCut(ctx, link.Original, link.Source); missed {
+	} else if !untouched {
 		_, err = s.Vault.Remove(ctx, public.Scope, public.Resource)
 		return err
-	} else if err != nil && !errors.Is(err, vault.ErrNotFound) { // A version that was thinned, or left behind by a move, cannot be compared.
-		return errors.Join(err, trails.ErrTooEarly)
 	}
 	content, err := s.Vault.Open(public.Scope, public.Resource, public.Version)
 	if err != nil {

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"harborline/internal/app/audience"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/app/disclosure"
+	"harborline/internal/app/door"
 	"harborline/internal/app/home"
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
@@ -24,6 +24,7 @@ import (
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/reach"
+	"harborline/internal/app/trails"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/metadata"
@@ -46,6 +47,9 @@ type Service struct {
 	Finder     *locate.Finder
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
+	Door       *door.Door
+	// Review has [Service.WithdrawDue] called for a space.
+	Review func(authority.SpaceID)
 	// Unreleased is by the ID of the public document.
 	Unreleased home.Table[item.ResourceID, Unreleased]
 
@@ -75,7 +79,12 @@ func (s *Service) lockPublic(ctx context.Context, public vault.Scope) (unlock fu
 // Publish makes or updates the public copy of a document, unless the result says
 // that it was held back. A wait that runs out, or a disk that has filled, shows only in its State.
 // If ctx ends first, or it fails with another code than [schema.CodeInDoubt], the public sees what it saw before.
-func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out schema.Published, err error) {
+func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (schema.Published, error) {
+	return s.publish(ctx, req, nil)
+}
+
+// publish is Publish, or with resumed set the repetition of a deferred one.
+func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resumed *Deferred) (out schema.Published, err error) {
 	wait := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
 	if _, err := progress.NewWait(wait); err != nil {
 		return out, err
@@ -92,50 +101,57 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		return out, schema.Errorf(schema.CodeNotFound, "%q is deleted, and a public copy goes with its original", input.Clip(req.Doc.String())).
 			WithHint("restore it first, with `harborline restore`")
 	}
-	r, err := s.Vault.Open(from.Scope, from.Resource, version)
-	if err == nil {
-		err = s.Disclosure.CheckNoneLost(r.Entry)
-	}
-	if err != nil {
-		return out, locate.About(req.Doc, err)
-	}
-	if err := audience.CheckSize(public, r.Entry.Size); err != nil {
-		return out, err
-	}
-	consent := schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata}
-	passed, err := s.Disclosure.Guard().Pass(ctx, audience.Passage{To: public, Publishing: true, Doubts: s.Disclosure.Doubts(ctx, r.Entry), Consent: consent}, r)
+	passed, heard, err := s.clear(ctx, from.Doc(), version, public, req)
 	if err != nil && schema.CodeOf(err) != schema.CodeHeld {
 		return out, locate.About(req.Doc, err)
 	}
 	out = schema.Published{
-		From: r.Entry.Version.String(), Held: req.DryRun || err != nil,
+		From: passed.Entry.Version.String(), Question: passed.Question, Held: req.DryRun || err != nil,
 		Warnings: append(append([]schema.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
 	}
 	s.resumed.Do(s.undoUnanswered)
 	var made []edition
 	var first vault.Entry
 	var intent intentFiles
+	deferred := false
 	err = func() error {
 		unlock, err := s.lockPublic(ctx, public)
 		if err != nil {
 			return err
 		}
 		defer unlock()
-		places, err := s.placeCopies(from, public, path.Base(r.Entry.Path), req)
+		places, err := s.placeCopies(from, public, path.Base(passed.Current.Path), req)
 		if err != nil {
 			return err
 		}
 		before, _ := s.Vault.Stat(public, places[0].Resource, item.ID{}) // a new copy has none
 		out.Update = len(places[0].Parents) > 0 && !before.Deleted
-		out.Publication = schema.Publication{Scope: public.ID.String(), Path: places[0].Path, Size: cmp.Or(passed.Size, r.Entry.Size)}
-		if out.Held {
+		out.Publication = schema.Publication{Scope: public.ID.String(), Path: places[0].Path, Size: passed.Size}
+		resource := places[0].Resource
+		if places[0].New && !out.Held {
+			places[0].Seed = s.seedFor(from.Doc())
+			if resource, err = s.Vault.PublicID(public, places[0].Seed); err != nil {
+				return err
+			}
+		}
+		switch deferred = !heard && s.mustDefer(from.Scope, public, places); {
+		case out.Held:
 			return nil
+		case resumed != nil && !heard:
+			return trails.ErrTooEarly
+		case resumed != nil && (s.Unreleased.Get()[resource].Deferred != resumed || !slices.Equal(places[0].Parents, resumed.Over)):
+			return door.ErrChanged(places[0].Path)
+		case deferred:
+			return s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], req, &out)
 		}
 		if intent, err = s.intend(public, places); err == nil {
-			made, err = s.writeCopies(ctx, r.Entry, public, places, passed.Content)
+			made, err = s.writeCopies(ctx, passed, heard, public, places)
 		}
 		return err
 	}()
+	if deferred {
+		return out, locate.About(req.Doc, err)
+	}
 	if err == nil && !out.Held {
 		first, err = s.awaitCopies(ctx, wait, made, &out)
 		err = cmp.Or(err, ctx.Err())
@@ -144,7 +160,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 		err = s.Node.Sync(ctx) // Without its link, a copy would outlast its original.
 	}
 	if err == nil && !out.Held {
-		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), made))
+		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), out.Question, made))
 	}
 	if err == nil {
 		err = s.answer(intent, made)
@@ -156,7 +172,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (out s
 	if err == nil && out.State.Reached(schema.Saved) && s.Vault.IsProvisional(first) {
 		switch now := s.awaitRelease(ctx, first, wait.Timeout); {
 		case now.Deleted:
-			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or cut while this device was away", input.Clip(req.Doc.String())).
+			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or changed while this device was away", input.Clip(req.Doc.String())).
 				WithHint("look at it as it is now, and publish it again if it should be public")
 		case s.Vault.IsProvisional(now):
 			out.State = schema.Local
@@ -205,8 +221,8 @@ type edition struct {
 }
 
 // writeCopies writes a version of each public document, and links it to its original. It returns those that it wrote, even with an error.
-func (s *Service) writeCopies(ctx context.Context, original vault.Entry, public vault.Scope, places []vault.Write, content io.Reader) (made []edition, err error) {
-	register := s.Publications()
+func (s *Service) writeCopies(ctx context.Context, text door.Cleared, heard bool, public vault.Scope, places []vault.Write) (made []edition, err error) {
+	register, original, content := s.Publications(), text.Entry, io.Reader(text)
 	for i, w := range places {
 		if i > 0 {
 			if content, err = s.Vault.Open(public, made[0].Resource, made[0].Version); err != nil {
@@ -215,7 +231,9 @@ func (s *Service) writeCopies(ctx context.Context, original vault.Entry, public 
 		}
 		e := edition{before: linkBefore(register, w)}
 		w.NewRun = w.NewRun && original.Scope != public // That would part it from its original.
-		w.Signing = s.signingFor(original.Scope, public, w)
+		if w.Signing = vault.Provisional; heard {
+			w.Signing = vault.Final
+		}
 		if e.Entry, err = s.Vault.Put(ctx, public, w, content); err != nil {
 			return made, err
 		}

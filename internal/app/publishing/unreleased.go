@@ -14,21 +14,24 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// Unreleased is a provisional copy that its author expects to go up. If it comes down instead, they must be told,
+// Unreleased is a provisional copy or a deferred publication, which its author expects to go up. If it comes down instead, they must be told,
 // and by then its versions may have been erased.
 type Unreleased struct {
 	Public   vault.Scope `json:"public"`
 	Original vault.Doc   `json:"original"`
+	// Question is the [schema.Published.Question] of its publication.
+	Question string    `json:"question,omitempty"`
+	Deferred *Deferred `json:"deferred,omitempty"`
 	// Down is when this device found it withdrawn.
 	Down time.Time `json:"down,omitzero"`
 }
 
 // expect notes which of some new public versions are provisional. They take the place of what was noted for their original.
-func (s *Service) expect(original vault.Doc, made []edition) error {
+func (s *Service) expect(original vault.Doc, question string, made []edition) error {
 	err := s.expectNoMore(original)
 	for _, e := range made {
 		if err == nil && s.Vault.IsProvisional(e.Entry) {
-			err = s.Unreleased.Put(e.Resource, Unreleased{Public: e.Scope, Original: original})
+			err = s.Unreleased.Put(e.Resource, Unreleased{Public: e.Scope, Original: original, Question: question})
 		}
 	}
 	return err
@@ -45,7 +48,11 @@ func (s *Service) expectNoMore(doc vault.Doc) (failed error) {
 }
 
 // fateOf reports whether a copy has gone up, or come down.
-func (s *Service) fateOf(resource item.ResourceID, in vault.Scope) (up, down bool) {
+func (s *Service) fateOf(resource item.ResourceID, u Unreleased) (up, down bool) {
+	if u.Deferred != nil {
+		return false, !u.Down.IsZero()
+	}
+	in := u.Public
 	now, err := s.Vault.Stat(in, resource, item.ID{})
 	return err == nil && !now.Deleted && !s.Vault.IsProvisional(now), now.Deleted || s.Node.Eraser.WasErased(in.Space, in.ID, resource)
 }
@@ -53,16 +60,10 @@ func (s *Service) fateOf(resource item.ResourceID, in vault.Scope) (up, down boo
 // reviewUnreleased forgets the copies that have gone up, and those that their author has had time to hear of.
 func (s *Service) reviewUnreleased() (failed error) {
 	for resource, u := range s.Unreleased.Get() {
-		if up, down := s.fateOf(resource, u.Public); up || u.isOld() {
+		if up, down := s.fateOf(resource, u); up || u.isOld() {
 			failed = errors.Join(failed, s.Unreleased.Delete(resource))
 		} else if down && u.Down.IsZero() {
-			failed = errors.Join(failed, s.Unreleased.Edit(func(all map[item.ResourceID]Unreleased) error {
-				if u, expected := all[resource]; expected {
-					u.Down = time.Now()
-					all[resource] = u
-				}
-				return nil
-			}))
+			failed = errors.Join(failed, s.noteDown(resource, u))
 		}
 	}
 	return failed
@@ -74,15 +75,15 @@ func (u Unreleased) isOld() bool { return !u.Down.IsZero() && time.Since(u.Down)
 func (s *Service) NeverPublic(space authority.SpaceID) []string {
 	lines := map[string]bool{}
 	for resource, u := range s.Unreleased.Get() {
-		if _, down := s.fateOf(resource, u.Public); u.Public.Space != space || !down || u.isOld() {
+		if _, down := s.fateOf(resource, u); u.Public.Space != space || !down || u.isOld() {
 			continue
 		}
 		story, trail := "a document", s.Vault.Trail(u.Original)
 		if now, err := s.Vault.Stat(trail.Last().Scope, trail.Last().Resource, item.ID{}); err == nil {
 			story = fmt.Sprintf("%q", input.Clip(now.Path))
 		}
-		if !slices.ContainsFunc(s.Publications().Copies(trail.Last()), publication.Copy.Up) {
-			lines[story+", which you published while this device was away, did not become public: meanwhile someone cut words from it, withdrew it or deleted it; "+
+		if u.Deferred != nil || !slices.ContainsFunc(s.Publications().Copies(trail.Last()), publication.Copy.Up) {
+			lines[story+", which you published while this device was away, did not become public: meanwhile someone changed it, withdrew it or deleted it; "+
 				"look at it, and publish it again if it should be public"] = true
 		}
 	}

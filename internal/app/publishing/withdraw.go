@@ -38,7 +38,9 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
 		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
 	})
-	if len(copies) == 0 {
+	if waiting := s.deferredOf(at.Doc()); len(copies) == 0 && waiting != nil { // No host has heard of it.
+		return schema.Written{Path: waiting.Request.As, State: schema.Replicated, Takedown: &schema.Takedown{Path: waiting.Request.As, Withdrawn: true, Confirmed: true}}, s.cancelDeferred(ctx, at.Doc())
+	} else if len(copies) == 0 {
 		return schema.Written{}, errNoPublicCopy(req.Doc)
 	}
 	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}

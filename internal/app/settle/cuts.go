@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
 	"harborline/internal/content/filetext"
 	"harborline/internal/content/merge"
@@ -15,7 +14,6 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 )
 
 // Any word that someone takes out may be a source's name. This file finds the versions that would bring one back.
@@ -90,30 +88,6 @@ func (j *joiner) crossesCut(heads []item.ID) (bool, error) {
 	}
 	undone, err := j.undoneByRevival(edits, deletions)
 	return len(undone) > 0, err
-}
-
-// MissedCut reports whether a version has words that another device has taken out, in one that it does not build on.
-func (s Settler) MissedCut(ctx context.Context, of vault.Doc, version item.ID) (missed bool, _ error) {
-	j := s.joiner(ctx, of.Scope, of.Resource)
-	doc, _ := s.Node.Reader.Document(of.Scope.Space, of.Resource) // An unknown one has no heads.
-	mine, err := j.load(version)
-	if err != nil {
-		return false, err
-	}
-	j.history.Walk(doc.Heads, []item.ID{version}, func(r replicate.Revision) ancestry.Next {
-		var theirs *draft
-		if r.Author == s.Device {
-			return ancestry.Follow
-		} else if theirs, err = j.load(r.ID); err != nil {
-			return ancestry.Stop
-		} else if theirs.Deleted || len(r.Parents) > 1 && theirs.Action != document.Saved { // A join also has this device's own cuts.
-			return ancestry.Follow
-		} else if missed, err = j.anyUndoes([]*draft{mine}, theirs); missed || err != nil {
-			return ancestry.Stop
-		}
-		return ancestry.Cover
-	})
-	return missed, err
 }
 
 // Safest returns the version to read until a document's heads have been joined:

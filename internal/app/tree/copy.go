@@ -11,6 +11,7 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/describe"
+	"harborline/internal/app/door"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/progress"
@@ -34,13 +35,15 @@ type copying struct {
 	// sides are those of the originals, by scope.
 	sides map[string]Side
 	// made are the copies that are there already, by path.
-	made map[string]schema.Document
+	made  map[string]schema.Document
+	asked *questions
 }
 
 // Copy makes new documents with the current content of some others. It copies nothing if any needs consent, or if a path has another text.
 // Nothing stored ties a copy to its original, so they may belong to different identities.
 func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc, opts schema.WriteOptions) (out schema.Imported, err error) {
-	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}}
+	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}, asked: newQuestions(opts)}
+	ctx = door.Begin(ctx, opts.Timeout)
 	if _, err := progress.NewWait(opts); err != nil {
 		return out, err
 	} else if c.target, err = s.writable(to.Scope); err != nil {
@@ -48,7 +51,7 @@ func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc,
 	} else if c.target.scope == publication.ScopeOf(c.target.scope.Space) {
 		return out, schema.Errorf(schema.CodeInvalid, "a copy cannot be made in the public scope").WithHint("`harborline publish` makes one that goes with its original")
 	}
-	originals, err := s.choose(ctx, from, to.Path, opts)
+	originals, err := c.chooseSettled(ctx, from, to.Path)
 	if err != nil {
 		return out, err
 	} else if len(originals) == 0 {
@@ -64,9 +67,9 @@ func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc,
 			if _, made := c.made[o.to]; made {
 				continue
 			}
-			passed, err := c.pass(ctx, o)
+			passed, err := c.pass(ctx, o, c.asked.answerFor(o.to))
 			audience.Gather(&all, o.to, schema.Disclosure{Removed: passed.Removed})
-			if !yield(schema.File{Path: o.to, Size: passed.Size, Time: o.Time, Executable: o.Executable, Content: passed.Content}, err) {
+			if !yield(schema.File{Path: o.to, Size: passed.Size, Time: o.Time, Executable: o.Executable, Content: passed}, err) {
 				return
 			}
 		}
@@ -90,6 +93,22 @@ func (c copying) withMade(ctx context.Context, out schema.Imported) (schema.Impo
 	slices.SortFunc(out.Documents, func(a, b schema.Written) int { return cmp.Compare(a.Path, b.Path) })
 	out.Trouble = cmp.Or(out.Trouble, batch.Trouble)
 	return out, c.opts.Explain(out.State, out.Trouble)
+}
+
+// chooseSettled lists what a selection names, as it is once the door has settled those documents.
+func (c copying) chooseSettled(ctx context.Context, from schema.Selection, to string) ([]original, error) {
+	originals, err := c.choose(ctx, from, to, c.opts)
+	changed := false
+	for i := 0; i < len(originals) && err == nil; i++ {
+		var side Side
+		if side, err = c.sideOf(originals[i]); err == nil {
+			err = side.settle(ctx, originals[i].Document, c.target.scope, &changed)
+		}
+	}
+	if err == nil && changed {
+		return c.choose(ctx, from, to, c.opts)
+	}
+	return originals, err
 }
 
 // choose lists what a selection names.
@@ -152,16 +171,9 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 	if err != nil {
 		return err
 	}
-	taken, sum := make(map[string]*schema.Document, len(there)), sha256.New()
+	taken, planned := make(map[string]*schema.Document, len(there)), map[string]bool{}
 	for i := range there {
 		taken[there[i].Path] = &there[i]
-	}
-	for _, o := range originals {
-		fmt.Fprintf(sum, "%s%q", o.Version, o.to)
-	}
-	all, held, planned := schema.Disclosure{Version: fmt.Sprintf("%x", sum.Sum(nil))}, false, map[string]bool{}
-	if c.opts.Base != "" && c.opts.Base != all.Version {
-		return errChanged()
 	}
 	for _, o := range originals {
 		if err := cmp.Or(ctx.Err(), checkPath("copied", o.to)); err != nil {
@@ -169,54 +181,45 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 		} else if planned[o.to] {
 			return schema.Errorf(schema.CodeExists, "nothing was copied: two of them would have the path %q", input.Clip(o.to)).WithHint("copy them from one space at a time")
 		}
-		if planned[o.to] = true; c.opts.Confirmed && taken[o.to] == nil {
-			continue
-		}
-		passed, err := c.pass(ctx, o)
-		if err != nil && schema.CodeOf(err) != schema.CodeHeld {
+		if planned[o.to] = true; taken[o.to] == nil {
+			text, err := c.pass(ctx, o, c.asked.consent())
+			if err := c.asked.add(o.to, o.to, text, err); err != nil {
+				return err
+			}
+		} else if text, err := c.pass(ctx, o, schema.Consent{Confirmed: true, KeepMetadata: c.opts.KeepMetadata}); err != nil { // It is only compared.
 			return err
-		}
-		if taken[o.to] != nil && !c.target.has(*taken[o.to], passed.Content) {
+		} else if c.made[o.to] = *taken[o.to]; !c.target.has(*taken[o.to], text) {
 			return errTaken("copied", o.to)
-		} else if taken[o.to] != nil {
-			c.made[o.to] = *taken[o.to]
-			continue
 		}
-		held = held || err != nil
-		audience.Gather(&all, o.to, passed.Disclosure)
 	}
-	if held {
-		return audience.Held(name, all)
-	}
-	return nil
+	return c.asked.check(name)
 }
 
-// pass opens an original, and takes it through the guard.
-func (c copying) pass(ctx context.Context, o original) (passed audience.Passed, err error) {
+func (c copying) sideOf(o original) (side Side, err error) {
 	side, known := c.sides[o.Scope]
 	if !known {
-		if side, err = c.In(o.Scope); err != nil {
-			return passed, err
-		}
+		side, err = c.In(o.Scope)
 		c.sides[o.Scope] = side
 	}
-	content, err := side.open(o.Document)
+	return side, err
+}
+
+// pass takes an original through the door.
+func (c copying) pass(ctx context.Context, o original, consent schema.Consent) (door.Cleared, error) {
+	side, err := c.sideOf(o)
 	if err != nil {
-		return passed, err
-	} else if content.Entry.Version.String() != o.Version {
-		return passed, errChanged()
+		return door.Cleared{}, err
 	}
-	size := content.Entry.Size
+	at, listed, err := side.Finder.FindVersion(ref(o.Document), o.Version)
+	if err != nil {
+		return door.Cleared{}, err
+	}
+	exit := door.Exit{From: at.Doc(), To: c.target.scope, Path: o.to, Consent: consent}
 	if m := o.Message; m != nil {
-		size = m.Size
-		if _, err := content.Seek(m.Offset, io.SeekStart); err != nil {
-			return passed, err
-		}
+		exit.Expected, exit.Version, exit.Offset, exit.Size = listed, listed, m.Offset, m.Size
 	}
-	if passed, err = side.Disclosure.PassCopy(ctx, content.Entry, io.LimitReader(content, size), c.target.scope, c.opts.Consent); !passed.Cleaned {
-		passed.Size = size
-	}
-	return passed, err
+	text, err := side.Door.Clear(ctx, exit)
+	return text, locate.About(schema.Doc{Scope: o.Scope, Path: o.Path}, err)
 }
 
 func (s Side) open(doc schema.Document) (*vault.Reader, error) {

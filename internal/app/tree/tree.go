@@ -5,14 +5,12 @@ package tree
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"strings"
 
-	"harborline/internal/app/audience"
 	"harborline/internal/app/describe"
-	"harborline/internal/app/disclosure"
 	"harborline/internal/app/documents"
+	"harborline/internal/app/door"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/moves"
@@ -40,7 +38,7 @@ type Side struct {
 	Names      *naming.Resolver
 	Finder     *locate.Finder
 	Progress   *progress.Tracker
-	Disclosure *disclosure.Checker
+	Door       *door.Door
 	Publishing *publishing.Service
 }
 
@@ -106,13 +104,24 @@ func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Writ
 		return schema.TreeWritten{}, err
 	}
 	to.Scope = cmp.Or(to.Scope, from.Scope)
+	ctx = door.Begin(ctx, opts.Timeout)
 	target, err := s.open(to)
+	if err != nil {
+		return schema.TreeWritten{}, err
+	}
+	changed := false
+	for i := 0; i < len(source.docs) && err == nil; i++ {
+		err = source.settle(ctx, source.docs[i], target.scope, &changed)
+	}
+	if err == nil && changed {
+		source, err = s.openExisting(from, opts)
+	}
 	if err == nil {
 		err = source.checkRoomIn(ctx, target)
 	}
-	leaves := source.scope != target.scope
+	leaves, asked := source.scope != target.scope, newQuestions(opts)
 	if err == nil && leaves {
-		err = source.pass(ctx, target, opts)
+		err = source.pass(ctx, target, asked)
 	}
 	if err != nil {
 		return schema.TreeWritten{}, err
@@ -125,7 +134,7 @@ func (s Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Writ
 		}
 	}
 	return source.each(ctx, target, opts, func(doc schema.Document) (schema.Written, error) {
-		one := schema.WriteOptions{Wait: schema.Pending, Timeout: opts.Timeout, Consent: opts.Consent}
+		one := schema.WriteOptions{Wait: schema.Pending, Timeout: opts.Timeout, Consent: asked.answerFor(source.pathIn(target, doc))}
 		if leaves && opts.Base != "" {
 			one.Base = doc.Version
 		}
@@ -185,34 +194,34 @@ func (f folder) wasCopied(ctx context.Context, doc schema.Document, to vault.Sco
 	return err == nil && found
 }
 
-// pass takes all the documents through the audience guard, so that the user is asked once, and confirms nothing unseen.
-func (f folder) pass(ctx context.Context, target folder, opts schema.WriteOptions) error {
-	sum := sha256.New()
-	for _, doc := range f.docs {
-		sum.Write([]byte(doc.Version))
-	}
-	all, held := schema.Disclosure{Version: fmt.Sprintf("%x", sum.Sum(nil))}, false
-	if opts.Base != "" && opts.Base != all.Version {
-		return schema.Errorf(schema.CodeConflict, "nothing was moved: the folder has changed since you were asked").WithHint("move it again, to see what it holds now")
-	} else if opts.Confirmed {
-		return nil
-	}
+// pass takes all the documents through the door, so that the user is asked once, and confirms nothing unseen.
+func (f folder) pass(ctx context.Context, target folder, asked *questions) error {
 	for _, doc := range f.docs {
 		at, err := f.Finder.FindCurrent(ref(doc))
 		if err != nil {
 			return err
 		}
-		passed, _, err := f.Disclosure.PassDocument(ctx, at, target.scope, opts.Consent)
-		if err != nil && schema.CodeOf(err) != schema.CodeHeld {
+		path := f.pathIn(target, doc)
+		text, err := f.Documents.ClearMove(ctx, at, target.scope, path, schema.WriteOptions{Consent: asked.consent()})
+		if err := asked.add(doc.Path, path, text, err); err != nil {
 			return locate.About(schema.Doc{Scope: doc.Scope, Path: doc.Path}, err)
 		}
-		held = held || err != nil
-		audience.Gather(&all, doc.Path, passed.Disclosure)
 	}
-	if held {
-		return audience.Held(f.prefix, all)
+	return asked.check(f.prefix)
+}
+
+// settle brings a listed document up to date if it is to get new readers, and notes if the listing is then out of date.
+func (s Side) settle(ctx context.Context, doc schema.Document, to vault.Scope, changed *bool) error {
+	at, err := s.Finder.FindCurrent(ref(doc))
+	if err == nil && s.Door.Widens(door.Exit{From: at.Doc(), To: to}) {
+		var now door.Settled
+		now, err = s.Door.Settle(ctx, at.Doc())
+		*changed = *changed || now.Current.Version.String() != doc.Version
 	}
-	return nil
+	if err = locate.About(schema.Doc{Scope: doc.Scope, Path: doc.Path}, err); schema.CodeOf(err) == schema.CodeNotFound {
+		*changed, err = true, nil
+	}
+	return err
 }
 
 // each writes a version for every document, which goes to target's scope, and then waits for them all.

@@ -286,7 +286,7 @@ func TestOutsiderVerifiesWithOnlyTheResourceID(t *testing.T) {
 		t.Fatal(err)
 	}
 	space, publishing := authority.SpaceID(random(7, 32)), seal.Domain{Purpose: seal.ForPublishing}.NewSecret()
-	key, anchor := NewPublicKey(publishing), item.AnchorOf(space, space.Public())
+	key, anchor := DerivePublicKey(publishing, [32]byte{1}), item.AnchorOf(space, space.Public())
 	content := Publication{Manifest: &Manifest{Meta{Path: "story.md", Time: time.Now()}, w.Content}, Serial: 3}
 	version := &item.Item{Resource: anchor.Resource(key.Nonce())}
 	version.Body = item.Body{Stamp: item.Stamp{Space: space, Scope: space.Public()}, Kind: item.Version, Nonce: key.Nonce(), Sealed: key.Sign(anchor, content)}

@@ -2,7 +2,6 @@ package document
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -24,13 +23,6 @@ type KeyName struct {
 type PublicKey struct {
 	name KeyName
 	key  ed25519.PrivateKey
-}
-
-// NewPublicKey returns the key of a new public document.
-func NewPublicKey(publishing *seal.Secret) *PublicKey {
-	var salt [32]byte
-	rand.Read(salt[:])
-	return DerivePublicKey(publishing, salt)
 }
 
 // DerivePublicKey returns the key of the document whose KeyName has this salt.

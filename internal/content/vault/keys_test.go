@@ -268,7 +268,7 @@ func TestPublicDocumentsAreSignedByAdminsOnly(t *testing.T) {
 
 		keyFor := func(m *member, e Entry) error {
 			public := ok(m.scope(r.public))
-			_, err := public.publicKey(ok(s.version(e.Resource, e.Version)), nil)
+			_, err := public.publicKey(ok(s.version(e.Resource, e.Version)), [32]byte{}, nil)
 			return err
 		}
 		if _, err := writer.Put(t.Context(), r.public, Write{Path: "story"}, strings.NewReader("x")); !errors.Is(err, ErrForbidden) || keyFor(writer, first) == nil {

@@ -13,6 +13,9 @@ import (
 // ErrMoved is a write to where a document was before it moved to another scope.
 var ErrMoved = errors.New("the document has been moved elsewhere")
 
+// ErrChanged is a move of a version that is no longer the current one.
+var ErrChanged = errors.New("the document has changed")
+
 // Rename gives a document another path in its scope.
 func (v *Vault) Rename(ctx context.Context, in Scope, resource item.ResourceID, path string) (Entry, error) {
 	target, err := v.reserve(ctx, in, path, resource)
@@ -30,8 +33,8 @@ func (v *Vault) Rename(ctx context.Context, in Scope, resource item.ResourceID, 
 }
 
 // Copy begins a move: it makes a new document in another scope, and returns it with the versions that it stands for.
-// Pass those to [Vault.Supersede] once the copy is safe.
-func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, to Scope, path string) (copied Entry, seen []item.ID, _ error) {
+// Pass those to [Vault.Supersede] once the copy is safe. Unless version is zero, it must be the current one.
+func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, version item.ID, to Scope, path string) (copied Entry, seen []item.ID, _ error) {
 	target, err := v.reserve(ctx, to, path, resource)
 	if err != nil {
 		return Entry{}, nil, err
@@ -41,6 +44,8 @@ func (v *Vault) Copy(ctx context.Context, from Scope, resource item.ResourceID, 
 		current, _ := v.Stat(from, resource, item.ID{}) // The edit has just read it.
 		if err := cmp.Or(e.current(), current.Dispute()); err != nil {
 			return document.Written{}, err
+		} else if version != (item.ID{}) && version != e.base.item.ID {
+			return document.Written{}, ErrChanged
 		}
 		w := Write{Path: path, New: true, Action: document.MovedHere, Origin: resource}
 		if !target.s.public {

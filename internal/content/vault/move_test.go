@@ -11,7 +11,7 @@ func (m *member) Move(ctx context.Context, from Scope, resource item.ResourceID,
 	if from == to {
 		return m.Rename(ctx, from, resource, path)
 	}
-	copied, seen, err := m.Copy(ctx, from, resource, to, path)
+	copied, seen, err := m.Copy(ctx, from, resource, item.ID{}, to, path)
 	if err == nil {
 		_, err = m.Supersede(ctx, from, resource, seen, copied.Resource)
 	}

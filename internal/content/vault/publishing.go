@@ -189,8 +189,8 @@ func (s *scope) freshPublishing(heads []authority.RecordID) (*seal.Secret, error
 }
 
 // publicKey returns the signing key of a public document, or of a new one if
-// parent is nil.
-func (s *scope) publicKey(parent *version, heads []authority.RecordID) (*document.PublicKey, error) {
+// parent is nil. That one is derived from seed.
+func (s *scope) publicKey(parent *version, seed [32]byte, heads []authority.RecordID) (*document.PublicKey, error) {
 	root, err := s.v.scope(Scope{s.Space, s.Space.Root()})
 	if err != nil {
 		return nil, err
@@ -202,7 +202,7 @@ func (s *scope) publicKey(parent *version, heads []authority.RecordID) (*documen
 		if err != nil {
 			return nil, err
 		}
-		return document.NewPublicKey(secret), nil
+		return document.DerivePublicKey(secret, seed), nil
 	}
 	secret := root.publishing.secrets[parent.keyName.Secret]
 	if secret == nil {
@@ -218,6 +218,23 @@ func (s *scope) publicKey(parent *version, heads []authority.RecordID) (*documen
 		}
 	}
 	return nil, fmt.Errorf("%w: an admin who can already sign this public document must come online to pass on its key", ErrNoKey)
+}
+
+// PublicID returns the ID that a new public document would get from a [Write.Seed], while the space keeps its publishing secret.
+func (v *Vault) PublicID(public Scope, seed [32]byte) (item.ResourceID, error) {
+	var heads []authority.RecordID
+	s, err := v.scope(public)
+	if err == nil {
+		err = v.node.Graph(public.Space, func(g *authority.Graph) { heads = g.Heads() })
+	}
+	if err != nil {
+		return item.ResourceID{}, err
+	}
+	key, err := s.publicKey(nil, seed, heads)
+	if err != nil {
+		return item.ResourceID{}, err
+	}
+	return item.AnchorOf(public.Space, public.ID).Resource(key.Nonce()), nil
 }
 
 // Signing says for whom a public version is signed.

@@ -334,7 +334,10 @@ func (e *edit) describe(w Write) (err error) {
 	} else if len(w.Edits) > 0 {
 		return fmt.Errorf("%w: a public version carries no editing state", document.ErrInvalid)
 	}
-	if e.publicKey, err = e.s.publicKey(e.base, e.heads); err == nil {
+	if e.base == nil && !w.New { // One that takes a withdrawn document's path gets a link of its own.
+		rand.Read(e.nonce[:])
+	}
+	if e.publicKey, err = e.s.publicKey(e.base, e.nonce, e.heads); err == nil {
 		e.nonce, e.signing = e.publicKey.Nonce(), w.Signing
 	}
 	return err

@@ -62,6 +62,7 @@ type comparison struct {
 	// round counts the times that the device has asked for a preview to begin again.
 	round uint8
 	bulk  bulkNews
+	fresh freshComparison
 	// due is when to compare it next, and until when to give up on the comparison under way.
 	due, until time.Time
 	// lacks collects what the other end turns out to lack, to be sent in order at the end.
@@ -365,6 +366,9 @@ func (cs *comparisons) onCompared(m *protocol.Compared) {
 	set.turn.end(c)
 	c.promises.end(set)
 	cs.foundBulk(set)
+	if !m.Outdated && !s.isPromised(set) {
+		v.fresh.ended(m.Doubts.Receiver)
+	}
 	if !v.settled() && (tooEarly || m.Outdated || s.isPromised(set)) {
 		cs.repeat(set)
 		return

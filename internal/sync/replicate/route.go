@@ -36,6 +36,8 @@ type routes struct {
 	pulse        tree.Pulse
 	// hopeful is set if the last choice is waiting on a first attempt that is still within its grace.
 	hopeful bool
+	// consulting is a request's need to compare with every host.
+	consulting consultation
 	// seeds were named by a link or a notice.
 	seeds []identity.DeviceID
 	// emptied are former hosts with nothing left to hand over.
@@ -253,6 +255,8 @@ func (rt *routes) toHosts() bool {
 	s := rt.space
 	need, candidates := hostsPerDevice, rt.candidates()
 	switch {
+	case rt.consults():
+		need = len(candidates)
 	case s.membership == authority.Former && s.bytes == 0 && !s.needed():
 		need = 1 // It only listens for a new grant.
 	case s.graph != nil && s.graph.IsOwner(s.n.self):
@@ -295,7 +299,7 @@ func (rt *routes) toHosts() bool {
 			c.wake() // The hosts that they were left to may be gone.
 		}
 		switch {
-		case c == rt.primary:
+		case c == rt.primary, rt.consulting.begun && slices.Contains(good, c):
 			c.setMode(protocol.Full)
 		case standby >= 0 && c == good[standby], standby < 0 && c.greeting:
 			c.setMode(protocol.Standby)

@@ -15,8 +15,12 @@ func (n *Node) AwaitCuts(ctx context.Context, space authority.SpaceID, scope aut
 	n.lock()
 	since := n.now
 	n.unlock()
+	return askUntilHeard(ctx, func() (bool, error) { return n.askForCuts(space, scope, since) })
+}
+
+func askUntilHeard(ctx context.Context, ask func() (heard bool, _ error)) error {
 	for wait := time.Millisecond; ; wait = min(2*wait, unhurried) {
-		if heard, err := n.askForCuts(space, scope, since); heard || err != nil {
+		if heard, err := ask(); heard || err != nil {
 			return err
 		} else if err := await.Sleep(ctx, wait); err != nil {
 			return err

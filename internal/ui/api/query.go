@@ -71,6 +71,7 @@ func (c *call) writeOptions() (opts client.WriteOptions, err error) {
 	opts.Fork = c.flag(&err, "fork")
 	opts.Create = c.flag(&err, "create")
 	opts.Confirmed = c.flag(&err, "confirmed")
+	opts.Answers = c.query.Get("answers")
 	opts.KeepMetadata = c.flag(&err, "keep_metadata")
 	opts.BringBack = c.flag(&err, "bring_back")
 	opts.Executable = c.flag(&err, "executable")

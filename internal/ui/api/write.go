@@ -37,6 +37,7 @@ func (s sized) Len() int { return int(min(s.size, 1<<30)) }
 
 var consentParams = []param{
 	{"confirmed", "true: go ahead, after an answer of held.", false},
+	{"answers", "The question of the disclosure that was confirmed. If that has changed, nothing is written.", false},
 	{"keep_metadata", "true: write the file as it is, where the default is a cleaned copy.", false},
 }
 

@@ -37,7 +37,7 @@ func withConsent[T any](ctx context.Context, e *env, f consentFlags, write func(
 	if err := e.confirm(ctx, "Go ahead?"); err != nil {
 		return out, err
 	}
-	consent.Confirmed = true
+	consent.Confirmed, consent.Answers = true, held.Disclosure.Question
 	return write(consent, held.Disclosure.Version)
 }
 

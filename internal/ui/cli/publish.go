@@ -45,7 +45,7 @@ func (p publishCreateCmd) Run(ctx context.Context, e *env, c *client.Client) err
 		if err := e.confirm(ctx, "Publish it all the same?"); err != nil {
 			return err
 		}
-		req.Version, req.Despite = done.From, true
+		req.Answers, req.Despite = done.Question, true
 		if done, err = during(e, "Publishing", publish); !stands(err) {
 			return err
 		}

@@ -23,7 +23,7 @@ func (s shareCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	shared, err := withConsent(ctx, e, consentFlags{Yes: s.Yes}, func(consent client.Consent, _ string) (client.Shared, error) {
-		return c.ShareDocument(ctx, client.ShareRequest{Doc: s.Doc.Doc, Who: who, Level: s.Level, Until: s.Until.end, Confirmed: consent.Confirmed, Waiting: s.waiting()})
+		return c.ShareDocument(ctx, client.ShareRequest{Doc: s.Doc.Doc, Who: who, Level: s.Level, Until: s.Until.end, Confirmed: consent.Confirmed, Answers: consent.Answers, Waiting: s.waiting()})
 	})
 	return changed(err, func() error {
 		return e.result(shared, func() {

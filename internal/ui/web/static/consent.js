@@ -5,8 +5,8 @@ import { checkbox, dialog, toast } from './ui.js';
 
 /**
  * @typedef {{kind: string, field: string, value: string, path?: string}} Warning
- * @typedef {{anyone?: boolean, readers?: string[], warnings?: Warning[], removed?: Warning[], version?: string}} Disclosure
- * @typedef {{confirmed?: boolean, keep_metadata?: boolean}} Consent
+ * @typedef {{anyone?: boolean, readers?: string[], warnings?: Warning[], removed?: Warning[], version?: string, question?: string}} Disclosure
+ * @typedef {{confirmed?: boolean, keep_metadata?: boolean, answers?: string}} Consent
  * @typedef {{removed?: Warning[], takedown?: {scope: string, path: string, withdrawn: boolean, confirmed: boolean}, documents?: Effects[]}} Effects
  */
 
@@ -56,7 +56,7 @@ function tell({ removed = [], takedown, documents = [] }) {
 export async function withConsent(write) {
   const done = await write({}).catch((/** @type {{disclosure?: Disclosure}} */ error) => {
     if (!error.disclosure) throw error;
-    const { anyone, readers = [], warnings = [], removed = [], version } = error.disclosure;
+    const { anyone, readers = [], warnings = [], removed = [], version, question } = error.disclosure;
     return dialog({
       title: anyone ? 'Make it public?' : readers.length > 0 ? 'Show it to more people?' : 'Send it all the same?',
       action: anyone ? 'Make it public' : 'Go ahead',
@@ -66,7 +66,7 @@ export async function withConsent(write) {
         readers.length > 0 && [h('p', 'These people cannot read it now, and will be able to:'), h('ul.warnings', readers.map((name) => h('li', named(name))))],
         metadataFields(warnings, removed),
       ],
-      submit: (form) => write({ confirmed: true, keep_metadata: 'keep_metadata' in form }, version),
+      submit: (form) => write({ confirmed: true, answers: question, keep_metadata: 'keep_metadata' in form }, version),
     });
   });
   if (done) tell(done);

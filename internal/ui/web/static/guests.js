@@ -15,7 +15,7 @@ import { baseName, count, docHref, levels, personName } from './words.js';
  */
 
 /** @type {(doc: Doc, terms: {who: string, level: string, until?: string}) => Promise<any>} */
-const send = (doc, terms) => withConsent(({ confirmed }) => call('share', { doc: ref(doc), ...terms, confirmed }));
+const send = (doc, terms) => withConsent(({ confirmed, answers }) => call('share', { doc: ref(doc), ...terms, confirmed, answers }));
 
 /** @param {Doc} doc */
 export async function shareDocument(doc) {

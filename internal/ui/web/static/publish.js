@@ -34,7 +34,7 @@ export async function publish(doc) {
       const now = await call('document', ref(doc));
       if (now.version !== plan.from || now.concurrent) throw new Error('this has been changed since you chose Publish; cancel, read it, and publish again');
       const keep = 'keep_metadata' in form;
-      return call('publish', { doc: ref(doc), version: plan.from, as: form.as, keep_metadata: keep, despite: keep || staying.length > 0, wait: 'local' }, cancelled);
+      return call('publish', { doc: ref(doc), answers: plan.question, as: form.as, keep_metadata: keep, despite: keep || staying.length > 0, wait: 'local' }, cancelled);
     },
   });
   if (done) await showLink(done);

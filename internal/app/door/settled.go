@@ -1,0 +1,186 @@
+package door
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborline/internal/app/ancestry"
+	"harborline/internal/app/input"
+	"harborline/internal/app/locate"
+	"harborline/internal/app/settle"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Settled is a document that has passed the second rule.
+type Settled struct {
+	// Entry is the version whose text goes. It is not Current if the person has named another, or if `get` gives another head.
+	Entry, Current vault.Entry
+	// Doubts are what the person must be asked about before anyone new reads it.
+	Doubts []schema.Warning
+	// undecided are those of them that are lost in a copy, and so are asked about even if nobody gains.
+	undecided []schema.Warning
+	// leftBehind are the edits that wait where it was moved from.
+	leftBehind []item.ID
+}
+
+// State names all the versions that a text was chosen among. It changes with anything that touches the document.
+func (s Settled) State() string {
+	return fmt.Sprint(s.Entry.Version, s.Current.Heads, s.leftBehind, s.Doubts)
+}
+
+var (
+	sideBySide = schema.Warning{Kind: schema.WarnHidden, Field: "a clash", Value: "it may have what a colleague took out of another version, and nobody has decided between the two"}
+	notCarried = schema.Warning{Kind: schema.WarnHidden, Field: "a move", Value: "it may have what a colleague took out where it was before it was moved"}
+)
+
+// Settle applies the first two rules to a document.
+func (d *Door) Settle(ctx context.Context, doc vault.Doc) (Settled, error) {
+	return d.settleAll(Begin(ctx, 0), doc, item.ID{})
+}
+
+// SettleScope applies them before someone is let into a scope without its history.
+// A document that cannot be read is no obstacle, since this device then gives out no key to it.
+func (d *Door) SettleScope(ctx context.Context, in vault.Scope) error {
+	ctx = Begin(ctx, 0)
+	if err := d.Hear(ctx, in); err != nil {
+		return err
+	}
+	for _, listed := range d.Node.Reader.Documents(in.Space, in.ID) {
+		doc := vault.Doc{Scope: in, Resource: listed.Resource}
+		if current, err := d.Vault.Stat(in, doc.Resource, item.ID{}); err != nil || current.Deleted || current.Locked || current.Dispute() != nil {
+			continue
+		} else if err := cmp.Or(d.takeInGuests(ctx, doc), d.join(ctx, doc)); err != nil {
+			return locate.About(schema.Doc{Scope: d.Finder.Catalog.ScopePath(in), Path: current.Path}, err)
+		}
+	}
+	return nil
+}
+
+func (d *Door) settleAll(ctx context.Context, doc vault.Doc, version item.ID) (Settled, error) {
+	if err := d.Hear(ctx, doc.Scope); err != nil {
+		return Settled{}, cmp.Or(d.Node.Reader.Unlisted(doc.Scope.Space, doc.Scope.ID), err)
+	} else if _, err := d.current(doc); err != nil {
+		return Settled{}, err
+	} else if err := d.Finder.AwaitHistory(locate.Document(doc)); err != nil {
+		return Settled{}, err
+	}
+	unsure := false
+	for _, former := range d.formerPlaces(doc) { // Their hosts may be gone for good, so silence is only a doubt.
+		unsure = unsure || d.Hear(ctx, former.Scope) != nil || d.takeInGuests(ctx, former) != nil
+	}
+	if err := cmp.Or(d.takeInGuests(ctx, doc), d.join(ctx, doc)); err != nil {
+		return Settled{}, err
+	}
+	text, err := d.choose(ctx, doc, version)
+	if unsure && !slices.Contains(text.Doubts, notCarried) {
+		text.Doubts = append(text.Doubts, notCarried)
+	}
+	return text, err
+}
+
+// settleHere does what can be done without waiting for any other peer.
+func (d *Door) settleHere(ctx context.Context, doc vault.Doc, version item.ID) (Settled, error) {
+	if _, err := d.current(doc); err != nil {
+		return Settled{}, err
+	} else if err := d.Settler.JoinDue(ctx, doc); err != nil && !errors.Is(err, settle.ErrJoinDue) {
+		return Settled{}, err
+	}
+	return d.choose(ctx, doc, version)
+}
+
+func (d *Door) takeInGuests(ctx context.Context, doc vault.Doc) error {
+	groups := d.Guests.GroupsToTakeIn(doc)
+	if len(groups) == 0 {
+		return nil
+	}
+	for _, group := range groups {
+		if err := d.Hear(ctx, group); err != nil {
+			return err
+		}
+	}
+	return d.Guests.TakeIn(ctx, doc)
+}
+
+// join makes the join that is due. A device that may only read waits for a writer's.
+func (d *Door) join(ctx context.Context, doc vault.Doc) (err error) {
+	r, _ := ctx.Value(request{}).(request)
+	d.Finder.Life.Poll(ctx, r.patience, func() bool {
+		err = d.Settler.JoinDue(ctx, doc)
+		return !errors.Is(err, settle.ErrJoinDue)
+	})
+	if errors.Is(err, settle.ErrJoinDue) {
+		return schema.Errorf(schema.CodeUnavailable, "the document is not settled: %v", err).WithHint("nothing was done; try again once a writer's device has been online")
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// current returns a document's current version, unless a later one may be lost, damaged or locked.
+func (d *Door) current(doc vault.Doc) (vault.Entry, error) {
+	if err := d.Node.Reader.Unlisted(doc.Scope.Space, doc.Scope.ID); err != nil {
+		return vault.Entry{}, err
+	} else if _, _, err := d.Finder.FindVersion(schema.Doc{Scope: doc.Scope.ID.String(), Resource: doc.Resource.String()}, ""); err != nil {
+		return vault.Entry{}, err
+	}
+	current, err := d.Vault.Stat(doc.Scope, doc.Resource, item.ID{})
+	if err == nil && current.Deleted {
+		_, err = d.Vault.Open(doc.Scope, doc.Resource, current.Version) // which says how it ended
+	}
+	return current, cmp.Or(err, current.Dispute())
+}
+
+// choose picks the version to send, and finds the doubts about it.
+func (d *Door) choose(ctx context.Context, doc vault.Doc, version item.ID) (text Settled, err error) {
+	if text.Current, err = d.current(doc); err != nil {
+		return Settled{}, err
+	} else if version == (item.ID{}) {
+		version = d.Settler.Safest(ctx, text.Current)
+	}
+	if text.Entry = text.Current; version != text.Current.Version {
+		if text.Entry, err = d.Vault.Stat(doc.Scope, doc.Resource, version); err != nil {
+			return Settled{}, err
+		}
+	}
+	if d.Node.Eraser.Peril(doc.Scope.Space, doc.Resource).Doomed[version] {
+		return Settled{}, schema.Errorf(schema.CodeUnavailable, "that version of %q is being erased", input.Clip(text.Current.Path)).WithHint("nothing was done; look at it again in a moment")
+	}
+	text.undecided = d.Settler.Doubts(ctx, text.Entry)
+	if text.Doubts = slices.Clone(text.undecided); len(text.Doubts) == 0 {
+		if apart, err := d.Settler.SideBySide(ctx, text.Current); err != nil {
+			return Settled{}, err
+		} else if apart {
+			text.Doubts = append(text.Doubts, sideBySide)
+		}
+	}
+	for _, former := range d.formerPlaces(doc) {
+		text.leftBehind = append(text.leftBehind, d.Vault.LeftBehind(former.Scope, former.Resource)...)
+	}
+	if len(text.leftBehind) > 0 {
+		text.Doubts = append(text.Doubts, notCarried)
+	}
+	return text, nil
+}
+
+// formerPlaces returns the documents that one was before its moves, as far as this device holds them.
+func (d *Door) formerPlaces(doc vault.Doc) (places []vault.Doc) {
+	for at, found := d.movedFrom(doc); found && at != doc && !slices.Contains(places, at); at, found = d.movedFrom(at) {
+		places = append(places, at)
+	}
+	return places
+}
+
+func (d *Door) movedFrom(doc vault.Doc) (vault.Doc, bool) {
+	first, _ := d.Vault.Stat(doc.Scope, doc.Resource, ancestry.Of(&d.Node.Reader, doc.Scope.Space, doc.Resource).Oldest()) // one that is withheld names no origin
+	if origin, _ := d.Vault.Origin(first); origin != (item.ResourceID{}) {
+		for _, space := range d.Node.Spaces() {
+			if there, held := d.Node.Latest.Document(space, origin); held {
+				return vault.Doc{Scope: vault.Scope{Space: space, ID: there.Scope}, Resource: origin}, true
+			}
+		}
+	}
+	return vault.Doc{}, false
+}

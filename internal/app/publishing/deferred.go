@@ -1,0 +1,114 @@
+package publishing
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"harborline/internal/app/catalog"
+	"harborline/internal/app/publication"
+	"harborline/internal/app/trails"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// Hosts serve only a copy's latest version, so a provisional one would take down a copy that is up.
+// And all the space's readers can read a provisional copy, even of a group's story.
+// In those cases a device that cannot hear from the hosts writes nothing. It stores the request, and repeats it once it can.
+
+// Deferred is such a publication.
+type Deferred struct {
+	Request schema.PublishRequest `json:"request"`
+	// Over are the public versions that it is to replace.
+	Over []item.ID `json:"over"`
+	// Seed fixes the link of a new copy.
+	Seed [32]byte `json:"seed,omitzero"`
+}
+
+// mustDefer reports whether a publication cannot be provisional.
+func (s *Service) mustDefer(from, public vault.Scope, places []vault.Write) bool {
+	return s.Disclosure.Guard().Gain(from, catalog.RootOf(public.Space)).Any() || slices.ContainsFunc(places, func(w vault.Write) bool {
+		before, err := s.Vault.Stat(public, w.Resource, item.ID{})
+		return err == nil && !before.Deleted && !s.Vault.IsProvisional(before)
+	})
+}
+
+// deferredOf returns a story's deferred publication, or nil.
+func (s *Service) deferredOf(original vault.Doc) *Deferred {
+	for _, u := range s.Unreleased.Get() {
+		if u.Original == original && u.Deferred != nil && u.Down.IsZero() {
+			return u.Deferred
+		}
+	}
+	return nil
+}
+
+// seedFor keeps the link that a deferred publication has given out.
+func (s *Service) seedFor(original vault.Doc) [32]byte {
+	if earlier := s.deferredOf(original); earlier != nil && len(earlier.Over) == 0 {
+		return earlier.Seed
+	}
+	return identity.NewSeed()
+}
+
+// deferRequest stores a publication in place of any earlier one, and describes it in out.
+func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, req schema.PublishRequest, out *schema.Published) error {
+	req.Doc = schema.Doc{Scope: original.Scope.ID.String(), Resource: original.Resource.String()}
+	req.As, req.Answers, req.Wait, req.Timeout = place.Path, out.Question, schema.Local, 0
+	if err := s.expectNoMore(original); err != nil {
+		return err
+	} else if err := s.Unreleased.Put(public.Resource, Unreleased{Public: public.Scope, Original: original, Question: out.Question, Deferred: &Deferred{req, place.Parents, place.Seed}}); err != nil {
+		return err
+	}
+	out.Publication = s.describePublication(vault.Entry{Scope: public.Scope, Resource: public.Resource, Path: place.Path, Size: out.Size})
+	out.Version, out.State = "", schema.Local
+	s.Review(public.Scope.Space)
+	return nil
+}
+
+// publishDeferred makes a space's deferred publications, but gives up each whose story or public copy has changed.
+func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) (failed error) {
+	for resource, u := range s.Unreleased.Get() {
+		if u.Deferred == nil || u.Public.Space != space || !u.Down.IsZero() {
+			continue
+		}
+		err := trails.ErrTooEarly
+		if s.knowsAll(u.Original.Scope, u.Public) {
+			_, err = s.publish(ctx, u.Deferred.Request, u.Deferred)
+		}
+		if refusals := []schema.Code{schema.CodeConflict, schema.CodeNotFound, schema.CodeForbidden, schema.CodeExists}; slices.Contains(refusals, schema.CodeOf(err)) {
+			failed = errors.Join(failed, s.noteDown(resource, u))
+		} else if err != nil {
+			failed = errors.Join(failed, trails.ErrTooEarly)
+		}
+	}
+	return failed
+}
+
+// noteDown dates the end of what was expected, unless a later publication has taken its place.
+func (s *Service) noteDown(resource item.ResourceID, ended Unreleased) error {
+	return s.Unreleased.Edit(func(all map[item.ResourceID]Unreleased) error {
+		if u, expected := all[resource]; expected && u.Question == ended.Question {
+			u.Down = time.Now()
+			all[resource] = u
+		}
+		return nil
+	})
+}
+
+// cancelDeferred withdraws a first publication that has yet to be made.
+func (s *Service) cancelDeferred(ctx context.Context, original vault.Doc) error {
+	unlock, err := s.lockPublic(ctx, publication.ScopeOf(original.Scope.Space))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if slices.ContainsFunc(s.Publications().Copies(original), publication.Copy.Up) {
+		return schema.Errorf(schema.CodeConflict, "it has just been published").WithHint("withdraw it again")
+	}
+	return s.expectNoMore(original)
+}
