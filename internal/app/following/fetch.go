@@ -5,16 +5,12 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"time"
 
-	"harborline/internal/app/describe"
 	"harborline/internal/app/follow"
-	"harborline/internal/app/home"
 	"harborline/internal/app/links"
-	"harborline/internal/base/atrest"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
 	"harborline/internal/identity"
@@ -23,15 +19,8 @@ import (
 	"harborline/schema"
 )
 
-// copies holds the content of the followed documents.
-func (s *Service) copies() atrest.Tree {
-	return atrest.Tree{Dir: s.Home.Path(home.FollowingDir), Key: s.Home.Key()}
-}
-
-func (f followed) copyName() string { return f.Link.Resource.String() + "/" + f.Digest }
-
 // refresh brings the copy of a document up to date, or with add makes the first.
-// If no host answers, a copy that exists stays, and is marked stale.
+// If that fails, a copy that exists stays, and is marked stale.
 func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (followed, error) {
 	unlock, err := s.lockFollowed(ctx, link.Resource)
 	if err != nil {
@@ -58,24 +47,36 @@ func (s *Service) refresh(ctx context.Context, link links.Public, add bool) (fol
 	for tries := 1; errors.Is(err, follow.ErrChanged) && tries < maxFollowTries; tries++ {
 		now, err = s.fetchPublic(ctx, link, old)
 	}
-	if err != nil {
-		if !known && add || isOwnFailure(err) {
-			return old, explainFollow(err)
-		}
-		s.kept.stale.LoadOrStore(link.Resource, &staleness{since: time.Now()})
-		return old, nil
+	if err == nil {
+		err = s.keep(now, stored)
 	}
-	s.kept.stale.Delete(link.Resource)
-	if now.Digest == old.Digest && slices.Equal(link.Hosts, old.Link.Hosts) && now.equal(stored.trust) {
-		return old, nil
+	if err == nil {
+		s.kept.stale.Delete(link.Resource)
+		return now, nil
+	} else if !known && add {
+		return old, explainFollow(err)
 	}
-	if err := s.kept.table.Put(link.Resource, now); err != nil {
-		return old, err
+	s.markStale(link.Resource)
+	if isOwnFailure(err) {
+		return old, explainFollow(err)
 	}
-	if known && old.Digest != now.Digest {
+	return old, nil
+}
+
+func (s *Service) markStale(resource item.ResourceID) {
+	s.kept.stale.LoadOrStore(resource, &staleness{since: time.Now()})
+}
+
+// keep puts a version in the place of the one that was stored, if any.
+func (s *Service) keep(now, old followed) error {
+	if now.Digest == old.Digest && now.Sum == old.Sum && slices.Equal(now.Link.Hosts, old.Link.Hosts) && now.equal(old.trust) {
+		return nil
+	}
+	err := s.kept.table.Put(now.Link.Resource, now)
+	if old.Digest != "" && old.Digest != now.Digest && (err == nil || now.Withdrawn) { // A withdrawal needs no room.
 		_ = s.copies().Remove(old.copyName()) // what stays is removed at the next start
 	}
-	return now, nil
+	return err
 }
 
 // isOwnFailure reports whether no other host could do better.
@@ -127,7 +128,7 @@ func (s *Service) fetchPublic(ctx context.Context, link links.Public, old follow
 			Link: link, Version: e.ID, Digest: hex.EncodeToString(e.Digest[:]), trust: next,
 			Path: e.Path, Size: e.Size(), Time: e.Time, Withdrawn: e.Deleted, Private: old.Private,
 		}
-		if failure = s.saveCopy(f, o); failure == nil {
+		if f.Sum, failure = s.saveCopy(f, old, o); failure == nil {
 			return f, nil
 		}
 	}
@@ -189,15 +190,4 @@ func (o offer) Read(b []byte) (int, error) {
 		return 0, err
 	}
 	return o.edition.Read(b)
-}
-
-// saveCopy stores a version's content, unless it is here. The file appears only once it is whole.
-func (s *Service) saveCopy(f followed, content io.Reader) error {
-	if f.Size > document.MaxPublicSize {
-		return describe.Error(document.ErrTooLargeToFollow)
-	}
-	if f.Withdrawn || s.copies().Has(f.copyName()) {
-		return nil
-	}
-	return s.copies().Put(f.copyName(), content)
 }

@@ -17,7 +17,6 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/links"
-	"harborline/internal/app/locate"
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/net/mesh"
@@ -45,8 +44,10 @@ type kept struct {
 	table home.Table[item.ResourceID, followed]
 	// watchers has a value for each document that a goroutine keeps current.
 	watchers sync.Map
-	// stale has a *staleness for each document that no host confirmed at the last attempt.
+	// stale has a *staleness for each document that the last attempt, if there was one, did not bring up to date.
 	stale sync.Map
+	// damaged has a value for each document whose copy has failed its check.
+	damaged sync.Map
 }
 
 // followed is the latest version that was verified.
@@ -58,6 +59,8 @@ type followed struct {
 	Size      int64        `json:"size"`
 	Time      time.Time    `json:"time"`
 	Withdrawn bool         `json:"withdrawn,omitempty"`
+	// Sum is the SHA-256 of the copy. Releases up to 0.6.0 kept none, so such a copy is fetched once more.
+	Sum string `json:"sum,omitempty"`
 	// Private is set if it was followed behind a proxy. It is never listed, since the person's other devices would show the hosts their addresses.
 	Private bool `json:"private,omitempty"`
 	trust
@@ -80,6 +83,7 @@ func (s *Service) Start() (err error) {
 	}
 	s.copies().Prune(current)
 	for resource := range s.kept.table.Get() {
+		s.markStale(resource)
 		s.keepCurrent(resource)
 	}
 	s.reconcile()
@@ -177,37 +181,6 @@ func (s *Service) lockFollowed(ctx context.Context, resource item.ResourceID) (u
 		return nil, err
 	}
 	return func() { s.refreshing.Unlock(resource) }, nil
-}
-
-// Content is the copy of a followed document. The caller closes it.
-type Content struct {
-	locate.Content
-	Close func() error
-}
-
-// Get opens the copy of a followed document.
-func (s *Service) Get(text string) (*Content, error) {
-	link, err := s.resolvePublic(text)
-	if err != nil {
-		return nil, errNotFollowed()
-	}
-	for {
-		f, ok := s.kept.table.Lookup(link.Resource)
-		if !ok {
-			return nil, errNotFollowed()
-		}
-		if f.Withdrawn {
-			return nil, schema.Errorf(schema.CodeNotFound, "its publisher has withdrawn %q", f.Path).
-				WithHint("it comes back if they publish it again; `harborline follow stop` forgets it")
-		}
-		file, err := s.copies().Open(f.copyName())
-		if err == nil {
-			return &Content{locate.Content{ReadSeeker: file, Resource: link.Resource.String(), Version: f.Version.String(), Size: f.Size}, file.Close}, nil
-		}
-		if now, _ := s.kept.table.Lookup(link.Resource); now.Digest == f.Digest { // otherwise an update has just replaced it
-			return nil, schema.Errorf(schema.CodeUnavailable, "the copy of %q is missing", f.Path).WithHint("follow it again while a host is in reach")
-		}
-	}
 }
 
 // keepCurrent asks for news of a document until it is no longer followed:

@@ -39,7 +39,7 @@ func publishingRoutes() []route {
 }
 
 func serveFollowed(c *call) error {
-	content, err := c.peer.Following.Get(c.query.Get("resource"))
+	content, err := c.peer.Following.Get(c.ctx, c.query.Get("resource"))
 	if err != nil {
 		return err
 	}
