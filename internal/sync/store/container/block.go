@@ -15,7 +15,7 @@ type header struct {
 	index int64
 	// used is how much of the block is the file's. The rest is zeros.
 	used int
-	// name is in a file's first block. A file that has none is not finished, or has been removed.
+	// name is in each of a file's blocks. A file that has none is not finished, or has been removed.
 	name string
 }
 

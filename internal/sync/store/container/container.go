@@ -5,7 +5,7 @@
 // so a crash leaves each file inside as it could leave a file of the disk. Three rules make that so:
 //
 //  1. All that no file uses is zeros. Where a crash or a failure may have left anything else, mend blanks it.
-//  2. A file exists while its first block names it. Of two with one name, the later counts.
+//  2. A file exists while its first block names it, or any other if the disk has lost that. Of two with one name, the later counts.
 //  3. A block is wiped only once its file is durably gone or has zeroed it, and used again only once it is durably wiped.
 //
 // Removing needs no free room, and overwrites. Every method is safe for concurrent use.
@@ -79,6 +79,13 @@ func Open(config Config) (*Container, error) {
 	return c, c.open()
 }
 
+// Exists reports whether the container has its file. It makes one only when it needs to.
+func (c *Container) Exists() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.disk != nil
+}
+
 func (c *Container) path() string { return filepath.Join(c.config.Dir, fileName) }
 
 func (c *Container) open() error {
@@ -133,20 +140,31 @@ func (c *Container) load() error {
 		return ErrUnreadable
 	}
 	for _, n := range nodes {
-		c.enter(n)
+		err = errors.Join(err, c.replaceFirst(n), c.label(n, n.name()), c.enter(n))
 	}
-	return errors.Join(c.write(zeros[:contentAt], 0), c.sync())
+	return errors.Join(err, c.write(zeros[:contentAt], 0), c.sync())
+}
+
+// replaceFirst gives a file that has lost its first block an empty one.
+func (c *Container) replaceFirst(n *node) (err error) {
+	if n.blocks[0] == nil && n.name() != "" {
+		_, err = c.blockOf(n, 0)
+		c.suspect = true
+	}
+	return err
 }
 
 // enter gives a file the name in its first block. It dooms the file if that has none, or the loser if two have one (rule 2).
-func (c *Container) enter(n *node) {
+func (c *Container) enter(n *node) (err error) {
 	name := n.name()
 	if rival := c.files[name]; name != "" && (rival == nil || rival.number < n.number) {
 		c.files[name], n = n, rival
 	}
 	if n != nil {
+		err = c.label(n, "")
 		c.doom(n)
 	}
+	return err
 }
 
 func (c *Container) doom(n *node) {

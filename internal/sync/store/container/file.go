@@ -20,6 +20,11 @@ func (n *node) name() string {
 	if first := n.blocks[0]; first != nil {
 		return first.name
 	}
+	for _, b := range n.blocks {
+		if b.name != "" {
+			return b.name
+		}
+	}
 	return ""
 }
 
@@ -31,7 +36,7 @@ func (n *node) adopt(b *block) {
 
 func (c *Container) blockOf(n *node, index int64) (b *block, err error) {
 	if b = n.blocks[index]; b == nil {
-		if b, err = c.allocate(header{file: n.number, index: index}); err == nil {
+		if b, err = c.allocate(header{file: n.number, index: index, name: n.name()}); err == nil {
 			n.adopt(b)
 		}
 	}

@@ -3,6 +3,7 @@ package container
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -43,11 +44,19 @@ func (c *Container) newNode() (*node, error) {
 
 // setName gives a file another name, or with "" dooms it.
 func (c *Container) setName(n *node, name string) error {
-	first := n.blocks[0]
-	delete(c.files, first.name)
-	first.name = name
-	c.enter(n)
-	return c.writeHeader(first)
+	delete(c.files, n.name())
+	return errors.Join(c.label(n, name), c.enter(n))
+}
+
+// label puts a name in each of a file's blocks.
+func (c *Container) label(n *node, name string) (err error) {
+	for _, index := range slices.Sorted(maps.Keys(n.blocks)) {
+		if b := n.blocks[index]; b.name != name {
+			b.name = name
+			err = errors.Join(err, c.writeHeader(b))
+		}
+	}
+	return err
 }
 
 // MkdirAll implements [store.FS]. A directory exists while it has a file.
