@@ -142,6 +142,8 @@ type Verified struct {
 	// Damaged counts those that failed, and Repaired how many of them came back from peers.
 	Damaged  int `json:"damaged"`
 	Repaired int `json:"repaired"`
+	// LostEntries is set on a device whose disk has destroyed entries outright, until that is accepted. A write that had not been sent may be among them.
+	LostEntries bool `json:"lost_entries,omitempty"`
 }
 
 // Settings are the choices that can change while the peer runs.

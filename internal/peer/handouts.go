@@ -27,6 +27,9 @@ func (p *Peer) openHandouts() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.handouts.Close)
+	if p.Self.IsAlias {
+		p.handouts.ShareBacklog(p.everyday().handouts)
+	}
 	// A community peer reads no documents, and an alias is put back along with the home around it.
 	if lasts && p.role != mesh.RoleCommunity && !p.Self.IsAlias {
 		if err = p.handouts.Make(); err == nil {
@@ -35,6 +38,25 @@ func (p *Peer) openHandouts() (err error) {
 		failed(err) // A full disk must not stop the start. The next one tries again.
 	}
 	return nil
+}
+
+// missNest tells the guard if the file that had the aliases' records has gone.
+func (p *Peer) missNest(nest *home.Nest) error {
+	if nest.Exists() || !p.logs.Expects(home.AliasesDir) {
+		return nil
+	}
+	return p.handouts.NoteLoss()
+}
+
+// expectNest notes whether there is such a file.
+func (p *Peer) expectNest(nest *home.Nest) error {
+	switch exists := nest.Exists(); {
+	case exists == p.logs.Expects(home.AliasesDir):
+		return nil
+	case exists:
+		return p.logs.Expect(home.AliasesDir)
+	}
+	return p.logs.Forget(home.AliasesDir)
 }
 
 func (p *Peer) allHandouts() []*handouts.Record {
@@ -54,17 +76,20 @@ func (p *Peer) guardProblems() []string {
 	if !p.guardHasLoss() {
 		return nil
 	}
-	return []string{"the record of downloads and synced files is damaged, missing or a copy, as when the home is moved or restored, " +
+	return []string{"the record of downloads and synced files is damaged, missing or a copy, as when the home is moved or restored or its disk was full, " +
 		"so you are asked about every file that others could read; " +
 		"`harborline verify --accept-loss` ends that, and the files that it has forgotten can then be sent with no question; " +
 		"a home that was only moved has forgotten none"}
 }
 
-// AcceptLoss goes on without what the disk has lost of that record, for every identity.
+// AcceptLoss goes on without what the disk has lost of that record and of the store, for every identity.
 func (p *Peer) AcceptLoss() error {
 	err := p.folders.AcceptLoss()
 	for _, r := range p.allHandouts() {
 		err = errors.Join(err, r.AcceptLoss())
+	}
+	for _, log := range p.allStores() {
+		err = errors.Join(err, log.AcceptLoss())
 	}
 	return err
 }
@@ -74,7 +99,8 @@ func (p *Peer) noteUnsent(from vault.Scope, content io.Reader) {
 	if p.Self.IsAlias {
 		from = vault.Scope{}
 	}
-	p.everyday().handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: from}, Inexact: true, Unsent: true}, content)
+	origin := handouts.Origin{Doc: vault.Doc{Scope: from}, Inexact: true, Unsent: true}
+	p.life.LogFailure("remembering what was kept", p.everyday().handouts.Note(origin, content)) // The work is kept even so.
 }
 
 // tendHandouts forgets only on evidence, so a download outlives the thinning of its version and the loss of the store.

@@ -50,22 +50,7 @@ func TestASearchSaysThatItLeavesOutADamagedDocument(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNothingTellsOfALostEntryThatNoOtherPeerHad(t *testing.T) {
-	t.Parallel()
-	ana, disk, redaction := redactAlone(t)
-	ana.Stop()
-	rotFirst(disk, redaction[:])
-	ana.Start().AwaitText("paper:tip", "The clerk said so.")
-	until(t, "the listing to be given", func() bool {
-		_, err := ana.List(t.Context(), "paper", client.ListOptions{})
-		return err == nil
-	})
-	if report := must(ana.Verify(t.Context()))(t); report.Damaged > 0 {
-		t.Error("verify now tells of the loss, so take this off the known issues")
-	}
-}
-
-func TestADeviceThatHasLostAnEntryGivesNoTextToNewReadersUntilItIsInSync(t *testing.T) {
+func TestADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync(t *testing.T) {
 	t.Parallel()
 	ctx, hosts, disk := t.Context(), testnet.Community(t, 1), crashfs.New(1)
 	ana, guest := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Guest", hosts...)
@@ -84,6 +69,8 @@ func TestADeviceThatHasLostAnEntryGivesNoTextToNewReadersUntilItIsInSync(t *test
 	ana.Start()
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "wide", NoHosts: true}))(t)
 	failures := map[string]error{}
+	_, failures["stat"] = ana.Stat(ctx, tip)
+	_, failures["get"] = ana.Get(ctx, tip, "")
 	_, failures["share"] = ana.ShareDocument(ctx, client.ShareRequest{Doc: tip, Who: guest.Self.Card, Level: client.Read, Confirmed: true})
 	_, failures["publish"] = ana.Publish(ctx, client.PublishRequest{Doc: tip, Wait: client.Local})
 	_, failures["copy"] = ana.Copy(ctx, client.Selection{Doc: tip}, testnet.Doc("wide:copied"), confirmed)

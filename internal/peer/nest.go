@@ -27,6 +27,9 @@ func (as *Aliases) openNest() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, as.nest.Close)
+	if err := p.missNest(as.nest); err != nil {
+		return err
+	}
 	as.table, err = home.LoadTable[identity.PersonID, keptAlias](as.nest.Top(), "aliases.json")
 	if schema.CodeOf(err) == schema.CodeDamaged { // accountForHomes makes it again.
 		return nil
@@ -102,5 +105,5 @@ func (as *Aliases) rewriteShared() {
 
 // tendNest may fail on a full disk, which must not stop the everyday identity. The next round tries again.
 func (as *Aliases) tendNest() {
-	as.everyday.life.LogFailure("tending the aliases' file", as.nest.Tend())
+	as.everyday.life.LogFailure("tending the aliases' file", errors.Join(as.nest.Tend(), as.everyday.expectNest(as.nest)))
 }

@@ -3,6 +3,7 @@ package peer_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -59,5 +60,19 @@ func TestAnAliasThatNothingListsAnyMoreIsNotDestroyed(t *testing.T) {
 	for range 2 { // The second start would succeed if the first had destroyed it.
 		_, err := peer.Start(t.Context(), rita.Config)
 		wantCode(t, err, client.CodeDamaged)
+	}
+}
+
+func TestTheGuardAsksOnceTheFileOfTheAliasesHasBeenMovedAway(t *testing.T) {
+	t.Parallel()
+	rita, host := damageNest(t, func(*home.Nest, string, string) error { return nil })
+	must(0, os.Rename(filepath.Join(rita.Config.Home, home.AliasesDir), filepath.Join(t.TempDir(), "kept")))(t)
+	newSpace(t, rita.Start(), "paper")
+	rita.Share(testnet.Device(t, "editor", host.Start()), "paper", client.Read)
+	for range 2 {
+		_, err := rita.Put(t.Context(), testnet.Doc("paper:clerk"), strings.NewReader("The clerk is called Ines."), local)
+		wantCode(t, err, client.CodeHeld)
+		rita.Stop()
+		rita.Start()
 	}
 }

@@ -181,7 +181,9 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 			return nil, locate.About(doc, err)
 		}
 	}
-	s.Handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: r.Entry.Scope, Resource: r.Entry.Resource}, Version: r.Entry.Version}, r)
+	if err := s.Handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: r.Entry.Scope, Resource: r.Entry.Resource}, Version: r.Entry.Version}, r); err != nil {
+		return nil, err
+	}
 	_, _ = r.Seek(0, io.SeekStart) // only a negative offset fails
 	return &locate.Content{
 		ReadSeeker: r, Resource: at.Resource.String(), Version: r.Entry.Version.String(), Size: r.Entry.Size,

@@ -22,7 +22,7 @@ func (s *Service) NoteHandout(file schema.Handout) (err error) {
 		from.Erasures = uint32(s.Node.Eraser.CountFor(at.Scope.Space, at.Scope.ID, at.Resource))
 	}
 	if from.Doc = at.Doc(); err == nil {
-		s.Handouts.Note(from, bytes.NewReader(file.Start))
+		err = s.Handouts.Note(from, bytes.NewReader(file.Start))
 	}
 	return err
 }

@@ -38,12 +38,18 @@ type Handout struct {
 	Head Head
 }
 
-// Note records a file that is about to leave. A failure is only logged, since a full disk must not stop reading.
-func (r *Record) Note(from Origin, content io.Reader) {
-	// What cannot be read is not handed out either.
-	if start, err := io.ReadAll(io.LimitReader(content, HeadSize)); err == nil && len(start) >= MinSize {
-		r.failed(r.Add(Handout{from, HeadOf(start)}))
+// Note records a file that is about to leave. A full disk must not stop reading, so it fails
+// only if the disk cannot even be told that the record is behind. The file must then stay.
+func (r *Record) Note(from Origin, content io.Reader) error {
+	start, err := io.ReadAll(io.LimitReader(content, HeadSize))
+	if err != nil || len(start) < MinSize {
+		return nil //nolint:nilerr // What cannot be read is not handed out either.
 	}
+	err = r.Add(Handout{from, HeadOf(start)})
+	if r.failed(err); err == nil {
+		return nil
+	}
+	return r.backlog.enter(r)
 }
 
 // Records returns those of all a person's identities. It may be nil.

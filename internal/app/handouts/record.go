@@ -24,6 +24,8 @@ type Record struct {
 	dir    string
 	failed func(error)
 	seed   maphash.Seed
+	// backlog has its own lock, which is taken first.
+	backlog *backlog
 
 	mu sync.Mutex
 	// log is nil until something has left.
@@ -56,8 +58,13 @@ func Open(disk store.FS, dir string, expected bool, failed func(error)) (*Record
 	r := &Record{
 		disk: disk, dir: dir, failed: failed, seed: maphash.MakeSeed(),
 		index: btree.NewG(32, key.less), places: map[vault.Scope]uint32{}, waiting: map[key]Handout{},
+		backlog: &backlog{disk: disk, dir: dir, behind: map[*Record]bool{}},
 	}
 	names, err := disk.List(dir)
+	if at := slices.Index(names, backlogName); at >= 0 {
+		names = slices.Delete(names, at, at+1)
+		r.backlog.inherit()
+	}
 	if expected || err == nil && store.WasOpened(names) {
 		err = r.openLog(expected)
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -102,15 +109,21 @@ func (r *Record) openLog(expected bool) (err error) {
 
 // HasLoss reports whether the disk has lost some handouts, so that any file may be one.
 func (r *Record) HasLoss() bool {
+	if r.backlog.hasLoss() {
+		return true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.log != nil && r.log.HasLoss()
 }
 
+// NoteLoss durably sets [Record.HasLoss], for handouts that another record had.
+func (r *Record) NoteLoss() error { return r.backlog.enter(nil) }
+
 // AcceptLoss goes on without those.
 func (r *Record) AcceptLoss() error {
-	if !r.HasLoss() {
-		return nil
+	if err := r.backlog.acceptLoss(); err != nil || !r.HasLoss() {
+		return err
 	} else if err := r.drop(nil); err != nil { // or the next start would find them again
 		return err
 	}
@@ -160,7 +173,7 @@ func (r *Record) Add(list ...Handout) error {
 	if err == nil && log != nil && log.Durable() < max(due, last) {
 		_, err = log.Commit()
 	}
-	return err
+	return cmp.Or(err, r.backlog.leave(r))
 }
 
 func (r *Record) appendWaiting() (last store.Ref, err error) {
@@ -283,6 +296,7 @@ func (r *Record) drop(keys []key) error {
 
 // Close ends the record's use of the disk.
 func (r *Record) Close() error {
+	r.failed(r.Add()) // There may be room by now.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.closed = true; r.log == nil {

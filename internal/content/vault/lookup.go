@@ -136,7 +136,7 @@ func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
 		return Entry{}, err
 	} else if entry.OnlySetAside() {
 		return Entry{}, entry.whySetAside()
-	} else if err := shown.checkCurrent(); err != nil {
+	} else if err := cmp.Or(shown.checkCurrent(), v.node.Reader.Vanished(in.Space, in.ID)); err != nil {
 		return Entry{}, err
 	} else if !shown.live() {
 		return Entry{}, ErrNotFound

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,7 +34,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	if err == nil && shown.setAside {
 		err = shown.entry().whySetAside()
 	} else if err == nil {
-		err = shown.checkCurrent()
+		err = cmp.Or(shown.checkCurrent(), v.node.Reader.Vanished(in.Space, in.ID))
 	}
 	if err != nil {
 		return s, nil, Entry{}, err

@@ -143,6 +143,17 @@ func (n *Node) awaitRepair(e *entry) (repaired bool) {
 	return repaired
 }
 
+// Vanished fails with ErrDamaged while any document of a space may have a later version, in an entry that the disk has lost.
+func (rd *Reader) Vanished(space authority.SpaceID, scope authority.ScopeID) error {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	if sc := n.openScope(space, scope); sc != nil && sc.s.damage.vanished {
+		return errVanished
+	}
+	return nil
+}
+
 // Unlisted fails with ErrDamaged if a scope may have a document that no listing shows, for want of an entry that the disk has lost.
 func (rd *Reader) Unlisted(space authority.SpaceID, scope authority.ScopeID) error {
 	n := rd.node

@@ -28,7 +28,7 @@ func operatorRoutes() []route {
 			func(p *peer.Peer, ctx context.Context, _ client.Done) error {
 				return peer.Combined{Peer: p}.GiveUpLostRecords(ctx)
 			}),
-		command("/v1/verify/accept-loss", "Go on without what the disk has lost of the record of downloads and synced files",
+		command("/v1/verify/accept-loss", "Go on without what the disk has lost of the store, and of the record of downloads and synced files",
 			func(p *peer.Peer, _ context.Context, _ client.Done) error { return p.AcceptLoss() }),
 		get("/v1/settings", "The settings", nil,
 			func(c *call) (client.Settings, error) { return c.peer.Operator.Settings(), nil }),

@@ -41,7 +41,7 @@ func (f fetchCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 
 type verifyCmd struct {
 	GiveUpRecords bool `help:"Open the spaces that wait for lost access records, if no peer has those. The grants and removals that build on them are undone."`
-	AcceptLoss    bool `help:"Stop asking about every file after damage to the record of downloads and synced files. Those that it has forgotten can then be sent with no question."`
+	AcceptLoss    bool `help:"Stop asking about every file after damage to the record of downloads and synced files. Those that it has forgotten can then be sent with no question. It also ends the notice of lost entries."`
 }
 
 func (cmd verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
@@ -61,6 +61,9 @@ func (cmd verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	if err := e.result(v, func() {
 		e.say("Checked %s: %d damaged, %d repaired.", count(v.Checked, "item"), v.Damaged, v.Repaired)
+		if v.LostEntries {
+			e.say("The disk has lost other entries outright. A write that had not left this device may be gone: check your latest work, and then give --accept-loss.")
+		}
 	}); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).fil
 const heldBatches = () => [...Map.groupBy(held().filter((file) => file.hold === 'undoing'), (file) => file.folder.dir).values()].filter((files) => files.length > 1);
 
 /** The peer's complaint that the guard has forgotten some files, if it has. */
-const losses = () => store.problems.filter((text) => text.startsWith('the record of downloads'));
+const losses = () => store.problems.filter((text) => text.includes('verify --accept-loss'));
 
 const registered = () => reviewKinds.flatMap((kind) => kind.pick());
 
@@ -53,7 +53,13 @@ export function reviewPage(page, signal) {
   fromStore(signal, () => [store.inbox, losses(), registered(), store.notices, store.late_cuts, setAside(), held(), stuckDrafts().length, problems()], draw);
 }
 
-function lossCard() {
+/** @param {string} problem */
+function lossCard(problem) {
+  if (problem.startsWith('the disk has lost')) {
+    return card('The disk has lost part of what this device had stored',
+      h('p', 'What others have is fetched again. A change that had not left this device is gone, and the text before it is back. Check your latest work.'),
+      button('I have checked it', () => call('accept-loss', {}).then(changed)));
+  }
   return card('The record of downloads and synced files is damaged, missing or a copy',
     h('p', 'This device can no longer tell where a file came from, so it asks about each one that others could read. If you stop that, a file that it has forgotten can be sent with no question.'),
     h('p', 'If you have only moved Harborline to another disk or computer, it has forgotten nothing. If you put it back from a backup, it has forgotten what came after that.'),
