@@ -76,6 +76,11 @@ func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	if r.from != 0 {
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-", r.from))
 	}
+	if req.Body != nil && req.Body != http.NoBody {
+		lent := &loan{ReadCloser: io.NopCloser(r.body)} // The transport would close the caller's file.
+		req.Body = lent
+		defer lent.end(canRewind(r.body))
+	}
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
 		return nil, err

@@ -41,9 +41,6 @@ func (c *Client) write(ctx context.Context, r request, opts WriteOptions) (Writt
 // Put writes content as a new version of doc, creating the document if need
 // be. It streams, and only the chunks that changed are stored and sent.
 func (c *Client) Put(ctx context.Context, doc Doc, content io.Reader, opts WriteOptions) (Written, error) {
-	if _, ok := content.(io.Closer); ok {
-		content = io.NopCloser(content) // the transport would close the caller's file
-	}
 	return c.write(ctx, request{method: http.MethodPut, path: "/v1/content", query: writeParams(opts, doc), contentType: ContentBinary, body: content}, opts)
 }
 
