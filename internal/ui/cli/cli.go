@@ -80,6 +80,9 @@ func Main(ctx context.Context, p Process) int {
 	}
 	flags := globalsOf(grammar)
 	e.home, e.json = flags.Home, flags.JSON
+	if err := refuseEmptyFlags(parsed); err != nil {
+		return e.fail(err)
+	}
 	if serve, ok := parsed.Selected().Target.Interface().(serveCmd); ok {
 		err = serve.Run(ctx, e) // Called by the parser, it would keep the parser's model in memory for good.
 	} else {

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/alecthomas/kong"
+)
+
+// narrowing are the flags without which a command does more. A script whose look-up has failed gives one an empty value.
+var narrowing = []string{"version", "base", "cut", "space", "as", "resource"}
+
+func refuseEmptyFlags(parsed *kong.Context) error {
+	for _, given := range parsed.Path {
+		flag := given.Flag
+		if flag == nil || !slices.Contains(narrowing, flag.Name) {
+			continue
+		}
+		if kind := flag.Target.Kind(); (kind == reflect.String || kind == reflect.Slice) && flag.Target.Len() == 0 {
+			return usage("give it a value, or leave it out", "--%s is empty", flag.Name)
+		}
+	}
+	return nil
+}
