@@ -129,8 +129,15 @@ func isLeftOver(name string) bool {
 func (h *Home) convertDir(dir string, key *atrest.Key, to atrest.State) error {
 	path := h.Path(dir)
 	switch {
-	case dir == UnsavedDir, filepath.ToSlash(dir) == FollowingDir:
+	case dir == UnsavedDir:
 		return atrest.Tree{Dir: path, Key: key}.Convert(to)
+	case filepath.ToSlash(dir) == FollowingDir: // What is damaged there is fetched again.
+		copies := atrest.Tree{Dir: path, Key: key}
+		_, damaged, err := copies.Check()
+		for _, file := range damaged {
+			err = errors.Join(err, os.Remove(file))
+		}
+		return errors.Join(err, copies.Convert(to))
 	case filepath.ToSlash(dir) == SearchDir: // It is made again under the new key.
 		return os.RemoveAll(path)
 	case sealedlog.IsLog(path):
