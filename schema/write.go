@@ -35,7 +35,7 @@ type WriteOptions struct {
 	Time time.Time
 	// Executable marks the document as a program, for synced folders.
 	Executable bool
-	// Size is that of the content, if it is known, so that too much is refused before it is sent.
+	// Size is that of the content, if it is known, so that too much is refused before it is sent. Less makes no version.
 	Size int64
 	// BringBack also imports the files that would be [LeftOut] as held.
 	BringBack bool

@@ -54,8 +54,10 @@ func writeRoutes() []route {
 				opts.Size = max(opts.Size, c.r.ContentLength)
 				if err := client.CheckDocumentSize(opts.Size); err != nil {
 					return client.Written{}, err
-				} else if c.r.ContentLength >= 0 {
+				} else if c.r.ContentLength == opts.Size {
 					content = sized{content, c.r.ContentLength}
+				} else { // A file may grow while it is sent.
+					content = io.MultiReader(&exactReader{io.LimitedReader{R: content, N: opts.Size}}, content)
 				}
 				return c.peer.Documents.Put(c.ctx, c.doc(), content, opts)
 			}),
