@@ -80,7 +80,7 @@ func (c *Client) ExportRecords(ctx context.Context, space string, w io.Writer) e
 
 // ImportRecords adds exported records, of any spaces and in any order.
 func (c *Client) ImportRecords(ctx context.Context, r io.Reader) (RecordsImported, error) {
-	return do[RecordsImported](ctx, c, request{method: http.MethodPost, path: "/v1/records", contentType: "text/plain", body: io.NopCloser(r)})
+	return do[RecordsImported](ctx, c, request{method: http.MethodPost, path: "/v1/records", contentType: "text/plain", body: r})
 }
 
 type (

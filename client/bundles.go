@@ -20,7 +20,7 @@ func (c *Client) ExportBundle(ctx context.Context, req BundleRequest) (io.ReadCl
 
 // ImportBundle takes in such a file, and checks it as it would a peer.
 func (c *Client) ImportBundle(ctx context.Context, r io.Reader) (BundleImported, error) {
-	return do[BundleImported](ctx, c, request{method: http.MethodPost, path: "/v1/bundle", contentType: ContentBinary, body: io.NopCloser(r)})
+	return do[BundleImported](ctx, c, request{method: http.MethodPost, path: "/v1/bundle", contentType: ContentBinary, body: r})
 }
 
 type (

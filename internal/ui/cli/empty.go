@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"reflect"
 	"slices"
 
 	"github.com/alecthomas/kong"
@@ -16,9 +15,14 @@ func refuseEmptyFlags(parsed *kong.Context) error {
 		if flag == nil || !slices.Contains(narrowing, flag.Name) {
 			continue
 		}
-		if kind := flag.Target.Kind(); (kind == reflect.String || kind == reflect.Slice) && flag.Target.Len() == 0 {
+		if isEmpty(flag.Target.Interface()) {
 			return usage("give it a value, or leave it out", "--%s is empty", flag.Name)
 		}
 	}
 	return nil
+}
+
+func isEmpty(value any) bool {
+	list, isList := value.([]string)
+	return value == "" || isList && (len(list) == 0 || slices.Contains(list, ""))
 }
