@@ -7,7 +7,7 @@ import (
 )
 
 // narrowing are the flags without which a command does more. A script whose look-up has failed gives one an empty value.
-var narrowing = []string{"version", "base", "cut", "space", "as", "resource"}
+var narrowing = []string{"version", "base", "cut", "space", "as"}
 
 func refuseEmptyFlags(parsed *kong.Context) error {
 	for _, given := range parsed.Path {
