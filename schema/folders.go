@@ -53,7 +53,7 @@ const (
 	HoldUndoing HoldKind = "undoing"
 	// HoldDeletion is a missing file that the user may not have deleted. To allow it deletes its document.
 	HoldDeletion HoldKind = "deletion"
-	// HoldSent is an earlier version that was sent before it turned out that it may be a backup's. To discard it takes it back.
+	// HoldSent is a save that has been sent, and may be a backup's or an old editor's. To discard it takes it back.
 	HoldSent HoldKind = "sent"
 )
 

@@ -75,10 +75,16 @@ func (f *folder) askAbout(r *record, why string) *record {
 }
 
 func (f *folder) askedUnder(roots set[key]) []*record {
-	return slices.DeleteFunc(keys(f.index.asked), func(r *record) bool { return !within(roots, f.Naming.key(r.Name)) })
+	return slices.DeleteFunc(keys(f.index.asked), func(r *record) bool { return r.Asked == "" || !within(roots, f.Naming.key(r.Name)) })
 }
 
 func (f *folder) allow(roots set[key]) (n int, _ error) {
+	for _, r := range keys(f.index.asked) {
+		if f.asksOfDropped(r) && within(roots, f.Naming.key(r.Name)) {
+			f.settleDropped(r)
+			n++
+		}
+	}
 	for _, r := range f.askedUnder(roots) {
 		answered := *r
 		answered.Undid = nil
@@ -86,7 +92,7 @@ func (f *folder) allow(roots set[key]) (n int, _ error) {
 		n++
 	}
 	for k, c := range f.changes {
-		if _, isHeld := errors.AsType[heldError](c.err); (isHeld || errors.Is(c.err, errCutShort)) && within(roots, k) {
+		if (f.isHeld(k, c) || errors.Is(c.err, errCutShort)) && within(roots, k) {
 			f.allowed.add(k)
 			c.err = nil
 			n++
@@ -100,6 +106,11 @@ func (f *folder) discard(roots set[key]) (n int, err error) {
 		return 0, err
 	}
 	defer f.disk.close()
+	for k := range roots { // That save may have been a redaction, so no answer for a whole directory takes it back.
+		if r := f.index.at(k); r != nil && f.asksOfDropped(r) {
+			return 1, f.takeBackDropped(r)
+		}
+	}
 	for _, r := range f.askedUnder(roots) {
 		answered := *r
 		if answered.Undid, answered.Doubted = nil, true; r.Asked == sentBeforeMarker {
@@ -112,7 +123,7 @@ func (f *folder) discard(roots set[key]) (n int, err error) {
 	}
 	var files []*task
 	for k, c := range f.changes {
-		if _, isHeld := errors.AsType[heldError](c.err); isHeld && within(roots, k) {
+		if f.isHeld(k, c) && within(roots, k) {
 			if files = append(files, &task{name: c.name}); f.index.at(k) != nil {
 				f.index.doubt(f.index.at(k)) // so that its absence deletes nothing
 			}

@@ -2,7 +2,9 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"slices"
@@ -26,12 +28,17 @@ type hold struct {
 	Gone int64 `cbor:"3,keyasint,omitzero"`
 	// Back is set if the file would bring something back, or was made from one that would.
 	Back *reversal `cbor:"4,keyasint,omitzero"`
+	// Of is the document of another folder whose file this is, or was made from.
+	Of item.ResourceID `cbor:"5,keyasint,omitzero"`
+	// Terms is a sum of what an answer agrees to, if the file has new readers. The reason will not do, since it names only some of them.
+	Terms sum `cbor:"6,keyasint,omitzero"`
 }
 
 // heldError keeps a file back until the user allows it.
 type heldError struct {
 	from   vault.Scope
 	reason string
+	terms  sum
 	// quoting is the reason with some of the words that would come back. It is never stored.
 	quoting string
 	// undoes is set unless it is only the audience guard that holds the file.
@@ -40,13 +47,34 @@ type heldError struct {
 
 func (e heldError) Error() string { return e.reason }
 
-// holdBack asks the guard about each upload, with the scopes that its content is known to come from.
+// holdBack holds each upload about which there is a question that the user has not answered.
 func (f *folder) holdBack(batch []*upload) {
 	batch = slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool { return u.err != nil || !u.needsContent() })
+	f.checkAnswers(batch)
 	f.noteAllowed(slices.DeleteFunc(slices.Clone(batch), func(u *upload) bool { return !f.allowed.has(u.key) }))
 	if batch = slices.DeleteFunc(batch, func(u *upload) bool { return f.allowed.has(u.key) }); len(batch) == 0 {
 		return
 	}
+	f.judge(batch)
+	for _, u := range batch {
+		if why, isHeld := errors.AsType[heldError](u.err); isHeld {
+			old := f.index.records[held][u.key]
+			if f.hold(u, why); old == nil || old.Sum != u.sum || old.Hold.Reason != why.reason {
+				f.OnHold(f.scope)
+			}
+		}
+	}
+	for _, u := range batch { // last, so that another folder always finds one of the two holds
+		for _, r := range u.wasHeldAs {
+			if f.index.records[held][f.Naming.key(r.Name)] == r {
+				f.index.depart(r)
+			}
+		}
+	}
+}
+
+// judge gives a [heldError] to each upload about which there is a question. It asks the guard with the scopes that the content is known to come from.
+func (f *folder) judge(batch []*upload) {
 	f.traceOutlines(batch)
 	f.traceHolds(batch)
 	f.traceFolders(batch)
@@ -60,14 +88,19 @@ func (f *folder) holdBack(batch []*upload) {
 	guard := f.Guard.Towards(f.scope)
 	var judged, asked []*upload
 	for _, u := range batch {
-		if r := f.index.records[held][u.key]; r != nil && r.Sum == u.sum && r.Hold.Reason != "" {
+		if r := f.standingHold(u); r != nil && !r.hasNewReaders() {
 			u.back = r.Hold.Back
-			f.hold(u, heldError{from: r.From, reason: r.Hold.Reason, undoes: r.From == f.elsewhere() || r.Hold.Back != nil && r.From == vault.Scope{}})
+			u.err = heldError{from: r.From, reason: r.Hold.Reason, undoes: r.From == f.elsewhere() || r.Hold.Back != nil && r.From == vault.Scope{}}
 			continue
 		}
-		judged = append(judged, u)
+		if judged = append(judged, u); f.comesFromErased(u) {
+			u.asked = &revival.Question{Reason: revival.MayBeErased}
+		}
 		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) || from == f.elsewhere() && u.asked != nil })
 		u.from = append(u.from, guard.Origins(u.first, f.scope, u.target())...)
+		if u.undoes { // Its own document has had these bytes, wherever else they have been.
+			u.from, u.original = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return from != f.scope }), original{}
+		}
 		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
 			asked = append(asked, u)
 		}
@@ -75,8 +108,12 @@ func (f *folder) holdBack(batch []*upload) {
 	f.question(judged)
 	each(f.disk, asked, false, func(u *upload, in dir, base string) error { return f.ask(guard, u, in, base) })
 	for _, u := range judged {
+		f.keepQuestion(u)
 		if guarded, isHeld := errors.AsType[heldError](u.err); u.asked != nil && isHeld { // One answer settles both.
-			u.err = heldError{from: guarded.from, reason: guarded.reason + ". Also, " + u.asked.Reason}
+			u.err = heldError{
+				from: guarded.from, reason: guarded.reason + also + u.asked.Reason, quoting: guarded.reason + also + u.asked.String(),
+				terms: sumOf(guarded.terms[:], []byte(u.asked.Reason)),
+			}
 		} else if u.asked != nil && u.err == nil {
 			why := heldError{reason: u.asked.Reason, quoting: u.asked.String(), undoes: true}
 			if u.asked.Resource == (item.ResourceID{}) && u.asked.Reason != revival.GoesBack {
@@ -86,10 +123,6 @@ func (f *folder) holdBack(batch []*upload) {
 		}
 		if u.asked != nil && u.asked.Resource != (item.ResourceID{}) {
 			u.back = &reversal{Resource: u.asked.Resource}
-		}
-		if hold, isHeld := errors.AsType[heldError](u.err); isHeld {
-			f.hold(u, hold)
-			f.OnHold(f.scope)
 		}
 	}
 }
@@ -128,14 +161,24 @@ func (f *folder) ask(guard audience.Guard, u *upload, in dir, base string) error
 	case len(from) == 0:
 		return heldError{reason: refusal.Message}
 	}
-	return heldError{from: from[0], reason: refusal.Message}
+	var readers []string
+	for _, scope := range from {
+		for _, person := range guard.GainOver(vault.Doc{Scope: scope}, f.scope, u.target()).People {
+			readers = append(readers, person.String())
+		}
+	}
+	slices.Sort(readers)
+	return heldError{from: from[0], reason: refusal.Message, terms: sumOf(fmt.Append(nil, slices.Compact(readers)))}
 }
 
 func (f *folder) hold(u *upload, why heldError) {
 	u.err = why
-	r := record{Kind: held, Name: u.name, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason, Back: u.back}}
+	r := record{Kind: held, Name: u.name, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, From: why.from, Hold: &hold{Reason: why.reason, Back: u.back, Of: u.heldOf, Terms: why.terms}}
+	if u.original.record != nil {
+		r.Hold.Of = cmp.Or(u.heldOf, u.original.Resource)
+	}
 	old := f.index.records[held][u.key]
-	if old != nil && old.Sum == u.sum && old.Stamp == u.stamp && old.Hold.Gone == 0 && old.Hold.Reason != "" {
+	if old != nil && old.Sum == u.sum && old.Stamp == u.stamp && old.Hold.Gone == 0 && old.Hold.Reason == why.reason && old.Hold.Of == r.Hold.Of && old.Hold.Terms == why.terms {
 		return
 	} else if old != nil && old.Sum != u.sum {
 		f.index.remember(old)
@@ -224,14 +267,23 @@ func traceOf(id fileID, at stamp, name string) trace {
 // traceFolders finds the other scopes whose folders have, or had, the uploads' files.
 func (f *folder) traceFolders(batch []*upload) {
 	bySum, byTrace, byHead := map[sum][]*upload{}, map[trace][]*upload{}, map[uint64][]*upload{}
+	byHold, empty := map[item.ResourceID][]*upload{}, map[string][]*upload{}
 	for _, u := range batch {
-		if u.stamp.Size == 0 {
+		if u.heldOf != (item.ResourceID{}) {
+			byHold[u.heldOf] = append(byHold[u.heldOf], u)
+		}
+		switch {
+		case u.stamp.Size > 0:
+			bySum[u.sum] = append(bySum[u.sum], u)
+		case u.was == nil: // Its name is all that it has to give away.
+			empty[lastNames(u.name)] = append(empty[lastNames(u.name)], u)
+		default:
 			continue
 		}
 		if u.head != 0 && (u.was == nil || u.was.Head != u.head) {
 			byHead[u.head] = append(byHead[u.head], u)
 		}
-		if bySum[u.sum] = append(bySum[u.sum], u); u.stamp.Inode != 0 && u.isAnotherFile() {
+		if u.stamp.Inode != 0 && u.isAnotherFile() {
 			for _, t := range slices.Compact([]trace{traceOf(u.id, u.stamp, u.name), traceOf(fileID{}, u.stamp, u.name)}) {
 				byTrace[t] = append(byTrace[t], u)
 			}
@@ -245,9 +297,14 @@ func (f *folder) traceFolders(batch []*upload) {
 		found[u].add(from)
 	}
 	visit := func(r *record, from vault.Scope) {
-		for _, u := range slices.Concat(bySum[r.Sum], byTrace[traceOf(r.File, r.Stamp, r.Name)]) {
+		for _, u := range slices.Concat(bySum[r.Sum], byTrace[traceOf(r.File, r.Stamp, r.Name)], byHold[r.Resource]) {
 			if note(u, from); r.Resource != (item.ResourceID{}) {
 				u.noteOriginal(original{r, from})
+			}
+		}
+		if r.Stamp.Size == 0 && r.Kind != departed {
+			for _, u := range empty[lastNames(r.Name)] {
+				note(u, from)
 			}
 		}
 		for _, u := range byHead[r.Head] {
@@ -275,6 +332,9 @@ func (f *folder) traceFolders(batch []*upload) {
 		u.from = append(u.from, keys(scopes)...)
 	}
 }
+
+// lastNames returns those of a file and its directory.
+func lastNames(name string) string { return path.Join(path.Base(path.Dir(name)), path.Base(name)) }
 
 // isAnotherFile reports whether an upload is not the very file that its record knows.
 func (u *upload) isAnotherFile() bool {

@@ -99,14 +99,19 @@ func (f *folder) hiddenFiles() hidden {
 }
 
 // pushDeletion deletes a document only if the file was its current version.
-// Otherwise the file comes back, with the changes that the user has not seen.
+// Otherwise the file comes back, with the changes that the user has not seen, or they follow it to another folder.
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
-	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write && f.hasSeen(r, doc) {
-		if len(f.neighbours()) > 0 {
+	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write {
+		switch seen, mayBeDrag := f.hasSeen(r, doc), len(f.neighbours()) > 0; {
+		case mayBeDrag && seen:
 			f.intendToEnd(r, doc.version)
-		} else if err := f.end(r, doc.version); err != nil {
-			return err
+		case mayBeDrag:
+			f.intendToEnd(r, r.Version)
+		case seen:
+			if err := f.end(r, doc.version); err != nil {
+				return err
+			}
 		}
 	}
 	f.toOutline = append(f.toOutline, r)

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 	"strings"
@@ -37,14 +38,14 @@ func (f *folder) traceHolds(batch []*upload) {
 	}
 	var unknown []*upload
 	for _, u := range batch {
-		same := slices.Concat(bySum[u.sum], byID[u.id])
+		same := slices.Concat(byID[u.id], bySum[u.sum])
 		if r := holds[u.key]; r != nil {
 			same = append(same, r)
 		}
 		for _, r := range same {
 			u.comesFrom(r)
 			if k := f.Naming.key(r.Name); k != u.key && holds[k] == r && f.hasLeft(r) {
-				f.index.depart(r) // it has been renamed, and takes its hold along
+				u.wasHeldAs = append(u.wasHeldAs, r) // it has been renamed, and takes its hold along
 			}
 		}
 		if len(same) == 0 && u.isAnotherFile() {
@@ -64,7 +65,7 @@ func (f *folder) traceHolds(batch []*upload) {
 
 // comesFrom gives an upload the reasons for which a file is held.
 func (u *upload) comesFrom(r *record) {
-	if r.Hold.mayBeErased() {
+	if u.heldOf = cmp.Or(u.heldOf, r.Hold.Of); r.Hold.mayBeErased() {
 		u.asked = &revival.Question{Reason: revival.MayBeErased}
 	} else if !slices.Contains(u.from, r.From) {
 		u.from = append(u.from, r.From)

@@ -37,7 +37,7 @@ func TestAFileDraggedWhileThePeerWasStoppedUndoesNoRemoval(t *testing.T) {
 		return nil
 	})
 	ann.Start()
-	ann.awaitFile("cut.md", withoutName)
+	ann.AwaitText("news:cut.md", withoutName)
 	for _, later := range []string{"one", "two"} {
 		bob.Write("news:"+later, later, client.Saved)
 		ann.awaitFile(later, later)

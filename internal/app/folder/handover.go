@@ -119,15 +119,20 @@ func (f *folder) expireArrivals() {
 
 // mayBe reports whether a held file may be one that has left the folder of a scope.
 func (r *record) mayBe(left *record, from vault.Scope) bool {
-	return r.Sum == left.Sum || r.File.certain() && r.File == left.File || r.From == from && path.Base(r.Name) == path.Base(left.Name)
+	return r.Hold.Of == left.Resource || r.Sum == left.Sum || r.File.certain() && r.File == left.File || r.From == from && path.Base(r.Name) == path.Base(left.Name)
 }
 
 // holds reports whether a file that has left the folder of a scope is held here. Any goroutine may call it.
 func (x *index) holds(left *record, from vault.Scope) bool {
+	return x.anyHold(func(r *record) bool { return r.mayBe(left, from) })
+}
+
+// anyHold reports whether a file that is held here passes a test. Any goroutine may call it.
+func (x *index) anyHold(test func(*record) bool) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for _, r := range x.records[held] {
-		if r.Hold.Gone == 0 && r.mayBe(left, from) {
+		if r.Hold.Gone == 0 && test(r) {
 			return true
 		}
 	}

@@ -134,7 +134,7 @@ func (x *index) count(r *record, k key, delta int) {
 	if r.Kind == outlined {
 		x.listOutlines(r, delta > 0)
 	}
-	if delete(x.asked, r); delta > 0 && r.Kind == tracked && r.Asked != "" {
+	if delete(x.asked, r); delta > 0 && r.Kind == tracked && (r.Asked != "" || r.Dropped != item.ID{}) {
 		x.asked.add(r)
 	}
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -53,7 +54,7 @@ func (f *folder) intendToSend(batch []*upload) error {
 		}
 		if u.was != nil {
 			r := *u.was
-			r.Sending, r.Fresh, r.Undid = u.sum, true, u.undid
+			r.Sending, r.Fresh, r.Undid, r.Dropped = u.sum, true, u.undid, cmp.Or(u.dropped, r.Dropped)
 			f.index.put(r)
 			f.noteArrival(u, r.Resource)
 		} else {

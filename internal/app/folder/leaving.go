@@ -170,3 +170,39 @@ func (f *folder) isBack(u *upload, doc *listed) bool {
 	r := f.index.leaving(doc.resource)
 	return r != nil && r.Sum == u.sum
 }
+
+// partFromDragged finds the uploads that only have the name of a file which is in another folder now. They are no edits of its document.
+// An editor's save can be another file too, so such an upload waits until the other folders have looked.
+func (f *folder) partFromDragged(batch []*upload) error {
+	others := f.neighbours()
+	for _, u := range batch {
+		if u.err != nil || u.was == nil || !u.needsContent() || !u.was.File.certain() || u.id == u.was.File {
+			continue
+		}
+		for _, other := range others {
+			in := other.incoming.Load() // first, so that a file that is sent just now is found in one of the two
+			if other.index.hasFileOf(u.was) {
+				if err := f.pushDeletion(u.was); err != nil {
+					return err
+				}
+				u.err = errLater
+				break
+			} else if in == nil || in.asOf.Before(u.change.since) || in.inodes.has(u.was.Stamp.Inode) && time.Since(u.change.since) < maxWait {
+				other.inbox.wake.Ring()
+				u.change.due, u.err = time.Now().Add(settleEdit), errLater
+			}
+		}
+	}
+	return nil
+}
+
+// hasFileOf reports whether the very file of another folder's record has come here. Any goroutine may call it.
+func (x *index) hasFileOf(left *record) bool {
+	a := x.arrivalOf(left.Resource)
+	if x.anyHold(func(r *record) bool { return r.File == left.File }) {
+		return true
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return a != nil && x.byResource[a.Resource] != nil && x.byResource[a.Resource].File == left.File
+}

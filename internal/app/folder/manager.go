@@ -204,6 +204,9 @@ func (m *Manager) siblings() []*folder { return *m.folders.Load() }
 // HandleNode takes one event of the Node. It never waits.
 func (m *Manager) HandleNode(e replicate.Event) {
 	for _, f := range m.siblings() {
+		if e.Kind == replicate.RecordsAdded {
+			f.askAnew(func(r *record) bool { return e.Space == f.scope.Space || e.Space == r.From.Space })
+		}
 		if f.scope.Space != e.Space {
 			continue
 		}
@@ -225,6 +228,7 @@ func (m *Manager) HandleNode(e replicate.Event) {
 // HandleVault takes one event of the Vault. It never waits.
 func (m *Manager) HandleVault(e vault.Event) {
 	for _, f := range m.siblings() {
+		f.askAnew(func(r *record) bool { return r.From == e.Scope && r.Hold.Of == e.Resource })
 		if f.scope == e.Scope && (e.Kind == vault.Readable || e.Kind == vault.Changed) {
 			f.inbox.post(func(m *mail) { m.tell(e.Resource) })
 		} else if f.scope == e.Scope && e.Kind == vault.Erased {

@@ -30,6 +30,11 @@ func TestASaveFromAnEditorThatWasOpenDropsNoAddition(t *testing.T) {
 		"both replace one line":      {his: []string{strings.Replace(draft, "\nMore to come.\n", denial, 1)}, hers: strings.Replace(draft, "More to come", "A strike looms", 1)},
 		"he adds one word":           {his: []string{strings.Replace(draft, "voted", "voted not", 1)}, hers: atNoon},
 		"he adds, and then cuts":     {his: []string{draft + denial + oneMoreLine, draft + denial}, hers: atNoon},
+		"she only cuts":              {his: []string{draft + denial}, hers: strings.Replace(draft, "It voted to sell.\n\n", "", 1)},
+		"she changes nothing":        {his: []string{draft + denial}, hers: draft},
+		"both write a phrase":        {his: []string{draft + denial}, hers: draft + "\nNo strike is planned, her office said.\n"},
+		"both replace one word":      {his: []string{strings.Replace(draft, "sell", "buy", 1)}, hers: strings.Replace(draft, "sell", "wait", 1)},
+		"he changes only a mark":     {his: []string{strings.Replace(draft, "sell.", "sell?", 1)}, hers: atNoon},
 		"another program saves":      {his: []string{draft + denial}, other: draft + denial + oneMoreLine, hers: atNoon},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,6 +63,52 @@ func TestASaveFromAnEditorThatWasOpenDropsNoAddition(t *testing.T) {
 			ann.awaitHolds(holds{})
 		})
 	}
+}
+
+func TestASaveThatCannotWaitIsSentAndThenAskedAbout(t *testing.T) {
+	t.Parallel()
+	const source, lead = "\nOur source is Robin Example.\n", "Breaking.\n\n"
+	for name, c := range map[string]struct{ his, hers string }{
+		"it only strikes a name":     {draft + source, draft},
+		"it has most of what he did": {draft + denial + oneMoreLine, draft + denial},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, story(draft))
+			bob.save(story(c.his))
+			settle(story(c.his), ann, bob)
+			for _, text := range []string{c.hers, lead + c.hers} {
+				ann.save(story(text))
+				settle(story(text), ann, bob)
+				ann.restart()
+				ann.awaitHolds(holds{"story.md": client.HoldSent})
+			}
+			if _, err := ann.DiscardFile(t.Context(), ann.dir); err == nil {
+				t.Error("an answer for the whole folder took it back")
+			}
+			ann.discard("story.md")
+			settle(story(lead+c.his), ann, bob)
+			ann.awaitHolds(holds{})
+
+			bob.awaitHolds(holds{})
+			bob.save(story(lead + c.his + "Ask Kim."))
+			settle(story(lead+c.his+"Ask Kim."), ann, bob)
+			ann.save(story(lead + c.his))
+			ann.awaitHolds(holds{"story.md": client.HoldSent})
+			ann.allow("story.md")
+			ann.awaitHolds(holds{})
+			settle(story(lead+c.his), ann, bob)
+		})
+	}
+}
+
+func TestCorrectingAColleaguesSentenceOrCuttingYourOwnAsksNothing(t *testing.T) {
+	_, ann, bob := pair(t, story(draft))
+	corrected := strings.Replace(denial, "office", "lawyer", 1)
+	for i, text := range []string{oneMoreLine + draft, oneMoreLine + draft + denial, draft + corrected} {
+		[]*desk{ann, bob}[i%2].save(story(text))
+		settle(story(text), ann, bob)
+	}
+	ann.awaitHolds(holds{})
 }
 
 // wordFileWith returns one with more parts.

@@ -64,12 +64,15 @@ type upload struct {
 	// asked is set if it would bring something back itself, and back is what its hold is to say of that.
 	asked *revival.Question
 	back  *reversal
-	// drops is set if it lacks what someone else has added.
-	drops *revival.Question
+	// dropped is set if it is sent though it lacks what someone else has added, to the version that has that.
+	dropped item.ID
 	// from are the other scopes that its content comes from.
 	from []vault.Scope
 	// original is the document there that it is the file of, if any.
 	original original
+	// heldOf is that of a held file which it was made from, and wasHeldAs are its holds under other names.
+	heldOf    item.ResourceID
+	wasHeldAs []*record
 	// seed fixes the ID of a new document.
 	seed [32]byte
 	// rival is a document that has the name of a new file.
@@ -100,6 +103,9 @@ func (f *folder) push() error {
 	// What was read is the user's work only if no backup has been put back meanwhile.
 	f.screen(batch)
 	if original, err := f.isOriginal(); !original {
+		return err
+	}
+	if err := f.partFromDragged(batch); err != nil {
 		return err
 	}
 	f.judgeStrays(batch)
@@ -370,7 +376,7 @@ func (f *folder) pushed(u *upload) {
 		u.change.err, f.changes[u.key] = u.err, u.change
 		return
 	}
-	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh, Doubts: u.doubts, Unread: u.answered}
+	r := record{Name: u.name, Resource: u.resource, Version: u.version, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Fresh: u.fresh, Doubts: u.doubts, Unread: u.answered, Dropped: u.dropped}
 	if r.Undid = cmp.Or(u.undid, u.undidBefore()); u.was != nil {
 		r.Anchor = u.was.Anchor
 	}
@@ -400,6 +406,9 @@ func (f *folder) pushed(u *upload) {
 		f.written = append(f.written, u.resource)
 		f.paced(u)
 		f.announce(u)
+	}
+	if u.dropped != (item.ID{}) {
+		f.OnHold(f.scope)
 	}
 }
 

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"path"
@@ -108,8 +109,8 @@ func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom
 		return q
 	} else if q := f.askOfMoves(file, edit, moves); q != nil {
 		return q
-	} else if u.drops = f.askOfFormerFiles(u, file, edit); u.drops != nil && !u.drops.MayBeCut {
-		return u.drops
+	} else if q := f.askOfFormerFiles(u, file, edit); q != nil {
+		return q
 	} else if erasures := scope.Erasures(was.Resource); !own && (erasures > was.Erasures || erasures > 0 && suspect) {
 		return scope.AskErased(f.ctx, file, edit)
 	}
@@ -153,7 +154,7 @@ func (f *folder) askOfOriginal(of original, file *revival.File) *revival.Questio
 	if err == nil && f.Moves(of.scope.Space).Settler.Undecided(f.ctx, now) {
 		return &revival.Question{Reason: revival.Undecided}
 	}
-	if err != nil || now.Version == of.Version || now.Author == holder.Device && len(now.Parents) < 2 || there.Equals(file, of.Resource, now.Version) {
+	if err != nil || now.Version == of.Version || isOwnChange(now, holder.Device) && len(now.Parents) < 2 || there.Equals(file, of.Resource, now.Version) {
 		return nil
 	} else if there.Erasures(of.Resource) > of.Erasures {
 		return &revival.Question{Reason: revival.MayBeErased}
@@ -207,8 +208,8 @@ func (l *latest) list() []item.ResourceID {
 
 // inherit gives a file's new record what the question needs of its old one, which may be nil. With saved, the user has written the file.
 func (f *folder) inherit(r, was *record, saved bool) {
-	if was != nil && r.Unread == 0 {
-		r.Unread = was.Unread
+	if was != nil {
+		r.Unread, r.Dropped = cmp.Or(r.Unread, was.Unread), cmp.Or(r.Dropped, was.Dropped)
 	}
 	switch {
 	case saved:

@@ -65,6 +65,8 @@ type record struct {
 	Doubts uint64 `cbor:"32,keyasint,omitzero"`
 	// Unread is the [upload.unreadSum] for which the user has allowed the file.
 	Unread uint64 `cbor:"33,keyasint,omitzero"`
+	// Dropped is a version that a save took someone else's new words out of, until the user has answered for that.
+	Dropped item.ID `cbor:"34,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

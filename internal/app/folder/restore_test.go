@@ -160,10 +160,12 @@ func TestOneOldCopyDoesNotUndoAColleaguesAddition(t *testing.T) {
 	settle(want, ann)
 }
 
-func TestUndoingAColleaguesEditByHandIsAnEdit(t *testing.T) {
+func TestUndoingAColleaguesEditByHandIsAnEditOnceItIsAllowed(t *testing.T) {
 	_, ann, bob := pair(t, files{"a": "The mayor resigned."})
 	ann.save(files{"a": "The corrupt mayor resigned."})
 	settle(files{"a": "The corrupt mayor resigned."}, ann, bob)
 	bob.save(files{"a": "The mayor resigned."})
+	bob.awaitHolds(holds{"a": client.HoldUndoing})
+	bob.allow("a")
 	settle(files{"a": "The mayor resigned."}, ann, bob)
 }

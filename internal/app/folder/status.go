@@ -121,9 +121,9 @@ func (r report) files() {
 		}
 	}
 	for file := range r.index.asked {
-		if file.Asked == sentBeforeMarker {
-			r.held(schema.HoldSent, file.Name, file.Asked+". Keep it with `harborline folder allow`, or take it back with `harborline folder discard`")
-		} else {
+		if file.Asked == sentBeforeMarker || r.asksOfDropped(file) {
+			r.held(schema.HoldSent, file.Name, cmp.Or(file.Asked, sentDropping)+". Keep it with `harborline folder allow`, or take it back with `harborline folder discard`")
+		} else if file.Asked != "" {
 			r.held(schema.HoldDeletion, file.Name, file.Asked+". Delete that with `harborline folder allow`, or get the file back with `harborline folder discard`")
 		}
 	}

@@ -141,7 +141,7 @@ func (f *folder) reviewUndone() error {
 			return err
 		}
 		mended := *r
-		mended.Undid = nil
+		mended.Undid, mended.Dropped = nil, item.ID{}
 		f.askAbout(&mended, "")
 	}
 	return nil
@@ -164,14 +164,20 @@ func (f *folder) mayBeCheckedOut() bool {
 func (f *folder) putBack(r *record) (err error) {
 	if r.Undid.Version == (item.ID{}) {
 		_, err = f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{r.Version})
-	} else if content, unread := f.vault().Open(f.scope, r.Resource, r.Undid.Version); unread != nil {
-		return unread
 	} else {
-		w := vault.Write{Resource: r.Resource, Parents: []item.ID{r.Version}, Time: content.Entry.Time, Action: document.Restored}
-		_, err = f.vault().Put(f.ctx, f.scope, w, content)
+		err = f.restoreOver(r.Resource, r.Version, r.Undid.Version)
 	}
 	if err == nil {
 		f.written, f.gaveWay[r.Name] = append(f.written, r.Resource), time.Now()
+	}
+	return err
+}
+
+// restoreOver writes an earlier version's text as the child of another.
+func (f *folder) restoreOver(resource item.ResourceID, parent, earlier item.ID) error {
+	content, err := f.vault().Open(f.scope, resource, earlier)
+	if err == nil {
+		_, err = f.vault().Put(f.ctx, f.scope, vault.Write{Resource: resource, Parents: []item.ID{parent}, Time: content.Entry.Time, Action: document.Restored}, content)
 	}
 	return err
 }

@@ -54,11 +54,11 @@ func TestABackupUndoesNothingHoweverSlowlyItIsCopied(t *testing.T) {
 	ann.remove("dropped")
 	settle(want, ann, bob)
 
-	for _, name := range []string{"deleted", "redacted"} {
+	for _, name := range []string{"deleted", "redacted", "extended"} {
 		old.putBack(ann, false, name)
 		ann.awaitProblem(client.ProblemHeld, name)
 	}
-	for _, name := range []string{"extended", "own", "dropped"} {
+	for _, name := range []string{"own", "dropped"} {
 		old.putBack(ann, false, name)
 		bob.awaitFile(name, old.files[name])
 	}
@@ -188,7 +188,10 @@ func TestUndoingYourOwnEditIsSentIfNoColleagueTookItsWordsOut(t *testing.T) {
 			settle(files{"story": named}, ann, bob)
 			name, text := colleague(bob)
 			settle(files{name: text}, ann, bob)
-			ann.save(files{name: first})
+			if ann.save(files{name: first}); how == "added" { // It drops his word too.
+				ann.awaitHolds(holds{name: client.HoldUndoing})
+				ann.allow(name)
+			}
 			settle(files{name: first}, ann, bob)
 		})
 	}

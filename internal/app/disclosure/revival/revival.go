@@ -7,7 +7,7 @@
 //  2. It is like another document, and has words that were taken out of that, or that has been deleted.
 //  3. It adds something, and the past that it would have to be compared with is erased, out of reach or not made of words.
 //  4. It may carry the same medium as a file that has been replaced or deleted, and one of the two cannot be compared.
-//  5. It lacks half or more of what was added since a text that its editor may still have had.
+//  5. It undoes a change that came after a text which its editor may still have had.
 package revival
 
 import (
@@ -50,8 +50,6 @@ type Question struct {
 	Resource item.ResourceID
 	// Words are some that would come back, or go. They may be erased later, so they must not be stored.
 	Words string
-	// MayBeCut is set if the file could as well be a redaction, which must not wait for the answer.
-	MayBeCut bool
 }
 
 func (q *Question) String() string {

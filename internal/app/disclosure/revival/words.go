@@ -32,6 +32,10 @@ type text struct {
 	// opaque is set if it may say more than its words and details do, as any PDF may.
 	opaque bool
 	words  []string
+	// starts has where in those each sentence or line begins.
+	starts []int
+	// plain is the file, if it is no binary one.
+	plain []byte
 	// details are the sums of its [filetext.Details].
 	details []uint64
 	// names are the words that have a capital within a sentence, and the long numbers.
@@ -116,6 +120,7 @@ func splitSource(content []byte) text {
 	}
 	outside.Write(content[at:])
 	t := split(outside.String())
+	t.plain = content
 	for _, e := range embedded {
 		t.addFile(crc32.ChecksumIEEE(content[e.Start:e.End]), e.Media...)
 	}
@@ -125,6 +130,9 @@ func splitSource(content []byte) text {
 // addShown adds to the text of a file's source what a reader of it sees.
 func (t *text) addShown(shown text) {
 	if t.missed = shown.missed; len(shown.words) > 0 {
+		for _, start := range shown.starts {
+			t.starts = append(t.starts, len(t.words)+start)
+		}
 		t.words, t.shown = append(t.words, shown.words...), shown.words
 		t.layout = layout{shown.sentences, shown.unwrapped, t.sentences}
 		maps.Copy(t.names, shown.names)
@@ -169,6 +177,9 @@ func split(s string) text {
 		word := s[start:at]
 		if first, size := utf8.DecodeRuneInString(word); line.words > 0 && size < len(word) && unicode.IsUpper(first) || unicode.IsDigit(first) && len(word) >= minNumber {
 			t.names[word] = true
+		}
+		if line.words == 0 {
+			t.starts = append(t.starts, len(t.words))
 		}
 		t.words, start = append(t.words, word), -1
 		line.add(word)

@@ -105,7 +105,7 @@ function setAsideCard(version) {
 const heldQuestions = {
   undoing: [' may bring back what was removed', 'Send it anyway', 'Discard my file'],
   deletion: [' is missing from your folder', 'Delete it for everyone', 'Get it back'],
-  sent: [' went back to an earlier version', 'Keep it so', 'Take that back'],
+  sent: [' may have undone later work', 'Keep it so', 'Take that back'],
 };
 
 /** @param {{folder: {dir: string, scope: string}, path: string, message: string, hold: string}} held */
