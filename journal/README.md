@@ -115,6 +115,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 
 | Decision | What it gained |
 |---|---|
+| [One check of every merge](last-check.md) | No word that either side has ever cut comes back, for more clashes |
 | [Texts merge by paragraphs](merging.md) | No merge makes a sentence that nobody wrote, for two to three times the conflicts of merging by sentences |
 | [Taking words away wins](removed-words.md) | No offline work undoes a cut, a deletion or an erasure, for more to review and 1 µs on an edit |
 | [An undecided file reaches nobody new](undecided-files.md) | A clash of files that cannot be merged leaks no removal, for one decision by a person |

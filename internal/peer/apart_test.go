@@ -149,7 +149,7 @@ func TestAnOfflineEditDoesNotFollowAMoveToMoreReadersUnasked(t *testing.T) {
 		must(c.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/open:story.md"), confirmed))(t)
 	}, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })
 	late, old := c.awaitReview(c.ben, 1)[0], client.Doc{Scope: c.story.Scope, Resource: c.story.Resource}
-	c.ben.AwaitText("news/open:story.md", draft)
+	c.ben.AwaitText("news/open:story.md", strings.Replace(draft, "waited", "[...]", 1))
 	_, err := c.ben.Accept(ctx, old, late.Version, local)
 	wantCode(t, err, client.CodeHeld)
 	must(c.ben.Decline(ctx, old, late.Version, local))(t)

@@ -18,44 +18,43 @@ import (
 
 // Any word that someone takes out may be a source's name. This file finds the versions that would bring one back.
 
-// words returns those of a text, an office file or a PDF, and nil for a file that has none to read.
-func (j *joiner) words(d *draft) (wordindex.Counts, error) {
-	if counts, known := j.counts[d.Version]; d.Deleted || known && !d.merged {
-		return counts, nil
+// wording returns the words of a text, an office file or a PDF. It reports false for a file that has none to read.
+func (j *joiner) wording(d *draft) (words string, known bool, err error) {
+	if words, known = j.wordings.Get(d.Version); d.Deleted || known && !d.merged {
+		return words, known, nil
 	}
 	var content io.Reader = bytes.NewReader(d.text)
-	var err error
 	if !d.merged {
 		if content, err = j.Vault.Open(d.Scope, d.Resource, d.Version); err != nil {
-			return nil, unlessUnmergeable(err)
+			return "", false, unlessUnmergeable(err)
 		}
 	}
 	file, gap, err := filetext.Load(content, d.Size)
 	if err != nil || gap != "" {
-		return nil, unlessUnmergeable(err)
+		return "", false, unlessUnmergeable(err)
 	}
 	texts := []filetext.Text{{Words: string(file)}}
 	if !merge.Mergeable(file) {
 		if texts, err = filetext.Extract(j.ctx, file); err != nil || texts[0].Words == "" {
-			return nil, err
+			return "", false, err
 		}
 	}
-	counts := wordindex.Count(texts[0].Words)
 	if !d.merged {
-		j.counts[d.Version] = counts
+		j.wordings.Add(d.Version, texts[0].Words)
 	}
-	return counts, nil
+	return texts[0].Words, true, nil
 }
 
-// bringsBack counts the words of a draft that cutter took out of base. It reports false if there are none to compare.
+// bringsBack counts the words of a draft that cutter has taken out since base. It reports false if there are none to compare.
 func (j *joiner) bringsBack(d, base, cutter *draft) (words int, known bool, err error) {
-	var counts [3]wordindex.Counts
+	var texts [3]string
 	for i, of := range []*draft{base, cutter, d} {
-		if counts[i], err = j.words(of); counts[i] == nil {
+		if texts[i], known, err = j.wording(of); !known {
 			return 0, false, err
 		}
 	}
-	return counts[2].BringsBack(counts[0], counts[1]), true, nil
+	cuts, err := j.cuts(cutter, base, d)
+	return max(cuts.In(texts[2]), wordindex.Count(texts[2]).BringsBack(wordindex.Count(texts[0]), wordindex.Count(texts[1]))), true, err
 }
 
 // anyUndoes reports whether one of some versions has words that a concurrent one took out.
@@ -159,15 +158,22 @@ func (j *joiner) clash(joined, base, next *draft, done []item.ID) (replaced bool
 	return replaced, j.blank(joined, base, &loser)
 }
 
-// blank is for a clash in which each side has words that the other took out. It takes the loser's out of the winner, if that is prose.
+// blank is for a clash whose winner has words that the loser took out. It takes them out of the winner too, if that is prose.
 func (j *joiner) blank(winner, base, loser *draft) error {
 	texts, err := j.texts(base, loser, winner)
 	if err != nil {
 		return unlessUnmergeable(err)
 	}
-	rest, err := confined.Without(j.ctx, winner.Path, texts[0], texts[1], texts[2])
-	if err == nil && !bytes.Equal(rest, texts[2]) {
-		winner.merged, winner.text, winner.Size = true, rest, int64(len(rest))
+	cuts, err := j.cuts(loser, base, winner)
+	if err != nil {
+		return err
 	}
+	rest, err := confined.Without(j.ctx, winner.Path, texts[0], texts[1], texts[2])
+	if err != nil {
+		return err
+	} else if !bytes.Equal(rest, texts[2]) {
+		winner.setText(rest)
+	}
+	_, err = j.keepOut(winner, cuts)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -16,6 +17,7 @@ import (
 
 // Follow carries some of the edits and deletions that a move left behind to where the document is now.
 // If anyone there could not read them here, or this device may not write there, they stay for review.
+// What the chosen edits took out goes there in any case.
 func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.ResourceID, which func(edit vault.Entry) bool) error {
 	moved, err := s.Vault.Stat(in, resource, item.ID{})
 	if err != nil || len(moved.LeftBehind) == 0 || moved.Action != document.MovedAway {
@@ -28,7 +30,12 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	widens := s.Widens(in, there.Scope) || s.widensToGuests(in, there)
 	for _, version := range moved.LeftBehind {
 		edit, err := s.Vault.Stat(in, resource, version)
-		if err != nil || !which(edit) || widens && !edit.Deleted {
+		if err != nil || !which(edit) {
+			continue
+		} else if widens && !edit.Deleted {
+			if err := s.joiner(ctx, in, resource).carryCuts(moved, &draft{Entry: edit}); err != nil {
+				return err
+			}
 			continue
 		}
 		if moved, err = s.Vault.Stat(in, resource, item.ID{}); err != nil {
@@ -50,13 +57,106 @@ func (s Settler) FollowRival(ctx context.Context, moved, rival vault.Entry) (err
 		}
 	}
 	there, found := s.Vault.Successor(moved)
-	if !found || text.Deleted || j.history.Includes([]item.ID{moved.Version}, []item.ID{text.Version}) ||
-		s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) {
+	if !found || text.Deleted || j.history.Includes([]item.ID{moved.Version}, []item.ID{text.Version}) {
 		return nil
+	} else if s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) {
+		return j.carryCuts(moved, text)
 	} else if _, err := j.carry(moved, text, false); !errors.Is(err, ErrOutOfReach) {
 		return err
 	}
 	return nil
+}
+
+// carryCuts blanks, where a document is now, what an edit that stays behind has taken out. That shows its readers no new word.
+func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
+	there, found := j.Vault.Successor(moved)
+	if !found || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
+		return nil
+	}
+	owed, err := j.cutsOwed(moved, there, edit)
+	if owed == nil {
+		return err
+	}
+	blanked := &draft{Entry: there}
+	if _, err = j.keepOut(blanked, owed); err == nil {
+		_, err = j.update(there, blanked)
+	}
+	return err
+}
+
+// recallCuts undoes [joiner.carryCuts] for an edit that a person has declined, unless someone has reworded the blanks since.
+func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
+	there, found := j.Vault.Successor(moved)
+	edit, err := j.load(declined)
+	if err != nil || !found || there.Deleted || !j.mayWrite(j.Device, there.Scope) {
+		return nil //nolint:nilerr // An edit that does not open has blanked nothing, and can still be declined.
+	}
+	now := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
+	base, err := j.base(now.tips(), declined, 0)
+	if err != nil {
+		return err
+	}
+	cuts, err := j.cuts(edit, base, now)
+	if err != nil {
+		return err
+	}
+	blanked, before, err := j.joiner(j.ctx, there.Scope, there.Resource).blanking(cuts)
+	if blanked == nil {
+		return err
+	} else if clean, err := j.mergeContent(now, blanked, before, false); !clean {
+		return err
+	}
+	_, err = j.update(there, now)
+	return err
+}
+
+// blanking returns the version that only blanked some cuts, and its parent, or nil.
+func (j *joiner) blanking(cuts merge.Cuts) (blanked, before *draft, _ error) {
+	for r := range j.history.NewestFirst() {
+		d, err := j.load(r.ID)
+		if err != nil || d.Action != document.Accepted || len(r.Parents) != 1 {
+			continue
+		} else if before, err = j.load(r.Parents[0]); err != nil {
+			continue
+		}
+		again := *before
+		if _, err := j.keepOut(&again, cuts); err != nil {
+			return nil, nil, err
+		} else if same, err := j.same(&again, d); err != nil {
+			return nil, nil, err
+		} else if same {
+			return d, before, nil
+		}
+	}
+	return nil, nil, nil
+}
+
+// cutsOwed returns an edit's cuts if a moved document has yet to get some, and otherwise nil. What has been cut there and put back does not count.
+func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, error) {
+	if there.Locked {
+		return nil, vault.ErrNoKey
+	}
+	current := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
+	base, err := j.base(current.tips(), edit.Version, 0)
+	if err != nil {
+		return nil, err
+	}
+	cuts, errCuts := j.cuts(edit, base, current)
+	now, _, err := j.wording(current)
+	if err := errors.Join(errCuts, err); err != nil || cuts.In(now) == 0 {
+		return nil, err
+	}
+	made, err := j.cutsOfAllTime(there)
+	if cuts.Drop(made); err != nil || cuts.In(now) == 0 {
+		return nil, err
+	}
+	return cuts, nil
+}
+
+// undoesCutOf reports whether a moved document still has what an edit at its old place took out. In doubt it has.
+func (s Settler) undoesCutOf(ctx context.Context, moved, there, edit vault.Entry) bool {
+	owed, err := s.joiner(ctx, moved.Scope, moved.Resource).cutsOwed(moved, there, &draft{Entry: edit})
+	return owed != nil || err != nil
 }
 
 // Widens reports whether someone may read to who may not read from. In doubt someone may.

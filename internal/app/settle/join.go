@@ -11,13 +11,14 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline/internal/app/ancestry"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
-	"harborline/internal/content/wordindex"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -28,13 +29,24 @@ type draft struct {
 	vault.Entry
 	merged bool
 	text   []byte
+	// standsFor are the versions that it follows in the document which is being joined, unless that is just its own.
+	standsFor []item.ID
 }
+
+func (d *draft) tips() []item.ID {
+	if d.standsFor != nil {
+		return d.standsFor
+	}
+	return []item.ID{d.Version}
+}
+
+func (d *draft) setText(text []byte) { d.merged, d.text, d.Size = true, text, int64(len(text)) }
 
 // adopt gives a draft another's content.
 func (d *draft) adopt(other *draft) {
-	path, mode, date := d.Path, d.Mode, d.Time
+	path, mode, date, tips := d.Path, d.Mode, d.Time, d.tips()
 	*d = *other
-	d.Path, d.Mode, d.Time = path, mode, date
+	d.Path, d.Mode, d.Time, d.standsFor = path, mode, date, tips
 }
 
 // joiner works out what concurrent versions of one document come to. The
@@ -46,7 +58,7 @@ type joiner struct {
 	resource item.ResourceID
 	history  *ancestry.History
 	sums     map[item.ID]sum
-	counts   map[item.ID]wordindex.Counts
+	wordings *lru.Cache[item.ID, string]
 	// crossed returns [vault.Entry.Crossed].
 	crossed func() []item.ID
 }
@@ -54,9 +66,10 @@ type joiner struct {
 type sum [sha256.Size]byte
 
 func (s Settler) joiner(ctx context.Context, in vault.Scope, resource item.ResourceID) *joiner {
+	wordings, _ := lru.New[item.ID, string](maxWordings) // only a size below 1 fails
 	return &joiner{
 		Settler: s, ctx: ctx, scope: in, resource: resource, history: ancestry.Of(&s.Node.Reader, in.Space, resource),
-		sums: map[item.ID]sum{}, counts: map[item.ID]wordindex.Counts{}, crossed: sync.OnceValue(func() []item.ID { return s.Vault.Crossed(in, resource) }),
+		sums: map[item.ID]sum{}, wordings: wordings, crossed: sync.OnceValue(func() []item.ID { return s.Vault.Crossed(in, resource) }),
 	}
 }
 
@@ -89,6 +102,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 	j.removerFirst(live)
 	joined, taken := new(*live[0]), []*draft{live[0]}
 	for _, next := range live[1:] {
+		seen := append(slices.Clone(joined.tips()), next.Version)
 		lost, err := j.add(joined, taken, next, depth)
 		if err != nil {
 			return nil, nil, err
@@ -97,13 +111,16 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 			return nil, nil, err
 		}
 		taken = slices.DeleteFunc(append(slices.Clone(taken), next), func(d *draft) bool { return slices.Contains(lost, d) })
+		// The losers count too, as they would if this much had been written. Otherwise what they share with a later one would seem to be new.
+		winners := versionsOf(taken)
+		joined.standsFor = slices.Concat(winners, slices.DeleteFunc(seen, func(id item.ID) bool { return slices.Contains(winners, id) }))
 	}
 	return joined, losers, nil
 }
 
 // add applies the rules to one more version, and returns those that have lost by it: none, that one, or the ones taken so far.
 func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (lost []*draft, _ error) {
-	done := versionsOf(taken)
+	done := joined.tips()
 	base, err := j.base(done, next.Version, depth)
 	if err != nil {
 		return nil, err
@@ -247,11 +264,10 @@ func (j *joiner) take(joined, base, next *draft, partly bool) (bool, error) {
 	return j.takeContent(joined, base, next, partly)
 }
 
-func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, error) {
-	for _, other := range []*draft{joined, base} {
-		if same, err := j.same(other, next); same || err != nil {
-			return same, err
-		}
+// mergeContent is [joiner.takeContent] without its check.
+func (j *joiner) mergeContent(joined, base, next *draft, partly bool) (bool, error) {
+	if same, err := j.same(base, next); same || err != nil {
+		return same, err
 	}
 	if same, err := j.same(base, joined); same || err != nil {
 		joined.adopt(next)
@@ -265,7 +281,7 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 	if err != nil || !clean && !partly {
 		return false, err
 	}
-	joined.merged, joined.text, joined.Size = true, text, int64(len(text))
+	joined.setText(text)
 	return clean, nil
 }
 

@@ -9,6 +9,8 @@ const (
 	maxBases, maxBaseDepth = 4, 3
 	// maxJoinsCrossed is how far back the origin of a text is looked for.
 	maxJoinsCrossed = 64
+	// maxStepsKept is for how many edits it is remembered what they took out, and maxWordings how many versions' words one join keeps.
+	maxStepsKept, maxWordings = 1 << 16, 8
 	// maxWatched is how many changed documents are remembered one by one. Past it, their scopes are searched.
 	maxWatched = 4096
 

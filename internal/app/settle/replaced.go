@@ -99,7 +99,7 @@ func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft) (stay 
 	if err != nil {
 		return false, err
 	}
-	joined := &draft{Entry: *now}
+	joined := &draft{Entry: *now, standsFor: []item.ID{deletion}}
 	if words, known, err := j.bringsBack(joined, base, edit); err != nil || known && words == 0 {
 		return false, err
 	} else if kept, err := j.takeContent(joined, base, edit, false); err != nil || !kept || j.widensToGuests(j.scope, *now) {

@@ -74,6 +74,9 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 		if kept, err := j.take(joined, base, accepted, true); err != nil {
 			return out, err
 		} else if !kept {
+			if err := j.blank(joined, base, accepted); err != nil {
+				return out, err
+			}
 			made, err := j.saveCopy(accepted, in, joined.Path)
 			if err != nil {
 				return out, err
@@ -88,6 +91,9 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 // Decline ends the review of a version that was set aside or left behind. It stays in the history.
 func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.ResourceID, version item.ID) (vault.Entry, error) {
 	if current, err := s.Vault.Stat(in, resource, item.ID{}); err == nil && current.Action == document.MovedAway {
+		if err := s.joiner(ctx, in, resource).recallCuts(current, version); err != nil && !isLost(err) {
+			return vault.Entry{}, err
+		}
 		return s.dismiss(ctx, current, version)
 	}
 	return s.Vault.Decline(ctx, in, resource, version)
@@ -100,6 +106,7 @@ func (s Settler) dismiss(ctx context.Context, moved vault.Entry, version item.ID
 
 // carry takes an edit that a move left behind to where the document is now. It can be repeated after a crash.
 // Unless a person has asked, one that does not merge stays if its conflict copy there could show what has been taken away from someone.
+// What it took out goes there all the same.
 func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome, err error) {
 	there, found := j.Vault.Successor(moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) {
@@ -114,55 +121,82 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 	if err != nil {
 		return out, err
 	}
-	joined := &draft{Entry: there}
-	kept, err := j.takeContent(joined, base, edit, true)
+	current := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
+	joined, loser, err := j.withEdit(current, base, edit)
 	if err != nil {
 		return out, err
 	}
-	loser := edit
-	if !kept && !there.Deleted && j.overrules([]item.ID{edit.Version}, []item.ID{moved.Version}) { // What was moved has been erased.
-		joined.adopt(edit)
-		loser = &draft{Entry: there}
-	} else if !kept {
-		if loser, err = j.keepCuts(joined, &draft{Entry: there}, base, edit); err != nil {
+	undone, _, err := j.bringsBack(edit, base, current)
+	if err != nil {
+		return out, err
+	} else if out.Entry = there; !asked && loser == edit && (there.Deleted || undone > 0 || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
+		if owed, err := j.cutsOwed(moved, there, edit); owed == nil {
 			return out, err
 		}
-	}
-	undone, _, err := j.bringsBack(edit, base, &draft{Entry: there})
-	if err != nil {
+		out.Entry, err = j.update(there, joined)
 		return out, err
-	} else if out.Entry = there; !kept && !asked && loser == edit && (there.Deleted || undone > 0 || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
-		return out, nil
-	} else if !kept {
+	} else if loser != nil {
 		made, err := j.saveCopy(loser, there.Scope, there.Path)
 		if err != nil {
 			return out, err
 		}
 		out.Copy = &made
 	}
-	if same, err := j.same(joined, &draft{Entry: there}); err != nil {
-		return out, err
-	} else if !same && !there.Deleted {
-		if out.Entry, err = j.copyOnto(there, joined, document.Accepted); err != nil {
-			return out, err
-		}
+	if out.Entry, err = j.update(there, joined); err == nil {
+		_, err = j.dismiss(j.ctx, moved, edit.Version)
 	}
-	_, err = j.dismiss(j.ctx, moved, edit.Version)
 	return out, err
 }
 
-// keepCuts gives joined an edit's wording in place of the current one, if only that brings no words back. It returns the side that has lost.
-func (j *joiner) keepCuts(joined, current, base, edit *draft) (*draft, error) {
-	undone, _, err := j.bringsBack(joined, base, edit)
-	if undone == 0 {
-		return edit, err
+// update gives another document a draft's content, unless it has that or is deleted.
+func (j *joiner) update(there vault.Entry, d *draft) (vault.Entry, error) {
+	if same, err := j.same(d, &draft{Entry: there}); same || err != nil || there.Deleted {
+		return there, err
+	}
+	return j.copyOnto(there, d, document.Accepted)
+}
+
+// withEdit returns what a moved document comes to with an edit from its old place, and the side that has lost if they clash.
+// The current wording stays, unless only the edit's brings no words back.
+func (j *joiner) withEdit(current, base, edit *draft) (joined, loser *draft, _ error) {
+	joined = new(*current)
+	if kept, err := j.takeContent(joined, base, edit, true); kept || err != nil {
+		return joined, nil, err
+	} else if !current.Deleted && j.overrules(edit.tips(), current.tips()) { // What was moved has been erased.
+		joined.adopt(edit)
+		return joined, current, nil
+	}
+	if undone, _, err := j.bringsBack(joined, base, edit); err != nil {
+		return nil, nil, err
+	} else if undone == 0 {
+		if filled, err := j.fillBlanks(current, base, edit); filled != nil || err != nil {
+			return filled, nil, err
+		}
+		return joined, edit, nil
 	}
 	theirs, err := j.claim(edit, base, current, true)
-	if err != nil || !theirs.harmless {
-		return edit, err
+	if err != nil {
+		return nil, nil, err
+	} else if !theirs.harmless {
+		return joined, edit, j.blank(joined, base, edit)
 	}
 	joined.adopt(&theirs.draft)
-	return current, nil
+	return joined, current, nil
+}
+
+// fillBlanks merges an edit with a text in which its cuts have been blanked already. It returns nil if they clash all the same.
+func (j *joiner) fillBlanks(current, base, edit *draft) (*draft, error) {
+	filled, blanked := *current, *base
+	cuts, err := j.cuts(edit, base, current)
+	if err == nil {
+		_, err = j.keepOut(&blanked, cuts)
+	}
+	if err != nil || !blanked.merged {
+		return nil, err
+	} else if kept, err := j.takeContent(&filled, &blanked, edit, false); !kept {
+		return nil, err
+	}
+	return &filled, nil
 }
 
 // carryDeletion deletes a document where it is now. One that was only folded into another of its scope takes nothing with it.

@@ -68,8 +68,11 @@ func (s Settler) Delay(in vault.Scope, resource item.ResourceID, heads []item.ID
 	case place > 0:
 		return delay + turn
 	}
-	return delay + 2*turn + turn*time.Duration(s.Device[0])/256
+	return delay + s.othersDelay()
 }
+
+// othersDelay is how long this device leaves other people's work to their own devices.
+func (s Settler) othersDelay() time.Duration { return 2*turn + turn*time.Duration(s.Device[0])/256 }
 
 // Join writes one version that follows heads, after saving each text that does not merge as a conflict copy.
 func (s Settler) Join(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID) error {

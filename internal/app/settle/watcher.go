@@ -177,10 +177,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	case len(heads) < 2 && !joins:
 		return 0, w.Fold(ctx, in, resource)
 	case shown.Action == document.MovedAway:
-		if there, found := w.Vault.Successor(shown); found && !w.current(there.Scope) {
-			return turn, nil
-		}
-		return 0, w.Follow(ctx, in, resource, func(edit vault.Entry) bool { return edit.Author == w.Device || edit.Deleted })
+		return w.followMove(ctx, shown, state)
 	}
 	if wait := w.Delay(in, resource, heads) - time.Since(state.changed); wait > 0 {
 		return wait, nil
@@ -188,6 +185,22 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		return 0, w.Merge(ctx, in, resource)
 	}
 	return 0, w.Join(ctx, in, resource, heads)
+}
+
+// followMove carries this device's edits after a move, and anyone's deletions. A cut cannot wait for its author's device, so that has only a head start.
+func (w *Watcher) followMove(ctx context.Context, moved vault.Entry, state watched) (wait time.Duration, _ error) {
+	there, found := w.Vault.Successor(moved)
+	if found && !w.current(there.Scope) {
+		return turn, nil
+	}
+	err := w.Follow(ctx, moved.Scope, moved.Resource, func(edit vault.Entry) bool {
+		if edit.Author == w.Device || edit.Deleted {
+			return true
+		}
+		wait = max(wait, w.othersDelay()-time.Since(state.changed))
+		return wait == 0 && w.undoesCutOf(ctx, moved, there, edit)
+	})
+	return wait, err
 }
 
 // mayHaveCrossedReplacement spares a document with a plain history the search for its replacements.

@@ -21,10 +21,12 @@ type blend struct {
 	tied, tiedPlaces map[int]bool
 	// dropped are the words and the paragraphs of base that we no longer have.
 	dropped map[string]bool
+	// cuts are ours.
+	cuts Cuts
 }
 
 func newBlend(base, ours, theirs string) *blend {
-	b := &blend{base: proseOf(base), ours: proseOf(ours), theirs: proseOf(theirs), dropped: map[string]bool{}}
+	b := &blend{base: proseOf(base), ours: proseOf(ours), theirs: proseOf(theirs), dropped: map[string]bool{}, cuts: CutsOf(base, ours, false)}
 	b.ours.trace(b.base, len(b.base.list))
 	b.theirs.trace(b.base, len(b.base.list)+len(b.ours.list))
 	b.matchPassages()
@@ -151,7 +153,7 @@ func (b *blend) takesAddition(p *paragraph) bool {
 			return false
 		}
 	}
-	return !b.tied[p.id] && !b.tiedPlaces[p.at] && !b.dropped[p.text] &&
+	return !b.tied[p.id] && !b.tiedPlaces[p.at] && !b.dropped[p.text] && b.cuts.In(p.text) == 0 &&
 		!slices.ContainsFunc(distinctWords(p.text), func(word string) bool { return b.dropped[word] })
 }
 

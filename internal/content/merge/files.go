@@ -18,7 +18,7 @@ import (
 //  1. All three are text, in a format that can be edited piece by piece.
 //  2. No paragraph, and outside prose no line, was changed by both in different ways.
 //     It is sure where each of those paragraphs ends, and which of several like lines each change is to.
-//  3. Nothing that one side cut would come back through the other side's changes. Nor would a name that it cut everywhere.
+//  3. Nothing that one side cut would come back through the other side's changes. That goes for single words too, as [Cuts] says.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
 func Files(name string, base, a, b []byte) (text []byte, clean bool) {
 	return files(name, base, a, b, false)
@@ -53,7 +53,8 @@ func files(name string, base, a, b []byte, favourA bool) (text []byte, clean boo
 		// Any other file may hold prose that is wrapped over several lines.
 		_, clean = byParagraphs(string(base), string(a), string(b))
 	}
-	if blended := favourA && IsProse(name); !blended && (namesCut(string(base), string(a), merged) || namesCut(string(base), string(b), merged)) { // 3
+	undoes := func(side []byte) bool { return CutsOf(string(base), string(side), false).In(merged) > 0 }
+	if blended := favourA && IsProse(name); !blended && (undoes(a) || undoes(b)) { // 3
 		return nil, false
 	}
 	text = []byte(merged)

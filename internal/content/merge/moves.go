@@ -3,8 +3,6 @@ package merge
 import (
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
 
 // A diff shows a move as a cut and an insertion. Left at that, a passage that one
@@ -82,22 +80,6 @@ func cutPhrases(base, cutter string) phrases {
 
 func (p phrases) anyIn(paragraph string) bool {
 	return len(p) > 0 && slices.ContainsFunc(wordPairs(paragraph), func(pair [2]string) bool { return p[pair] })
-}
-
-// namesCut reports whether text has a word that cutter no longer has anywhere, and that was written like a name in base.
-func namesCut(base, cutter, text string) bool {
-	left, now := countWords(cutter), countWords(text)
-	return slices.ContainsFunc(words(base), func(token string) bool {
-		return mayBeName(token) && left[strings.ToLower(token)] == 0 && now[strings.ToLower(token)] > 0
-	})
-}
-
-// mayBeName reports whether a word has a letter that is no small one, or is a long one with a digit.
-func mayBeName(word string) bool {
-	length := utf8.RuneCountInString(word)
-	return length > 1 && strings.ContainsFunc(word, func(r rune) bool {
-		return unicode.IsLetter(r) && !unicode.IsLower(r) || unicode.IsDigit(r) && length >= minNumber
-	})
 }
 
 // echoes reports whether one of the added tokens may be a rewording of some that were cut:

@@ -12,14 +12,17 @@ func TestANameThatIsTypedAfreshClashesWithItsCut(t *testing.T) {
 		file, base, cut, added string
 		clashes                bool
 	}{
-		"a name":                 {"a.md", "We met Robin there.\n\nTwo.\n", "Robin ", "\nAsk Robin.\n", true},
-		"that begins a sentence": {"a.md", "Robin told us.\n\nTwo.\n", "Robin ", "\nIt is robin's car.\n", true},
-		"in a script of no case": {"a.md", "قال سمير ذلك.\n\nTwo.\n", "سمير ", "\nاسأل سمير.\n", true},
-		"a long number":          {"a.md", "Call 5550142 now.\n\nTwo.\n", "5550142 ", "\nOr 5550142.\n", true},
-		"in a table":             {"a.csv", "who,where\nRobin,Dover\nKim,Hull\n", "Robin", "Sam,with Robin\n", true},
-		"a name that stays":      {"a.md", "We met Robin there.\n\nRobin, too.\n", "Robin ", "\nAsk Robin.\n", false},
-		"an ordinary word":       {"a.md", "We met him there.\n\nTwo.\n", "him ", "\nAsk him.\n", false},
-		"a small number":         {"a.md", "We met 3 times.\n\nTwo.\n", "3 ", "\nPage 3.\n", false},
+		"a name":                   {"a.md", "We met Robin there.\n\nTwo.\n", "Robin ", "\nAsk Robin.\n", true},
+		"that begins a sentence":   {"a.md", "Robin told us.\n\nTwo.\n", "Robin ", "\nIt is robin's car.\n", true},
+		"in a script of no case":   {"a.md", "قال سمير ذلك.\n\nTwo.\n", "سمير ", "\nاسأل سمير.\n", true},
+		"in small letters":         {"a.md", "It came from robinquill then.\n\nTwo.\n", "robinquill ", "\nAsk robinquill.\n", true},
+		"in a script of no spaces": {"a.md", "据张伟说。\n\n二。\n", "张伟", "\n问张伟吧。\n", true},
+		"like a common word":       {"a.md", "We met Mr He there.\n\nSo he said.\n", "He ", "\nAsk young He.\n", true},
+		"a long number":            {"a.md", "Call 5550142 now.\n\nTwo.\n", "5550142 ", "\nOr 5550142.\n", true},
+		"in a table":               {"a.csv", "who,where\nRobin,Dover\nKim,Hull\n", "Robin", "Sam,with Robin\n", true},
+		"a name that stays":        {"a.md", "We met Robin there.\n\nRobin, too.\n", "Robin ", "\nAsk Robin.\n", false},
+		"an ordinary word":         {"a.md", "We met him there.\n\nTwo.\n", "him ", "\nAsk him.\n", false},
+		"a small number":           {"a.md", "We met 3 times.\n\nTwo.\n", "3 ", "\nPage 3.\n", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			base, cutter, other := []byte(c.base), []byte(strings.Replace(c.base, c.cut, "", 1)), []byte(c.base+c.added)
@@ -32,5 +35,22 @@ func TestANameThatIsTypedAfreshClashesWithItsCut(t *testing.T) {
 				t.Errorf("the cutter's text becomes %q", kept)
 			}
 		})
+	}
+}
+
+func TestCutsAreBlanked(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after string
+		typed         bool
+		text, want    string
+	}{
+		"a word that is gone":          {"It was Robin Quill.", "It was him.", false, "Ask robin quill, it was him.", "Ask [...], it was him."},
+		"one that stays elsewhere":     {"Kim leads. Kim told us.", "Kim leads. One told us.", false, "Kim leads. Kim told us. Ask Kim.", "Kim leads. [...] told us. Ask Kim."},
+		"half a word that is typed on": {"Take car", "Take care", true, "A car.", "A car."},
+		"a whole one that is replaced": {"Take Ann", "Take Annual", false, "Ask Ann.", "Ask [...]."},
+	} {
+		if got := merge.CutsOf(c.before, c.after, c.typed).Blanked(c.text); got != c.want {
+			t.Errorf("%s: got %q", name, got)
+		}
 	}
 }

@@ -1,0 +1,128 @@
+package peer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+// fork writes a text on a version of the story, whatever has come since.
+func (c *colleagues) fork(p *testnet.Peer, base, text string) string {
+	c.Helper()
+	return must(p.Put(c.Context(), testnet.Doc("news:story.md"), strings.NewReader(text), client.WriteOptions{Wait: client.Local, Base: base, Fork: true}))(c.T).Version
+}
+
+// whileOffline runs a peer with no network, and leaves it stopped.
+func whileOffline(p *testnet.Peer, work func()) {
+	p.Stop()
+	p.Config.Network = unplugged{}
+	p.Start()
+	work()
+	p.Stop()
+	p.Config.Network = nil
+}
+
+// awaitJoined waits until a document has one head and some words, and returns its text.
+func (c *colleagues) awaitJoined(p *testnet.Peer, doc string, words ...string) (text string) {
+	c.Helper()
+	testnet.Eventually(c.T, "the join", func() error {
+		at, err := p.Running.Documents.Finder.Find(testnet.Doc(doc))
+		if err != nil {
+			return err
+		}
+		heads := p.Running.Documents.Settler().Heads(at.Scope, at.Resource)
+		read, err := p.ReadAll(c.Context(), testnet.Doc(doc), heads[0].String())
+		text = string(read)
+		for _, want := range append(words, "") {
+			if len(heads) > 1 || !strings.Contains(text, want) {
+				return fmt.Errorf("it has %d heads, and reads %q", len(heads), text)
+			}
+		}
+		return err
+	})
+	return text
+}
+
+func TestANameThatBothAddedAndOneCutStaysOut(t *testing.T) {
+	for name, c := range map[string]struct{ base, named, cut string }{
+		"back to the base":       {"It came from a clerk.\n\nTwo.\n", "It came from Petrov.\n\nTwo.\n", "It came from a clerk.\n\nTwo.\n"},
+		"to other words":         {"It came from a clerk.\n\nTwo.\n", "It came from Petrov.\n\nTwo.\n", "It came from an employee.\n\nTwo.\n"},
+		"in a new paragraph":     {"One.\n", "One.\n\nIt came from Petrov.\n", "One.\n\nIt came from an employee.\n"},
+		"though he is named too": {"It came from a clerk.\n\nPetrov leads it.\n", "It came from Petrov.\n\nPetrov leads it.\n", "It came from a clerk.\n\nPetrov leads it.\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.begin(c.base)
+			var his client.Written
+			n.apart(func() {
+				n.ana.Write("news:story.md", c.named, client.Saved)
+				n.ana.Write("news:story.md", c.cut, client.Saved)
+			}, func() { his = n.ben.Write("news:story.md", c.named, client.Local) })
+			n.awaitVersion(n.cat, his.Version)
+			if text := n.awaitJoined(n.cat, "news:story.md"); strings.Contains(text, "from Petrov") || strings.Count(text, "It came") != 1 {
+				t.Errorf("the story reads %q", text)
+			}
+		})
+	}
+}
+
+func TestAJoinOfThreeHasAParagraphThatTwoShareOnce(t *testing.T) {
+	const first = "The port really paid twice.\n\nNo comment.\n\nAn audit is perhaps due.\n"
+	const named = first + "\nOne invoice came from Petrov, who kept copies.\n"
+	n := newColleagues(t)
+	v1, v2 := n.begin(first), n.begin(named)
+	n.ben.Stop()
+	n.cat.Stop()
+	n.fork(n.ana, v2, strings.Replace(named, "comment", "comment yet", 1))
+	n.fork(n.ana, v2, strings.NewReplacer("Petrov", "a clerk", "really ", "", "perhaps ", "").Replace(named))
+	n.fork(n.ana, v1, strings.Replace(first, "really paid twice", "paid twice last year", 1))
+	if text := n.awaitJoined(n.ana, "news:story.md", "comment yet"); strings.Contains(text, "Petrov") || strings.Count(text, "One invoice") != 1 {
+		t.Errorf("the story reads %q", text)
+	}
+}
+
+// Ana's device is off by the time that Ben's move arrives.
+func TestACutFollowsAMoveThatMissedIt(t *testing.T) {
+	const named = "The port paid twice.\n\nTwo.\n\nIt came from Petrov.\n"
+	for name, c := range map[string]struct {
+		cut, want string
+	}{
+		"it merges":            {cut: "The port paid twice.\n\nTwo.\n\nIt came from a clerk.\n", want: "from a clerk"},
+		"it clashes elsewhere": {cut: "The harbour paid twice.\n\nTwo.\n\nIt came from a clerk.\n", want: "from a clerk"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.withGroups("ready")
+			n.begin(named)
+			n.ben.Stop()
+			n.ana.Write("news:story.md", c.cut, client.Replicated)
+			n.ana.Stop()
+			n.cat.Stop()
+			whileOffline(n.ben, func() {
+				n.ben.Write("news:story.md", strings.Replace(named, "twice", "two times", 1), client.Local)
+				must(n.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/ready:story.md"), client.WriteOptions{Wait: client.Local, Consent: agreed.Consent}))(t)
+			})
+			n.ben.Start()
+			if text := n.awaitJoined(n.ben, "news/ready:story.md", c.want, "two times"); strings.Contains(text, "Petrov") {
+				t.Errorf("the story reads %q", text)
+			}
+		})
+	}
+}
+
+func TestACutThatMayNotFollowAMoveIsBlankedThere(t *testing.T) {
+	n := newColleagues(t)
+	n.withGroups("ready")
+	n.ana.Share(testnet.Device(t, "Dan", n.host), "news/ready", client.Read)
+	n.begin("One.\n\nIt came from Petrov.\n")
+	var cut client.Written
+	whileOffline(n.ben, func() { cut = n.ben.Write("news:story.md", "One.\n\nIt came from a clerk.\n", client.Local) })
+	must(n.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/ready:story.md"), agreed))(t)
+	n.ben.Start()
+	n.ana.AwaitText("news/ready:story.md", "One.\n\nIt came from [...].\n")
+	must(n.ana.Accept(t.Context(), client.Doc{Scope: "news", Resource: cut.Resource}, cut.Version, agreed))(t)
+	n.ana.AwaitText("news/ready:story.md", "One.\n\nIt came from a clerk.\n")
+}
