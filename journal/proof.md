@@ -4,7 +4,7 @@
 
 A host that has forgotten a cut can make a majority with one that missed it. Four leaks had that cause, each with a script or a test: a rolled-back snapshot, a backup older than the host's appointment,
 and a lone host that was killed before it had stored a cut, or the flag that stood in for it. Each earlier fix had added a way to notice one kind of forgetting: milestones, flags, and conditions on an owner's word "newcomer".
-None can be complete, since [a rollback can look exactly like a restart](bugs/H13-rolled-back-host.md). So every start now counts as one, and those three mechanisms are gone. [The rule](../docs/reference/lease.md#a-host-proves-itself-at-every-start) is in `freshness/proof.go`.
+None can be complete, since [a rollback can look exactly like a restart](bugs/H13-rolled-back-host.md). So every start [that the machine's memory cannot vouch for](#the-machines-memory) counts as one, and those three mechanisms are gone. [The rule](../docs/reference/lease.md#a-host-proves-itself-at-every-start) is in `freshness/proof.go`.
 
 ## What it costs
 
@@ -36,9 +36,24 @@ Of these, only the chosen ones were built.
 
 A lone host can still lose a cut that no admin's device has, such as a writer's removal of her own invitee. Waiting for every member would close that, and would seldom end.
 
+## The machine's memory
+
+A killed process loses its own memory, and not the machine's. Package `proofs` writes the store's incarnation and durable position to a note there after each commit, before anything relies on that commit. A start whose store reaches the position inherits the proofs in the note.
+
+| Danger | Answer |
+|---|---|
+| A store that was rolled back grows past the position | The start that finds it short erases the note |
+| The records that proved the host are not durable yet | A proof enters the note only with the commit that covers them |
+| A cut is in force and the disk is full | The note is erased |
+| The machine is put back with its memory | The wall clock then jumps against the machine's own, as in a sleep, and the note is void |
+| The home ran on another machine meanwhile | The note lasts an hour, and the peers in reach get 3 s to speak first. Going back to the old copy within that hour is not noticed |
+| The host had parted, and its fellow relies on its silence | The proof counts once it has met that fellow no longer waiting |
+
+To an election this is a restart with its pledge intact, which the model covers with and without a rolled-back disk.
+
 ## A crash with one host away
 
-A model tester's churn run destroyed one of three hosts and killed another, and the space waited for a person. Call them C and A, and the one that runs on B.
+A model tester's churn run destroyed one of three hosts and killed another, and the space waited for a person. It still does if the second one's machine goes down. Call them C and A, and the one that runs on B.
 
 | First history | Second history |
 |---|---|

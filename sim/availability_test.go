@@ -13,12 +13,14 @@ import (
 func BenchmarkAvailability(b *testing.B) {
 	for _, outage := range []time.Duration{time.Minute, 10 * time.Minute} {
 		for _, hosts := range []int{1, 2, 3, 5} {
-			b.Run(fmt.Sprintf("hosts=%d/outage=%v", hosts, outage), func(b *testing.B) { measureAvailability(b, hosts, outage) })
+			for _, reboots := range []bool{true, false} {
+				b.Run(fmt.Sprintf("hosts=%d/outage=%v/reboots=%t", hosts, outage, reboots), func(b *testing.B) { measureAvailability(b, hosts, outage, reboots) })
+			}
 		}
 	}
 }
 
-func measureAvailability(b *testing.B, count int, outage time.Duration) {
+func measureAvailability(b *testing.B, count int, outage time.Duration, reboots bool) {
 	const up = 0.97
 	w := worldOf(b, 1)
 	var hosts []*peer
@@ -27,6 +29,9 @@ func measureAvailability(b *testing.B, count int, outage time.Duration) {
 	}
 	s := w.space(w.person("owner"), hosts...)
 	s.converge(5 * time.Second)
+	if !reboots {
+		keepMachinesUp(hosts)
+	}
 	var workday func()
 	workday = func() {
 		w.after(8*time.Hour, s.owner.crash)

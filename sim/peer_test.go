@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/bootmem"
 	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -41,6 +42,8 @@ type peer struct {
 	overhead      int
 	disk          *crashfs.Mem
 	noDescriptors bool
+	// memory, if set, outlives its crashes, which then kill only the process.
+	memory bootmem.Note
 	// onOpen, if set, is called whenever its store opens a file.
 	onOpen func()
 	// onRest, if set, is called whenever it comes to rest.
@@ -179,7 +182,7 @@ func (p *peer) start() {
 		FailTogether: func(a, b identity.DeviceID) bool {
 			return w.byID[a].rentedFrom != 0 && w.byID[a].rentedFrom == w.byID[b].rentedFrom
 		},
-		Hosted: p.hosted, Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
+		Memory: p.memory, Hosted: p.hosted, Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: p.observe})
 	w.must(err)

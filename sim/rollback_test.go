@@ -210,7 +210,10 @@ func TestAHostProvesItselfAgainAfterASleep(t *testing.T) {
 // playRollback is a fault schedule whose one lost disk is a host's, which is put back to a snapshot with no trace.
 func playRollback(t *testing.T, seed uint64) {
 	t.Helper()
-	s := newSchedule(t, seed, int(seed%2), long)
+	newSchedule(t, seed, int(seed%2), long).playWithRollback()
+}
+
+func (s *schedule) playWithRollback() {
 	w := s.w
 	rolled, done := pick(w, s.hosts[:2]), false
 	var snapshot *crashfs.Mem

@@ -36,6 +36,7 @@ func playSeed(t *testing.T, seed uint64) {
 	runSchedule(t, seed, "with long faults", func(t *testing.T) { playSchedule(t, seed, int(seed%2), long) })
 	runSchedule(t, seed, "with a removed signer", func(t *testing.T) { playLate(t, seed) })
 	runSchedule(t, seed, "with a host that is rolled back", func(t *testing.T) { playRollback(t, seed) })
+	runSchedule(t, seed, "with machines that stay up", func(t *testing.T) { playKills(t, seed) })
 	runSchedule(t, seed, "with planned stops", func(t *testing.T) { playParting(t, seed) })
 	runSchedule(t, seed, "with a wrong date", func(t *testing.T) { playWrongClocks(t, seed) })
 	runSchedule(t, seed, "with removals and a wrong clock", func(t *testing.T) { playRemovals(t, seed) })

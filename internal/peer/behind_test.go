@@ -37,7 +37,7 @@ func TestAPeerThatIsBehindDoesNotDenyWhatIsNamedByID(t *testing.T) {
 	_, err := d.ben.Put(t.Context(), testnet.Doc("desk:story"), strings.NewReader("fourth"), client.WriteOptions{Base: edit.Version, Wait: client.Local})
 	wantCode(t, err, client.CodeUnavailable)
 
-	d.host.Start().ReleaseAll()
+	d.host.Start()
 	d.ben.AwaitText("desk:other", "new")
 	d.ben.AwaitStatus("to be in sync", func(s client.Status) bool { return s.Spaces[0].State == client.InSync })
 	_, err = d.ben.ReadAll(t.Context(), testnet.Doc("desk:story"), strings.Repeat("ab", 32))

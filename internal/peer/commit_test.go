@@ -22,7 +22,7 @@ func TestACommitThatKeepsChunksSaysWhyItsDocumentIsNotHere(t *testing.T) {
 	}
 	wantCode(t, commit("desk:other"), client.CodeUnavailable)
 
-	d.host.Start().ReleaseAll()
+	d.host.Start()
 	d.ben.AwaitText("desk:other", "one")
 	d.ben.AwaitStatus("to be in sync", func(s client.Status) bool { return s.Spaces[0].State == client.InSync })
 	wantCode(t, commit("desk:nowhere"), client.CodeInvalid)

@@ -80,7 +80,7 @@ func TestAnUnconfirmedRevocationStandsAndStaysPending(t *testing.T) {
 	if wantCode(t, err, client.CodeTimeout); again.Record != done.Record {
 		t.Errorf("asked again, the revocation is %+v", again)
 	}
-	hosts[0].Start().ReleaseAll()
+	hosts[0].Start()
 	awaitPending(ana, false)
 	awaitAnswer(t, hosts[0], req.Who, req.Scope, false)
 }

@@ -54,7 +54,6 @@ func (n paper) whileAlone(act func()) {
 	for _, p := range others {
 		p.Start()
 	}
-	n.host.ReleaseAll()
 }
 
 // publishUnseen writes and publishes a text on the reporter's device alone.
@@ -198,7 +197,7 @@ func (n paper) updateIsWithdrawn(name string) (update client.Published, err erro
 		return !slices.ContainsFunc(n.editor.Running.Publishing.Publications().Copies(original), func(c publication.Copy) bool { return c.Link.Version != c.Public.Version })
 	})
 	must(n.editor.Withdraw(n.Context(), client.WithdrawRequest{Doc: testnet.Doc("paper/@public:" + name), Wait: client.Local}))(n.T)
-	n.host.Start().ReleaseAll()
+	n.host.Start()
 	n.intern.Start()
 	waiting.Wait()
 	return update, err

@@ -58,7 +58,7 @@ func (c *colleagues) anaAlone(act func()) {
 	c.ana.Start()
 	act()
 	c.ana.Stop()
-	c.host.Start().ReleaseAll()
+	c.host.Start()
 	c.ana.Start()
 }
 
@@ -99,7 +99,7 @@ func TestAnUnseenRenameOfAnErasedDeclineLetsNoDeclinedEditIn(t *testing.T) {
 		p.Stop()
 	}
 	late := c.cat.Start().Write(doc.String(), bensEdit, client.Local)
-	c.host.Start().ReleaseAll()
+	c.host.Start()
 	c.ana.Start()
 	testnet.Eventually(t, "the late edit", func() error { return errorOf(c.ana.Decline(ctx, doc, late.Version, client.WriteOptions{})) })
 	c.renameCrossesErasure(c.stat(c.ana, doc.String()).Version)

@@ -273,7 +273,7 @@ func TestAHostIsNotDismissedWhileMostHostsAreOutOfReach(t *testing.T) {
 	if hosts := must(ana.Hosts(ctx, "desk"))(t); !slices.ContainsFunc(hosts, func(h client.Host) bool { return h.Device == peers[1].Self.Device && h.Leaving }) {
 		t.Errorf("the hosts are %+v", hosts)
 	}
-	peers[2].Start().ReleaseAll()
+	peers[2].Start()
 	req.Waiting = client.Waiting{Timeout: client.Duration(testnet.Patience)}
 	must(ana.RemoveHostWith(ctx, req))(t)
 }

@@ -84,7 +84,7 @@ func TestADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync(t *testing.T
 		return
 	}
 
-	hosts[0].Start().ReleaseAll()
+	hosts[0].Start()
 	until(t, "the move to be let through", func() bool {
 		_, err := ana.Move(ctx, tip, testnet.Doc("wide:moved"), confirmed)
 		return err == nil

@@ -338,7 +338,7 @@ func TestAChangeOfOwnersNeedsTheHostsOrSaysSo(t *testing.T) {
 	if pending := must(ana.Status(ctx))(t).Spaces[0].Pending; len(pending) != 1 || pending[0].Kind != client.PendingOwners {
 		t.Errorf("pending: %+v", pending)
 	}
-	hosts[0].Start().ReleaseAll() // It would wait for Ben's device, which has not joined.
+	hosts[0].Start()
 	awaitPending(ana.Peer, false)
 }
 

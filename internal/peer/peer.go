@@ -21,6 +21,7 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/app/upkeep"
 	"harborline/internal/base/await"
+	"harborline/internal/base/bootmem"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -70,9 +71,10 @@ type Config struct {
 	// long a fellow host may be down before a community peer agrees to replace it.
 	ReviewEvery, ReplaceAfter time.Duration
 
-	// Network and FS default to the real ones.
+	// Network, FS and Memory default to the real ones.
 	Network wire.Network
 	FS      store.FS
+	Memory  bootmem.Note
 	// Folders lets a test stand between synced folders and their disk.
 	Folders folder.Options
 	// ArchiveBatch lets a test have old versions archived before there are thousands.

@@ -114,7 +114,7 @@ func (d *desk) mustPutBeforeTheHostIsBack(disk *crashfs.Mem) {
 	answer := make(chan error, 1)
 	go func() { answer <- d.put("desk") }()
 	time.Sleep(slowStart)
-	d.host.Start().ReleaseAll()
+	d.host.Start()
 	if err := <-answer; err != nil {
 		d.Fatal(err)
 	}

@@ -20,8 +20,7 @@ func TestAnOwnerIsToldWhomARestartedHostWaitsForAndCanEndTheWait(t *testing.T) {
 			cat.Stop()
 			ben.Stop()
 			ana.Stop()
-			host.Stop()
-			host.Start()
+			host.Reboot()
 			ana.Start()
 			ben.Start()
 			ana.AwaitStatus("to name the absent device", func(s client.Status) bool {

@@ -13,8 +13,7 @@ func TestALoneHostDoesNotWaitForTheTrusteesStandby(t *testing.T) {
 	rita, lawyer := newDecider(t, "Rita", host), newDecider(t, "Ann", host)
 	source, _ := admitSource(t, rita.Peer, "tips")
 	rita.propose(t, client.OwnersRequest{Space: "tips", Trustees: &client.Quorum{People: []string{lawyer.Self.Card}, Need: 1}})
-	host.Stop()
-	host.Start()
+	host.Reboot()
 	source.Write("tips:ledger", "the ledger", client.Saved)
 	rita.AwaitText("tips:ledger", "the ledger")
 }

@@ -21,6 +21,7 @@ import (
 	"harborline/internal/app/upkeep"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/bootmem"
 	"harborline/internal/base/osfile"
 	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
@@ -171,12 +172,17 @@ func (p *Peer) openStore() (err error) {
 		p.closers = append(p.closers, old.Close)
 	}
 	policy := p.home.Settings.Get().Policy
+	memory := p.config.Memory
+	if memory == nil && p.role == mesh.RoleCommunity {
+		memory = bootmem.Open(p.device.ID().String())
+	}
 	p.node, err = replicate.Open(replicate.Config{
 		Device:       p.device,
 		Community:    p.role == mesh.RoleCommunity,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Alias:        p.Self.IsAlias,
 		Store:        p.store,
+		Memory:       memory,
 		Archive:      old,
 		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,

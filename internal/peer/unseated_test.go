@@ -22,7 +22,7 @@ func TestAddingAHostThatCannotBeSeatedNamesTheCure(t *testing.T) {
 			admin.AwaitText("desk:a", "text")
 			admin.Stop()
 			if peers[0].Stop(); count == 1 {
-				peers[0].Start()
+				peers[0].Reboot()
 				ana.Write("desk:b", "text", client.Saved)
 			}
 			_, err := ana.AddHost(t.Context(), "desk", peers[2].Self.Card)

@@ -18,6 +18,7 @@ import (
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
 	"harborline/internal/ui/cluster"
+	"harborline/tools/crashfs"
 )
 
 // Patience bounds every wait. It is generous, because tests never assert on speed.
@@ -48,6 +49,7 @@ func New(t testing.TB, opts peer.InitOptions, bootstrap ...*Peer) *Peer {
 	}
 	p := &Peer{Client: client.New(dir), Self: made.Identity, Config: peer.Config{Home: dir, Listen: "127.0.0.1:0"}, t: t}
 	if opts.Community { // It must get the same port back after a restart.
+		p.Config.Memory = new(crashfs.Memory)
 		if p.Config.Listen, err = cluster.FreeAddress(); err != nil {
 			t.Fatal(err)
 		}
@@ -120,6 +122,14 @@ func (p *Peer) Stop() {
 		}
 	}
 	p.Running, p.Server = nil, nil
+}
+
+// Reboot restarts a community peer's machine, which so forgets that the peer was proven.
+func (p *Peer) Reboot() *Peer {
+	p.t.Helper()
+	p.Stop()
+	p.Config.Memory.Keep(nil)
+	return p.Start()
 }
 
 // Wipe stops the peer and deletes its store, and any other entries of its home that are named.

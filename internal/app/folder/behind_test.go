@@ -38,7 +38,7 @@ func TestAFileDoesNotGoBackWhileARestoredStoreCatchesUp(t *testing.T) {
 	})
 	bob.Start()
 	<-listing
-	n.host.Start().ReleaseAll()
+	n.host.Start()
 	bob.AwaitText("news:a", "the second")
 	goOn()
 	ann.Start()

@@ -28,6 +28,7 @@ const (
 	countsWhileChoosing
 	provenAtOnce
 	pledgeNotKept
+	inheritsOnAnyDisk
 )
 
 type modelHost struct {
@@ -99,6 +100,13 @@ func (w *world) start(i int, kept Pledge) {
 	w.post = slices.DeleteFunc(w.post, func(l letter) bool { return l.to == i })
 }
 
+// kill restarts a host on a machine that stays up. It inherits its proof if its disk has all that it had.
+func (w *world) kill(i int, kept Pledge) {
+	was := w.hosts[i]
+	w.start(i, kept)
+	w.hosts[i].proven = w.hosts[i].proven || was.proven && (kept.After == was.election.After() || w.flaw == inheritsOnAnyDisk)
+}
+
 func (w *world) call(i, list int) {
 	w.hosts[i].wants = list
 	w.hosts[i].election.Call(seat{w, i})
@@ -148,7 +156,8 @@ func (w *world) successors() (next []*world) {
 	for i, h := range w.hosts {
 		then(w.left.calls > 0, func(w *world) { w.call(i, w.left.calls); w.left.calls-- })
 		then(w.left.restarts > 0, func(w *world) { w.start(i, h.election.pledge); w.left.restarts-- })
-		then(w.left.wipes > 0, func(w *world) { w.start(i, Pledge{}); w.left.wipes-- })
+		then(w.left.restarts > 0, func(w *world) { w.kill(i, h.election.pledge); w.left.restarts-- })
+		then(w.left.wipes > 0, func(w *world) { w.kill(i, Pledge{}); w.left.wipes-- })
 		then(!h.proven && w.mayProve(i), func(w *world) { w.hosts[i].proven = true })
 	}
 	return next
@@ -260,6 +269,7 @@ func TestTheSearchFindsEachRuleThatIsLeftOut(t *testing.T) {
 		countsWhileChoosing:   {3, 1, 0, 0},
 		provenAtOnce:          {3, 1, 0, 1},
 		pledgeNotKept:         {3, 1, 2, 0},
+		inheritsOnAnyDisk:     {3, 1, 0, 1},
 	} {
 		if _, fault := search(b, f); fault == "" {
 			t.Errorf("flaw %d does no harm", f)

@@ -43,7 +43,7 @@ func (c *Copy) amongThree(s Situation) bool {
 // Part comes before a planned stop. It reports whether this host has parted, which it does only where that is of use.
 func (c *Copy) Part(s Situation) bool {
 	if fellow, found := c.onlyFellow(s); found && fellow.testifies() {
-		c.parted, c.proof.done = true, false
+		c.parted, c.proof.done, c.proof.legacy = true, false, &Legacy{LeftWith: fellow.ID}
 	}
 	return c.parted
 }

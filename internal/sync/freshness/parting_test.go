@@ -97,3 +97,17 @@ func TestAWelcomeProvesAHostHoweverLongItTakesToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatPartedInheritsItsProofOnlyOnceItsFellowHasStoppedWaiting(t *testing.T) {
+	h := newTrio()
+	h.Inherit(Legacy{LeftWith: identity.DeviceID{2}})
+	h.now = h.now.Add(time.Minute)
+	for _, p := range []Peer{fellow(3, protocol.Witness|protocol.Choosing), fellow(2, protocol.Witness|protocol.Waiting)} {
+		if h.meets(p); h.Witness() {
+			t.Fatalf("it counts beside %+v", p)
+		}
+	}
+	if h.meets(fellow(2, 0)); !h.Witness() {
+		t.Error("it does not count")
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // proof is a host's evidence that it has every cut that it ever helped to confirm. Nothing on a disk
-// shows that all of it was rolled back, so no proof is stored, and each start and each sleep needs a new one.
+// shows that all of it was rolled back, so no proof is stored there, and each boot and each sleep needs a new one.
 type proof struct {
 	// since is when the process started, or last woke from a sleep.
 	since time.Time
@@ -18,6 +18,8 @@ type proof struct {
 	done   bool
 	// heard has the hosts and admins' devices whose records have all come since then, with what each last claimed.
 	heard map[identity.DeviceID]protocol.Standing
+	// legacy is the last process's proof, or the one that this process gave up in parting.
+	legacy *Legacy
 	// standby is the device that an owner has called its trustees' standby. That has no store, and so no records to wait for.
 	standby identity.DeviceID
 	// vigil rests on this process's memory, so it ends with the proof.
@@ -27,7 +29,7 @@ type proof struct {
 // Awaited are the peers that a host has yet to hear from, and whose records would prove it.
 type Awaited struct{ Hosts, Admins []identity.DeviceID }
 
-// prove completes the proof once the host has the records of
+// prove completes the proof once the host inherits one, or has the records of
 //
 //  1. a host or an owner whose lease began after this process did; or
 //  2. a witness in every majority that it could have been in; or
@@ -55,7 +57,7 @@ func (c *Copy) prove(s Situation) {
 		}
 	}
 	switch awaited := c.Awaited(s); {
-	case c.isAfterStart(s, later(shownLease(s), c.lease.began)), s.any(c.leasedAnew), witnessed(s): // Rules 1 and 2.
+	case c.isAfterStart(s, later(shownLease(s), c.lease.began)), s.any(c.leasedAnew), witnessed(s), c.inherits(s): // Rules 1 and 2.
 		pr.done = true
 	case s.Lease == 0:
 		pr.done = len(without(c.intact(s), []identity.DeviceID{s.Self})) > 0

@@ -41,6 +41,8 @@ type disk struct {
 	anchorAt   time.Time
 	// sweepAt is when a sweep that failed may be tried again.
 	sweepAt time.Time
+	// noteAt is when to refresh the note in the machine's memory.
+	noteAt time.Time
 
 	commitNow await.Bell
 	lazyAt    time.Time
@@ -66,6 +68,19 @@ func (n *Node) diskID() uint64 {
 
 // failing reports whether the store takes no items just now.
 func (d *disk) failing() bool { return d.err != nil || len(d.unwritten) > 0 }
+
+// lacksRecords reports whether a record is in force that the store has failed to take.
+func (d *disk) lacksRecords() bool {
+	return d.err != nil && d.lastCut > d.durable || len(d.unwritten) > 0
+}
+
+// noteDurable tells the machine's memory how far the store reaches. Nothing relies on the commit of a node that is opening.
+func (d *disk) noteDurable() {
+	if n := d.node; !n.opening {
+		d.noteAt = n.now.Add(noteEvery)
+		n.proofs.Durable(uint64(d.durable))
+	}
+}
 
 func (d *disk) wantsAnchor(now time.Time) bool {
 	return d.unanchored && d.lastCut <= d.durable && !now.Before(d.anchorAt)
@@ -181,6 +196,9 @@ func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 
 func (d *disk) tick() {
 	d.node.archiver.tick()
+	if d.node.reached(d.noteAt) {
+		d.noteDurable()
+	}
 	if d.node.reached(d.lazyAt) {
 		d.lazyAt = time.Time{}
 		d.wantSync()
@@ -207,6 +225,7 @@ func (n *Node) Commit() {
 	defer n.progress.fire()
 	if err != nil && d.lastCut > d.durable || len(d.unwritten) > 0 {
 		n.dropKeptLeases()
+		n.proofs.DropAll()
 	}
 	if err == nil && n.closed && d.unanchored { // No sweep follows the last commit.
 		d.unanchored = n.cfg.Store.Reanchor() != nil
@@ -224,6 +243,7 @@ func (n *Node) Commit() {
 		return
 	}
 	d.err, d.durable = nil, max(d.durable, ref)
+	d.noteDurable()
 	d.unsynced -= bytes
 	n.audit(Audit{Kind: AuditDurable, Ref: d.durable})
 	n.disk.payReceipts()

@@ -14,6 +14,7 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"encoding/binary"
@@ -28,10 +29,12 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/agenda"
 	"harborline/internal/base/await"
+	"harborline/internal/base/bootmem"
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
 	"harborline/internal/sync/carry"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/proofs"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/uplink"
 )
@@ -50,6 +53,8 @@ var (
 type Config struct {
 	Device *identity.Device
 	Store  *store.Store
+	// Memory, if set, carries a host's proofs over a restart of the process.
+	Memory bootmem.Note
 	// Archive, if set, takes old versions out of memory. ArchiveBatch, if set, is how many at a time while the node is small, and is for tests.
 	Archive      *archive.Archive
 	ArchiveBatch int
@@ -151,6 +156,7 @@ type Node struct {
 	strange  strangeLoad
 
 	disk        disk
+	proofs      *proofs.Book
 	archiver    archiver
 	events      eventQueue
 	fetches     fetches
@@ -195,6 +201,7 @@ func Open(cfg Config) (*Node, error) {
 		n.slept = cfg.Slept()
 	}
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
+	n.proofs = proofs.Open(cmp.Or[bootmem.Note](cfg.Memory, bootmem.None{}), proofs.Position{Incarnation: cfg.Store.Incarnation(), Ref: uint64(cfg.Store.Recovery().Last)})
 	if err := n.replay(); n.archiver.err != nil && n.archiver.inherited && n.archiver.file.Discard() == nil {
 		return Open(cfg)
 	} else if err = errors.Join(err, n.archiver.err); err != nil {
@@ -246,7 +253,9 @@ func (n *Node) woke(since time.Time, slept time.Duration) {
 		s.fresh.Wake(since, n.now, slept)
 		s.restep()
 	}
-	n.wokeAt = n.now
+	if n.wokeAt = n.now; slept > 0 {
+		n.proofs.DropAll()
+	}
 	for _, l := range slices.Clone(n.links) {
 		if slept > 0 || n.now.Sub(since) >= abandonedAfter/2 {
 			l.detach()

@@ -104,6 +104,7 @@ func (sg *standing) step() {
 		n.disk.wantSync()
 	}
 	sg.keepLease()
+	sg.keepProof()
 	s.pending.markNewHosts()
 	was := sg.told
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
@@ -177,6 +178,7 @@ func (sg *standing) resume() {
 	if s.fresh.Resume(s.n.now, s.witnessed); s.witnessed && s.fresh.Released() {
 		s.fresh.Trust(s.n.now)
 	}
+	sg.inheritProof()
 	sg.step()
 }
 

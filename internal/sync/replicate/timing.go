@@ -10,6 +10,8 @@ const (
 	sleepGap  = 4 * time.Second
 	// clockGap is how far the wall clock must get ahead of the monotonic one to mean a sleep.
 	clockGap = 500 * time.Millisecond
+	// noteEvery is how often an idle host keeps its note in the machine's memory from expiring.
+	noteEvery = time.Minute
 	// A host renews its leases hostRenewals times in a lease's length, and a device deviceRenewals times.
 	// So a host that is cut off has about 53 s of the usual 60 left, and a device about 40.
 	hostRenewals   = 12
