@@ -134,7 +134,7 @@ Three wrong guesses, each found by a fault schedule:
 - "An order that is not in force has no effect." Its target may exist nowhere, and the versions after it then could never be placed. It still links them.
 - "A withdrawn order can be forgotten." A device on a new disk had placed versions past a target that it had yet to fetch.
 
-The same linking mends a listed write that its only host lost: a device forgets it after a current host has lacked it for 20 s, and a writer signs an order that only links.
+The same linking mends a listed write that its only host lost: if a version builds on it and a current host has lacked it for 20 s, a writer signs an order that only links, and the device forgets it.
 
 ## Several erasures for one request
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -242,15 +243,27 @@ func TestAnEditOnAListedWriteThatWasLostIsSaved(t *testing.T) {
 	d.newcomerReads(edit)
 }
 
-func TestADeviceForgetsAListedWriteThatWasLostUntilItTurnsUp(t *testing.T) {
+func TestADeviceKeepsToAListedWriteThatWasLostUntilItTurnsUp(t *testing.T) {
+	for _, budget := range []int64{0, 100_000} {
+		t.Run(fmt.Sprint(budget), func(t *testing.T) { keepToAListedWrite(t, budget) })
+	}
+}
+
+func keepToAListedWrite(t *testing.T, budget int64) {
 	d := newDesk(t, 1)
 	lost := d.listedAndLost()
+	d.bert.setBudget(budget)
 	backup := d.ann.disk
 	d.returnWithEmptyDisks()
-	d.converge(3 * time.Minute)
-	if !d.writes[0].currentOn(d.bert) {
-		t.Fatal("the version before it is not current")
+	for range 2 {
+		if d.w.until(3*time.Minute, func() bool { return !lost.currentOn(d.bert) }) {
+			t.Fatal("the version before it has become current")
+		}
+		d.bert.node.Commit()
+		d.bert.restart()
 	}
+	d.w.within(time.Minute, "other work is saved", d.write(d.bert, d.root, "other").isSaved)
+	d.bert.setBudget(0)
 	d.ann.replaceDisk(backup)
 	d.w.within(3*time.Minute, "it has come back", lost.reaches(d.bert, d.owner))
 	d.converge(time.Minute)

@@ -55,7 +55,9 @@ func TestAListingIsNotForgottenJustAsTheHostGetsIt(t *testing.T) {
 			w.after(900*time.Millisecond, w.net.heal)
 		}
 	}
-	w.within(time.Minute, "she forgets it", func() bool { return forgot })
+	if w.until(time.Minute, func() bool { return forgot || !work.currentOn(n.cam) }) {
+		t.Fatal("she has forgotten it")
+	}
 	if !host.has(n.id, work.entry.Version) {
 		t.Fatal("the host did not get it in time")
 	}

@@ -15,8 +15,9 @@ import (
 
 // A host can list a write to a device, and lose it with its disk before sending the blobs. If the author has lost it
 // too, the device is left with an item that it can neither read nor pass on, and hosts take nothing that builds on it.
-// So a device forgets a bare item that a current host goes on lacking. That loses no content, and if the item turns up
-// it is taken again. Where versions build on it, a writer first signs an order that lets every peer place those without it.
+// A host's lack proves nothing, so while that is a latest version the device keeps it, and calls no earlier one current.
+// Where versions build on it, a writer signs an order that lets every peer place those without it. The device then forgets
+// the bare items that a current host goes on lacking. That loses no content, and if one turns up it is taken again.
 //
 // A disk can damage an item, and so can all of them. A writer whose damaged copy nobody has replaced signs the same
 // order for the sake of the later versions. It keeps that copy, of which some blobs may still be good.
@@ -93,13 +94,24 @@ func (d *document) forgetMissing(list []*entry) {
 		lost[e.id] = true
 	}
 	isLost := func(e *entry) bool { return lost[e.id] }
-	if d.passOver(isLost) != nil {
+	if d.passOver(isLost) != nil || d.endsIn(isLost) {
 		return
 	}
 	sc.removeIf([]*document{d}, isLost)
 	sc.s.n.disk.remove(sc.release(AuditForgotten, isLost))
 	d.announce(ItemsErased, nil)
 	sc.s.delivery().doubt(sc) // The host may have got them since it answered.
+}
+
+// endsIn reports whether one of some versions is a head, or has nothing built on it.
+func (d *document) endsIn(some func(*entry) bool) bool {
+	builtOn := map[item.ID]bool{}
+	for _, e := range d.versions {
+		for _, parent := range e.links {
+			builtOn[parent.id] = true
+		}
+	}
+	return slices.ContainsFunc(d.heads, some) || slices.ContainsFunc(d.versions, func(e *entry) bool { return some(e) && !builtOn[e.id] })
 }
 
 // passOver signs an order that links past some items, if others build on them.
