@@ -12,6 +12,7 @@ import (
 	"harborline/internal/app/naming"
 	"harborline/internal/app/self"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/bundle"
@@ -23,6 +24,7 @@ import (
 // Service makes and reads bundles.
 type Service struct {
 	Node  *replicate.Node
+	Vault *vault.Vault
 	Self  *self.Self
 	Names *naming.Resolver
 }
@@ -70,7 +72,26 @@ func (s Service) Export(ctx context.Context, req schema.BundleRequest, file io.W
 	return out.Flush()
 }
 
+var errLocked = errors.New("this device is still waiting for some of the space's keys")
+
+// supplyKeys seals the keys to a device. Over a connection it would ask for them, since only the hosts have what others sealed to it.
+func (s Service) supplyKeys(space authority.SpaceID, to identity.DeviceID) error {
+	scopes, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]authority.ScopeID, error) {
+		return slices.DeleteFunc(slices.Clone(g.Scopes()), func(scope authority.ScopeID) bool { return g.DeviceLevel(to, scope) < authority.Read }), nil
+	})
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(scopes, func(scope authority.ScopeID) bool { return s.Vault.Locked(vault.Scope{Space: space, ID: scope}) > 0 }) {
+		return errLocked
+	}
+	return s.Vault.Supply(space, []identity.DeviceID{to})
+}
+
 func (s Service) writeSection(ctx context.Context, space authority.SpaceID, to identity.Chain, file io.Writer) error {
+	if err := s.supplyKeys(space, to.Device()); err != nil {
+		return err
+	}
 	section, err := bundle.NewWriter(s.Self.Device, to)
 	if err != nil {
 		return err
@@ -111,6 +132,10 @@ func explain(err error) error {
 		{replicate.ErrUnknownSender, schema.CodeForbidden, "a bundle only brings up to date a space that you have"},
 		{replicate.ErrNotServing, schema.CodeUnavailable, "`harborline status` says why; ahead of a shutdown, an owner can set a long lease"},
 		{replicate.ErrNotHere, schema.CodeUnavailable, "make the bundle on a device that holds the whole space"},
+		{replicate.ErrIncomplete, schema.CodeUnavailable, "make the bundle on a device that has caught up"},
+		{errLocked, schema.CodeUnavailable, "make the bundle on a device that can read all of it"},
+		{replicate.ErrErasing, schema.CodeUnavailable, "wait until it is confirmed, or make the bundle on another device"},
+		{replicate.ErrNeedsStub, schema.CodeUnavailable, "make the bundle on an owner's device"},
 		{replicate.ErrStale, schema.CodeUnavailable, "make the bundle again"},
 	} {
 		if errors.Is(err, known.err) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -19,6 +20,9 @@ import (
 // Why no bundle can be made or taken.
 var (
 	ErrNotServing    = errors.New("this device cannot be sure who has access now, so it passes nothing on")
+	ErrIncomplete    = errors.New("this device knows of versions that it does not hold yet")
+	ErrErasing       = errors.New("an erasure is pending, and nobody else can place the versions that follow it")
+	ErrNeedsStub     = errors.New("that person may not have one of the space's keys, and only a host or an admin who holds it can tell their device to do without")
 	ErrUnknownSender = errors.New("the bundle is of a space that this device has not joined, or from someone who is not in it")
 )
 
@@ -43,7 +47,7 @@ type packer struct {
 }
 
 // Pack sends through a port, which must never block, all of a space that its peer may hold.
-// It fails with ErrStale if the records change meanwhile, and with ErrNotHere if this node lacks some of the blobs.
+// It fails with ErrStale if the records change meanwhile, and refuses if the peer could not get the current texts from it.
 func (n *Node) Pack(space authority.SpaceID, port *gate.Port, drain func() error) error {
 	n.lock()
 	defer n.unlock()
@@ -59,8 +63,8 @@ func (n *Node) Pack(space authority.SpaceID, port *gate.Port, drain func() error
 	for _, sc := range scopes {
 		if (bundleFacts{s, port.Peer()}).OfChannel(bundleChannel).Content(port.Peer(), sc.id) != gate.Send {
 			return ErrNotServing
-		} else if slices.ContainsFunc(sc.documents, func(d *document) bool { return d.blobs.absent > 0 }) {
-			return ErrNotHere
+		} else if err := sc.checkWhole(port.Peer()); err != nil {
+			return err
 		}
 	}
 	p := packer{s, port, s.recordCount(), len(s.graph.Void()), drain}
@@ -70,8 +74,37 @@ func (n *Node) Pack(space authority.SpaceID, port *gate.Port, drain func() error
 		}
 	}
 	for _, sc := range scopes {
-		if err := p.sendItems(sc); err != nil {
-			return err
+		for _, ahead := range []bool{true, false} {
+			if err := p.sendItems(sc, ahead); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkWhole fails unless the scope's items lead a device to every version that this node knows of. A connection would bring the rest later.
+func (sc *scope) checkWhole(to identity.DeviceID) error {
+	s := sc.s
+	stranded := slices.ContainsFunc(s.allStranded(), func(st stored) bool {
+		return s.damage.stranded && st.item.Scope == sc.id && st.item.Kind == item.Version
+	})
+	if stranded || s.damage.vanished || s.previews.of(sc) != nil || sc.fresh.Refused {
+		return ErrIncomplete
+	}
+	if slices.ContainsFunc(sc.keysAndNotes, func(e *entry) bool {
+		return e.kind == item.Epoch && (e.stub || !gate.GivesStubs(s.graph, s.n.self) && e.withheldFrom(to))
+	}) {
+		return ErrNeedsStub
+	}
+	for _, d := range sc.documents {
+		switch {
+		case d.blobs.absent > 0:
+			return ErrNotHere
+		case d.lacksLater():
+			return ErrIncomplete
+		case len(d.heads) > 0 && slices.ContainsFunc(d.orders, func(o *order) bool { return o.stage == hidden }):
+			return ErrErasing
 		}
 	}
 	return nil
@@ -102,29 +135,44 @@ func (p *packer) opening() []protocol.Message {
 	return append(list, verdicts...)
 }
 
-func (p *packer) sendItems(sc *scope) error {
-	n := p.space.n
+// sendItems sends the items that go ahead in a catch-up, or else the rest. The receiver cannot ask again for one that came too early.
+func (p *packer) sendItems(sc *scope, ahead bool) error {
 	for from := uint64(1); from != 0; {
 		var page []*entry
 		page, from = sc.entriesFrom(from, span{1, math.MaxUint64})
 		for _, e := range slices.Clone(page) {
-			if e.erased || e.stub {
-				continue
-			} else if e.bare() {
-				return ErrNotHere
-			}
-			at := e.location()
-			n.unlock()
-			it, payload, err := n.Reader.read(at)
-			if n.lock(); err == nil && !e.erased {
-				err = p.send(&protocol.Item{Flags: protocol.Bulk | protocol.Repair, Item: it, Payload: payload})
-			}
-			if err != nil {
-				return err
+			if !e.erased && e.goesAhead() == ahead {
+				if err := p.sendItem(e); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
+}
+
+func (e *entry) goesAhead() bool { return e.urgency() == math.MaxUint64 }
+
+func (p *packer) sendItem(e *entry) error {
+	n, to := p.space.n, p.port.Peer()
+	switch {
+	case e.stub:
+		return nil
+	case e.bare():
+		return ErrNotHere
+	}
+	at := e.location()
+	n.unlock()
+	it, payload, err := n.Reader.read(at)
+	if n.lock(); e.erased {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if n.givesStub(bundleFacts{p.space, to}.OfChannel(bundleChannel), to, it) {
+		it, payload = it.AsStub(), nil
+	}
+	return p.send(&protocol.Item{Flags: protocol.Bulk | protocol.Repair, Item: it, Payload: payload})
 }
 
 // send leaves out a message that the gate drops. It lets go of the lock for a moment.

@@ -177,10 +177,11 @@ func (rd *Reader) LacksLater(space authority.SpaceID, resource item.ResourceID) 
 	n.lock()
 	defer n.unlock()
 	d := n.anyDocument(space, resource)
-	if d == nil {
-		return false
-	}
-	s := d.scope.s
+	return d != nil && d.lacksLater()
+}
+
+func (d *document) lacksLater() bool {
+	s, resource := d.scope.s, d.id
 	awaited := func(id item.ID) bool { return s.item(id) == nil && !d.isGhost(id) && !d.erasedID(id) }
 	for lacked, dropped := range s.parked.givenUp {
 		if dropped.resource == resource && awaited(lacked) && awaited(dropped.id) {

@@ -89,11 +89,15 @@ func (rd *Reader) Withheld(space authority.SpaceID, resource item.ResourceID, bl
 	})
 }
 
+// givesStub reports whether this node sends a device an item's stub in its place.
+func (n *Node) givesStub(view gate.View, to identity.DeviceID, it *item.Item) bool {
+	return view.Withholds(to, it) && gate.GivesStubs(view.Graph, n.self)
+}
+
 // stubFor returns what to queue in place of an item that the gate has refused, or nil.
 func (q *sendQueue) stubFor(view gate.View, o *outgoing) *outgoing {
 	c, it := q.channel, o.item()
-	if it == nil || it.Stub || o.entry == nil || o.gone() || o.unfinished() || o.ahead() ||
-		!view.Withholds(c.link.peer, it) || !gate.GivesStubs(view.Graph, c.link.n.self) {
+	if it == nil || it.Stub || o.entry == nil || o.gone() || o.unfinished() || o.ahead() || !c.link.n.givesStub(view, c.link.peer, it) {
 		return nil
 	}
 	stub := *o

@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 
 	"harborline/client"
+	"harborline/internal/base/osfile"
 )
 
 type bundleCmd struct {
@@ -27,13 +31,33 @@ func (x bundleExportCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return err
 	}
 	defer made.Close()
-	if err := saveAs(x.Output, "harborline.bundle", made); client.CodeOf(err) == client.CodeDamaged {
+	if err := saveAs(x.Output, bundleName, made); client.CodeOf(err) == client.CodeDamaged {
 		return client.Errorf(client.CodeUnavailable, "the bundle broke off, since access changed or something could not be read").
 			WithHint("try again, and if it fails again run `harborline verify`")
 	} else if err != nil {
 		return err
 	}
+	if err := flushSaved(x.Output, bundleName); err != nil {
+		return fileError("write", err)
+	}
 	return e.done("Wrote the bundle. They take it in with `harborline bundle import FILE`.")
+}
+
+// bundleName is that of a bundle that is saved into a directory.
+const bundleName = "harborline.bundle"
+
+// flushSaved puts what saveAs wrote on the disk, which may be a stick that is about to be pulled out.
+func flushSaved(file, name string) error {
+	if info, err := os.Stat(file); err == nil && info.IsDir() {
+		file = filepath.Join(file, name)
+	} else if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	f, err := os.OpenFile(file, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.Sync(), f.Close(), osfile.SyncDir(filepath.Dir(file)))
 }
 
 type bundleImportCmd struct {
