@@ -262,33 +262,6 @@ func (s *Service) awaitStatus(ctx context.Context, space authority.SpaceID, pati
 	}
 }
 
-// Abandon dismisses hosts that are gone for good, and settles that without their majority.
-func (s *Service) Abandon(ctx context.Context, req schema.AbandonRequest) ([]schema.Host, error) {
-	space, err := s.ownedSpace(req.Space)
-	if err != nil {
-		return nil, err
-	}
-	gone, err := input.ResolveAll(req.Hosts, func(text string) (schema.Host, error) { return s.resolveHost(space, text) })
-	if err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(gone, func(h schema.Host) bool { return h.Connected && !h.Leaving }); i >= 0 { // One that will not leave may be a thief's.
-		return nil, schema.Errorf(schema.CodeConflict, "the host %.12s is not gone: it is connected now", gone[i].Device).
-			WithHint("dismiss it with `harborline host remove`")
-	}
-	if !req.AcceptCost {
-		return nil, schema.Errorf(schema.CodeInvalid, "nothing was changed, because abandoning hosts has a cost that you have not accepted").WithHint("%s", schema.AbandonCost)
-	}
-	key, err := s.OwnersKey(req.Recovery)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := s.dismiss(space, gone...); describe.Failed(err) {
-		return nil, err
-	}
-	return s.hostsAfter(space, describe.DoneHere(cmp.Or(s.Node.Cuts.Override(space, key), s.Node.Sync(ctx))))
-}
-
 // resolveHost reads the card, contact name, address, or start of the ID of one of a space's hosts or relays,
 // which may be one whose dismissal is still pending.
 func (s *Service) resolveHost(space authority.SpaceID, text string) (schema.Host, error) {

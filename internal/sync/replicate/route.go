@@ -100,6 +100,11 @@ func (rt *routes) choose() {
 				rt.join(seed, protocol.Quiet, otherBackoff)
 			}
 		}
+		for _, host := range s.graph.AbandonedHosts() { // If they came back untold, they would run a second copy of the space.
+			if !slices.Contains(rt.emptied, host) {
+				rt.join(host, protocol.Quiet, hostBackoff)
+			}
+		}
 		rt.toRelays()
 	case s.elections.awaitsSeat():
 		if !slices.ContainsFunc(s.channels, func(c *channel) bool { return c.host && !c.opener }) { // They call it once they have heard.
