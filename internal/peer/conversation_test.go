@@ -60,20 +60,34 @@ func (c *codeHolder) isRefused(link string, code client.Code) {
 	}
 }
 
+// twoLinks has two reporters with a link each, and two codes that have yet to be used.
+type twoLinks struct {
+	ana, gus       *testnet.Peer
+	anas, guss     client.Invitation
+	source, afresh *codeHolder
+}
+
+func newTwoLinks(t *testing.T) twoLinks {
+	t.Helper()
+	host := testnet.Community(t, 1)[0]
+	newSource := func() *codeHolder {
+		return &codeHolder{t: t, host: host, code: identity.NewDevice(identity.NewRecovery())}
+	}
+	s := twoLinks{ana: testnet.Device(t, "Ana", host), gus: testnet.Device(t, "Gus", host), source: newSource(), afresh: newSource()}
+	tips := client.SourceRequest{Name: "tips", Confirmed: true}
+	s.anas, s.guss = must(s.ana.InviteSource(t.Context(), tips))(t), must(s.gus.InviteSource(t.Context(), tips))(t)
+	return s
+}
+
 func TestTheLinkPicksASourcesConversation(t *testing.T) {
 	t.Parallel()
-	type scene struct {
-		ana, gus       *testnet.Peer
-		anas, guss     client.Invitation
-		source, afresh *codeHolder
-	}
-	for name, play := range map[string]func(*testing.T, scene){
-		"another reporter's link": func(_ *testing.T, s scene) {
+	for name, play := range map[string]func(*testing.T, twoLinks){
+		"another reporter's link": func(_ *testing.T, s twoLinks) {
 			s.source.isRefused(s.guss.Link, client.CodeForbidden)
 			s.afresh.reaches(s.guss)
 			s.source.isRefused(s.guss.Link, client.CodeForbidden)
 		},
-		"both reporters are offline": func(_ *testing.T, s scene) {
+		"both reporters are offline": func(_ *testing.T, s twoLinks) {
 			s.ana.Stop()
 			s.gus.Stop()
 			s.source.isRefused(s.guss.Link, client.CodeForbidden)
@@ -81,15 +95,15 @@ func TestTheLinkPicksASourcesConversation(t *testing.T) {
 			s.gus.Start()
 			s.afresh.reaches(s.guss)
 		},
-		"the same reporter's link for another source": func(t *testing.T, s scene) {
+		"the same reporter's link for another source": func(t *testing.T, s twoLinks) {
 			s.source.isRefused(must(s.ana.InviteSource(t.Context(), client.SourceRequest{Name: "more", Confirmed: true}))(t).Link, client.CodeForbidden)
 		},
-		"the first conversation is closed": func(t *testing.T, s scene) {
+		"the first conversation is closed": func(t *testing.T, s twoLinks) {
 			must(s.ana.DeleteScope(t.Context(), client.DeleteScopeRequest{Scope: "tips", Waiting: client.Waiting{Timeout: client.Duration(testnet.Patience)}}))(t)
 			s.source.isRefused(s.guss.Link, client.CodeForbidden)
 			s.afresh.reaches(s.guss)
 		},
-		"an earlier release let the code in twice": func(t *testing.T, s scene) {
+		"an earlier release let the code in twice": func(t *testing.T, s twoLinks) {
 			p := s.source.start(s.guss.Link)
 			if err := p.Invitations.SendAcceptance(must(invitations.ParseTicket(s.guss.Link))(t), false); err != nil {
 				t.Fatal(err)
@@ -104,7 +118,7 @@ func TestTheLinkPicksASourcesConversation(t *testing.T) {
 			s.source.reaches(s.anas)
 			s.source.reaches(s.guss)
 		},
-		"the list names another owner": func(t *testing.T, s scene) {
+		"the list names another owner": func(t *testing.T, s twoLinks) {
 			s.ana.Stop()
 			ticket := must(invitations.ParseTicket(s.anas.Link))(t)
 			ticket.Secret[0]++ // so that no verdict lies in the mailbox
@@ -124,15 +138,72 @@ func TestTheLinkPicksASourcesConversation(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			host := testnet.Community(t, 1)[0]
-			newSource := func() *codeHolder {
-				return &codeHolder{t: t, host: host, code: identity.NewDevice(identity.NewRecovery())}
-			}
-			s := scene{ana: testnet.Device(t, "Ana", host), gus: testnet.Device(t, "Gus", host), source: newSource(), afresh: newSource()}
-			tips := client.SourceRequest{Name: "tips", Confirmed: true}
-			s.anas, s.guss = must(s.ana.InviteSource(t.Context(), tips))(t), must(s.gus.InviteSource(t.Context(), tips))(t)
+			s := newTwoLinks(t)
 			s.source.reaches(s.anas)
 			play(t, s)
+		})
+	}
+}
+
+// waits is a visit that ends while the reporter's device is offline.
+func (c *codeHolder) waits(link string) {
+	c.t.Helper()
+	p := c.start(link)
+	defer p.Close()
+	until(c.t, "the list to be read", p.Self.Registered.Load)
+	if joined, err := p.JoinReporter(c.t.Context(), 100*time.Millisecond); err != nil || !joined.Waiting {
+		c.t.Fatalf("the visit led to %+v: %v", joined, err)
+	}
+	until(c.t, "its notices to be sent", func() bool { return p.Invitations.Mesh.Status().Outbox == 0 })
+}
+
+func TestACodeUsesUpOnlyALinkThatItWasMadeFor(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*testing.T, twoLinks){
+		"it was let in while its source was away": func(t *testing.T, s twoLinks) {
+			s.ana.Stop()
+			s.source.waits(s.anas.Link)
+			s.source.waits(s.anas.Link)
+			s.ana.Start()
+			until(t, "the code to be let in", func() bool { return must(s.ana.Invitations(t.Context()))(t)[0].State == client.InvitationAdmitted })
+			s.source.isRefused(s.guss.Link, client.CodeForbidden)
+			s.source.reaches(client.Invitation{Space: s.anas.Space})
+		},
+		"it still waits": func(_ *testing.T, s twoLinks) {
+			s.ana.Stop()
+			s.source.waits(s.anas.Link)
+			s.source.isRefused(s.guss.Link, client.CodeForbidden)
+		},
+		"its source was revoked": func(t *testing.T, s twoLinks) {
+			s.source.reaches(s.anas)
+			must(s.ana.Revoke(t.Context(), client.RevokeRequest{
+				Who: s.source.code.Person().String(), Scope: "tips", Waiting: client.Waiting{Timeout: client.Duration(testnet.Patience)},
+			}))(t)
+			p := s.source.start(s.anas.Link)
+			until(t, "the source to hear that it is closed", func() bool {
+				_, err := p.JoinReporter(t.Context(), time.Second)
+				return err != nil && p.CheckVisit() != nil
+			})
+			p.AwaitWayBack(t.Context(), testnet.Patience)
+			_ = p.Close()
+			s.source.isRefused(s.guss.Link, client.CodeForbidden)
+			s.source.isRefused("", client.CodeForbidden)
+		},
+		"it is mistyped": func(t *testing.T, s twoLinks) {
+			slip := &codeHolder{t: t, host: s.source.host, code: identity.NewDevice(identity.NewRecovery()), visited: true}
+			s.ana.Stop()
+			s.source.waits(s.anas.Link)
+			slip.waits(s.anas.Link)
+			s.ana.Start()
+			slip.isRefused(s.anas.Link, client.CodeNotFound)
+			s.source.reaches(s.anas)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newTwoLinks(t)
+			play(t, s)
+			s.afresh.reaches(s.guss)
 		})
 	}
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -104,11 +105,13 @@ func (p *Peer) JoinReporter(ctx context.Context, timeout time.Duration) (schema.
 	if !p.config.visit.First {
 		p.life.Poll(ctx, timeout, p.Self.Registered.Load)
 	}
+	var joined schema.Joined
 	link, err := p.Invitations.Conversation(ctx, p.config.visit.Link, timeout)
-	if err != nil {
-		return schema.Joined{}, cmp.Or(p.CheckVisit(), err)
+	if errors.Is(err, invitations.ErrUnknownCode) {
+		return schema.Joined{Waiting: true}, ctx.Err()
+	} else if err == nil {
+		joined, err = p.Invitations.Join(ctx, schema.JoinRequest{Link: link, Timeout: schema.Duration(timeout)})
 	}
-	joined, err := p.Invitations.Join(ctx, schema.JoinRequest{Link: link, Timeout: schema.Duration(timeout)})
 	if p.hasUnknownCode() && slices.ContainsFunc(p.Invitations.List(), func(i schema.Invitation) bool { return i.State == schema.InvitationUsed }) {
 		err = schema.Errorf(schema.CodeForbidden, "this is not the code that the link was used with").
 			WithHint("check the words and their order; only if you are sure of them, tell the reporter that someone else may have used the link")
@@ -139,7 +142,7 @@ func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema
 	switch obstacle := p.reach.Obstacle(); {
 	case !joined.Waiting && schema.CodeOf(err) != schema.CodeUnavailable || ctx.Err() != nil:
 		return joined, "", cmp.Or(ctx.Err(), err)
-	case joined.Waiting && p.Status.Report(ctx).Attached && p.hasUnknownCode():
+	case joined.Waiting && p.Status.Report(ctx).Attached && p.hasUnknownCode() && len(p.mesh.List()) == 0:
 		return joined, "nobody has been let in with this code, so check its words and their order, and the reporter's device is offline", nil
 	case joined.Waiting && p.Status.Report(ctx).Attached:
 		return joined, "the reporter's device is offline", nil

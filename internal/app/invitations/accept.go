@@ -74,18 +74,22 @@ func (s *Service) SendAcceptance(t ticket, enquiry bool) error { return s.send(t
 
 // BeginVisit takes up a source's invitation. An identity that may not outlive
 // the visit is let in only by a device that answers while it still waits.
-// One that comes back with a code only enquires, and [Service.Conversation] decides.
+// One that comes back with a code sends nothing until [Service.Conversation] has decided.
 func (s *Service) BeginVisit(t ticket, patience time.Duration) error {
 	if s.cameWithCode() {
-		return s.SendAcceptance(t, true)
+		return s.takeUp(t, true)
+	} else if s.Self.Fleeting {
+		if err := s.Mesh.Set(firstLinkEntry, []byte(t.String())); err != nil {
+			return err
+		}
 	}
 	return s.send(t, s.Self.Fleeting, time.Now().Add(min(cmp.Or(patience, promptAnswer), promptAnswer)).Unix())
 }
 
-func (s *Service) send(t ticket, enquiry bool, waitsUntil int64) error {
+// takeUp notes an invitation that this identity may accept, so that a verdict on it is heard.
+func (s *Service) takeUp(t ticket, enquiry bool) error {
 	id := t.Secret.id()
 	i, known := s.Table.Lookup(id)
-	enquiry = enquiry && (!known || i.Enquiring)
 	switch {
 	case s.Role == mesh.RoleCommunity:
 		return schema.Errorf(schema.CodeForbidden, "a community peer cannot accept an invitation").WithHint("join on a person's device")
@@ -96,19 +100,28 @@ func (s *Service) send(t ticket, enquiry bool, waitsUntil int64) error {
 			WithHint("run `harborline --home NEW-FOLDER source join LINK`")
 	case !known && s.Role == mesh.RoleSource && (!t.Source || len(s.Table.Get())+len(s.Node.Spaces()) > 0):
 		return schema.Errorf(schema.CodeInvalid, "a source's identity is for one reporter only").WithHint("pick a new folder with --home")
-	case known && (i.State != schema.InvitationWaiting || enquiry == i.Enquiring && time.Since(i.Sent) < acceptanceRepeat):
+	case known:
 		return nil
-	case !known && time.Now().After(t.Expiry()) && !s.Self.Forgetful: // a source who comes back may have been let in already
+	case time.Now().After(t.Expiry()) && !s.Self.Forgetful: // a source who comes back may have been let in already
 		return Refusal(schema.InvitationExpired, t.Expiry())
 	}
 	if err := s.Reach.AdoptSeeds(t.Seeds); err != nil {
 		return err
 	}
-	waiting := Invitation{
+	return s.addInvitation(id, Invitation{
 		State: schema.InvitationWaiting, Expires: t.Expiry(), Received: true, Source: t.Source, Person: t.Person, Device: t.Device, Enquiring: enquiry,
-	}
-	if err := s.addInvitation(id, waiting); err != nil {
+	})
+}
+
+func (s *Service) send(t ticket, enquiry bool, waitsUntil int64) error {
+	if err := s.takeUp(t, enquiry); err != nil {
 		return err
+	}
+	id := t.Secret.id()
+	i, _ := s.Table.Lookup(id)
+	enquiry = enquiry && i.Enquiring
+	if i.State != schema.InvitationWaiting || enquiry == i.Enquiring && time.Since(i.Sent) < acceptanceRepeat {
+		return nil
 	}
 	a := acceptance{Secret: t.Secret, Card: s.Self.Card(), Enquiry: enquiry}
 	if enquiry {

@@ -3,6 +3,7 @@ package invitations
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,17 +14,28 @@ import (
 	"harborline/schema"
 )
 
+// firstLinkEntry is the entry of a source's list that has the link for which their code was made.
+const firstLinkEntry = "first-link"
+
+// ErrUnknownCode says that a code has no list, and that the link's maker has yet to say whether they let it in.
+var ErrUnknownCode = errors.New("nobody is known to have been let in with this code")
+
 // Conversation decides where a source's visit leads, and returns what to give [Service.Join].
 //
 // The reporter's link picks the conversation, and the code only proves who the source is.
-// A code that has a conversation begins no other, since two reporters could then tell that they
-// have the same source. Without a link, the code must have exactly one.
+// A code can use up only a link of the alias that it was made for. Otherwise two reporters could tell
+// that they have the same source, and a slip in the words would lock the right ones out.
 func (s *Service) Conversation(ctx context.Context, link string, timeout time.Duration) (string, error) {
 	listRead := s.Self.Registered.Load()
 	listed := s.listedSpaces()
-	if !listRead && (s.cameWithCode() || link == "" && len(listed) == 0) {
+	first, err := ParseTicket(string(s.Mesh.List()[firstLinkEntry]))
+	bound := err == nil
+	switch {
+	case !listRead && (s.cameWithCode() || link == "" && len(listed) == 0):
 		return "", schema.Errorf(schema.CodeUnavailable, "no community peer has answered")
-	} else if link == "" {
+	case link == "" && bound && len(listed) == 0:
+		link = first.String()
+	case link == "":
 		return onlyConversation(listed)
 	}
 	t, err := ParseTicket(link)
@@ -32,18 +44,66 @@ func (s *Service) Conversation(ctx context.Context, link string, timeout time.Du
 	}
 	i, _ := s.Table.Lookup(t.Secret.id())
 	admitted := i.State == schema.InvitationAdmitted
-	for _, l := range listed {
-		if admitted && l.Space == i.Space || !admitted && l.Owner != nil && *l.Owner == t.Person { // An alias has one space.
-			return l.String(), nil
+	at := slices.IndexFunc(listed, func(l links.Link) bool {
+		return admitted && l.Space == i.Space || !admitted && l.Owner != nil && *l.Owner == t.Person // An alias has one space.
+	})
+	if at < 0 && !admitted && bound && first.Person != t.Person {
+		return "", errOtherConversation()
+	}
+	if s.cameWithCode() {
+		accepts := bound && len(listed) == 0
+		if err := s.SendAcceptance(t, !accepts); err != nil {
+			return "", err
 		}
 	}
 	switch {
+	case at >= 0:
+		return listed[at].String(), nil
 	case admitted || !s.cameWithCode():
 		return link, nil
-	case len(listed) == 0:
-		return link, s.SendAcceptance(t, false)
-	default:
+	case len(listed) > 0:
 		return s.traceLink(ctx, t, listed, timeout)
+	case bound:
+		return link, nil
+	default:
+		return s.traceCode(ctx, t, timeout)
+	}
+}
+
+func errOtherConversation() error {
+	return schema.Errorf(schema.CodeForbidden, "this code belongs to a conversation that began with another link, so nothing was sent").
+		WithHint("if this link is new, start afresh with it, without a code; for the earlier conversation, give its own link")
+}
+
+func errNoTrace() *schema.Error {
+	return schema.Errorf(schema.CodeNotFound, "this network has no trace of that code")
+}
+
+// answerTo returns an invitation, and whether its maker has answered an enquiry.
+func (s *Service) answerTo(t ticket) (_ Invitation, answered bool) {
+	i, _ := s.Table.Lookup(t.Secret.id())
+	return i, i.Heard || i.State != schema.InvitationWaiting
+}
+
+func (s *Service) awaitAnswer(ctx context.Context, t ticket, timeout time.Duration) (_ Invitation, answered bool) {
+	s.Life.Poll(ctx, timeout, func() bool {
+		_, answered := s.answerTo(t)
+		return answered
+	})
+	return s.answerTo(t)
+}
+
+// traceCode is for a code with no list. It may be mistyped, or have been let in before its list was stored. It never uses the link up.
+func (s *Service) traceCode(ctx context.Context, t ticket, timeout time.Duration) (string, error) {
+	switch i, answered := s.awaitAnswer(ctx, t, timeout); {
+	case !answered:
+		return "", ErrUnknownCode
+	case i.State == schema.InvitationAdmitted:
+		return t.String(), nil
+	case i.State == schema.InvitationWaiting:
+		return "", errNoTrace().WithHint("check the words and their order, or start afresh without a code: the link is still good")
+	default:
+		return "", Refusal(i.State, i.Expires)
 	}
 }
 
@@ -63,8 +123,7 @@ func (s *Service) listedSpaces() (listed []links.Link) {
 func onlyConversation(listed []links.Link) (string, error) {
 	switch len(listed) {
 	case 0:
-		return "", schema.Errorf(schema.CodeNotFound, "this network has no trace of that code").
-			WithHint("check the words and their order; if the reporter has yet to let you in, give their link as well")
+		return "", errNoTrace().WithHint("check the words and their order; if the reporter has yet to let you in, give their link as well")
 	case 1:
 		return listed[0].String(), nil
 	default:
@@ -76,14 +135,8 @@ func onlyConversation(listed []links.Link) (string, error) {
 // traceLink is for a link whose maker owns none of a code's listed spaces. It never uses the link up.
 // The maker may have let the code in without its list hearing of that, or may have left the space to an heir.
 func (s *Service) traceLink(ctx context.Context, t ticket, listed []links.Link, timeout time.Duration) (string, error) {
-	var i Invitation
-	answered := func() bool {
-		i, _ = s.Table.Lookup(t.Secret.id())
-		return i.Heard || i.State != schema.InvitationWaiting
-	}
-	s.Life.Poll(ctx, timeout, answered)
 	var unknown error
-	if !answered() || i.State == schema.InvitationFailed {
+	if i, answered := s.awaitAnswer(ctx, t, timeout); !answered || i.State == schema.InvitationFailed {
 		for _, l := range listed {
 			_, err := s.Joining.JoinSpace(ctx, l, schema.JoinRequest{Timeout: schema.Duration(timeout)}, false)
 			if s.hasOwned(t.Person, l.Space) {
@@ -93,14 +146,13 @@ func (s *Service) traceLink(ctx context.Context, t ticket, listed []links.Link, 
 			}
 		}
 	}
-	switch {
+	switch i, _ := s.answerTo(t); {
 	case i.State == schema.InvitationAdmitted:
 		return t.String(), nil
 	case unknown != nil:
 		return "", unknown
 	default:
-		return "", schema.Errorf(schema.CodeForbidden, "this code belongs to a conversation that began with another link, so nothing was sent").
-			WithHint("if this link is new, start afresh with it, without a code; for the earlier conversation, give its own link")
+		return "", errOtherConversation()
 	}
 }
 

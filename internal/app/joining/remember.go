@@ -5,6 +5,7 @@ import (
 	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/net/mesh"
 )
 
 // LearnSpace ignores a deletion: only a space's own records take it away.
@@ -45,7 +46,7 @@ func (s *Service) RememberSpaces(spaces []authority.SpaceID) error {
 			})
 			s.OwnList.Publish(ownlist.SpaceEntry, space, link)
 		case authority.Former:
-			if !s.Catalog.PersonHasAccess(space) {
+			if !s.Catalog.PersonHasAccess(space) && s.Role != mesh.RoleSource { // A source has nothing else to tell them that it is closed.
 				s.OwnList.Publish(ownlist.SpaceEntry, space, nil)
 			}
 		case authority.Stranger: // still on its way
