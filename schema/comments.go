@@ -77,6 +77,8 @@ type Comments struct {
 	Threads []Thread `json:"threads"`
 	// Locked counts what waits for its key, and is left out.
 	Locked int `json:"locked,omitempty"`
+	// SetAside counts what waits for review because its author was removed, and is left out.
+	SetAside int `json:"set_aside,omitempty"`
 }
 
 // CommentRequest begins a thread, or adds to one.

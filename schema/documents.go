@@ -125,6 +125,8 @@ type Version struct {
 	SetAside bool `json:"set_aside,omitempty"`
 	// Disputed marks a set-aside version that may be from before then. Its document has no current text until it is accepted or declined.
 	Disputed bool `json:"disputed,omitempty"`
+	// Comment is set, only in the list of what waits for review, if this is no version but a comment on the document. It has its words, or says what it does.
+	Comment string `json:"comment,omitempty"`
 	// LeftBehind marks an edit that was made while the document was being deleted or moved away. It waits for review too.
 	LeftBehind bool `json:"left_behind,omitempty"`
 	// CrossedDeletion marks one that a deletion left behind. Accepting it brings the document back.

@@ -251,7 +251,9 @@ func TestARemovedWritersSavedCommentsStayAndLateOnesDoNotCount(t *testing.T) {
 	until(t, "the late reply to arrive", func() bool { return remarksOn(c.cat, doc) == 3 })
 	c.reply(c.ana, first, "Three.")
 	c.awaitThreads(c.cat, tip, "[clerk] One. / Two. / Three.")
-	c.awaitReview(c.ana, 0)
+	if late := c.awaitReview(c.ana, 1)[0]; late.Comment != "Backdated." {
+		t.Errorf("%+v waits for review", late)
+	}
 }
 
 func TestACommentKeepsItsPlaceWhenTheSaveThatItWasMadeOnIsThinned(t *testing.T) {

@@ -279,7 +279,7 @@ func (p *Peer) wireParts(kept tables) {
 		Catalog: p.catalog, Names: p.Names, Comments: p.Comments,
 	}
 	*p.Guests = guests.Service{
-		Device: p.device, Node: p.node, Vault: p.vault,
+		Device: p.device, Node: p.node, Vault: p.vault, Outlast: p.Comments.Outlast,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Ledger: p.ledger, Access: p.Access, Finder: p.finder, Disclosure: p.disclosure,
 		Door: p.Door,
 	}

@@ -144,6 +144,14 @@ func (c *Catalog) CheckNotGuestGroup(scope vault.Scope, what string) error {
 		WithHint("write it in the document, or send it another way")
 }
 
+// CheckReachesTeam refuses words for any document of a guest group but the copy, such as a conflict copy.
+func (c *Catalog) CheckReachesTeam(doc vault.Doc) error {
+	if err := c.CheckNotGuestGroup(doc.Scope, "what is written in or about another"); err != nil && doc.Resource != GuestCopyOf(doc.Scope) {
+		return err
+	}
+	return nil
+}
+
 // CheckNotGuestCopy refuses to do with a guest's copy what would leave it, or a copy of it, out of its original's reach.
 func (c *Catalog) CheckNotGuestCopy(scope vault.Scope, done string) error {
 	if is, err := c.isGuestGroup(scope); !is {

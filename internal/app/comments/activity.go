@@ -30,8 +30,8 @@ type Turn struct {
 // Activity returns that of each thread in a document's margin, and counts the remarks that wait for their key.
 func (s *Service) Activity(at locate.Document) (all []Activity, locked int, _ error) {
 	decisions := map[act]schema.SuggestionStatus{says: "", accepts: schema.SuggestionAccepted, declines: schema.SuggestionDeclined}
-	threads, locked, err := s.threads(at)
-	for _, t := range threads {
+	m, err := s.margin(at)
+	for _, t := range m.threads {
 		a := Activity{Resolved: t.resolved(), Undecided: t.undecided()}
 		for _, r := range t {
 			if decision, told := decisions[r.Act]; told && (r.Act == says || t.suggests() && r.Act == t.decision()) {
@@ -40,5 +40,5 @@ func (s *Service) Activity(at locate.Document) (all []Activity, locked int, _ er
 		}
 		all = append(all, a)
 	}
-	return all, locked, err
+	return all, m.locked, err
 }

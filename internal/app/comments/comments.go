@@ -26,6 +26,7 @@ import (
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -49,39 +50,56 @@ type Service struct {
 	Put         func(context.Context, schema.Doc, io.Reader, schema.WriteOptions) (schema.Written, error)
 }
 
-// threads returns a document's threads, and counts the remarks that wait for their key.
-func (s *Service) threads(at locate.Document) (_ []thread, locked int, _ error) {
+// margin is what has been said about a document.
+type margin struct {
+	// threads have the remarks that count, and everything has the others too.
+	threads, everything []thread
+	// locked counts the remarks that wait for their key, and waiting those that wait for review.
+	locked, waiting int
+}
+
+func (s *Service) margin(at locate.Document) (m margin, _ error) {
 	ctx, cancel := context.WithTimeout(s.Life.Ctx, arrival.JoinWait)
 	defer cancel()
 	remarks, locked, err := s.Vault.Margin(ctx, at.Scope, at.Resource)
-	threads := threadsOf(remarks)
-	for i := 0; i < len(threads) && err == nil; i++ {
-		threads[i], err = s.rightful(threads[i])
+	standings := s.Vault.Standings(at.Scope, vault.MarginOf(at.Scope, at.Resource))
+	erased := func(id item.ID) bool { return standings.Of(id) == standing.Erased }
+	var counting []vault.Remark
+	for _, r := range remarks {
+		if r.Standing.Admitted() {
+			counting = append(counting, r)
+		} else if r.Standing.Waits() && !r.Withheld {
+			m.waiting++
+		}
 	}
-	return threads, locked, err
+	m.threads, m.everything, m.locked = threadsOf(counting, erased), threadsOf(remarks, erased), locked
+	for i := 0; i < len(m.threads) && err == nil; i++ {
+		m.threads[i], err = s.rightful(m.threads[i])
+	}
+	return m, err
 }
 
-// withGuests is threads, with those of the guests' copies if this device is an admin's.
-func (s *Service) withGuests(at locate.Document) ([]thread, int, error) {
+// withGuests is margin, with those of the guests' copies if this device is an admin's.
+func (s *Service) withGuests(at locate.Document) (margin, error) {
 	var groups []authority.ScopeID
-	all, locked, err := s.threads(at)
+	all, err := s.margin(at)
 	if level, _ := s.Catalog.LevelIn(at.Scope); level == authority.Admin && err == nil { // an unknown space gives no rights
 		err = s.Vault.WithEveryRead(func() { groups = s.GuestGroups(at) })
 	}
 	for _, id := range groups {
 		group := vault.Scope{Space: at.Scope.Space, ID: id}
-		more, alsoLocked, unread := s.threads(locate.Document{Scope: group, Resource: catalog.GuestCopyOf(group)})
-		all, locked, err = append(all, more...), locked+alsoLocked, cmp.Or(err, unread)
+		more, unread := s.margin(locate.Document{Scope: group, Resource: catalog.GuestCopyOf(group)})
+		all.threads, all.everything = append(all.threads, more.threads...), append(all.everything, more.everything...)
+		all.locked, all.waiting, err = all.locked+more.locked, all.waiting+more.waiting, cmp.Or(err, unread)
 	}
-	return all, locked, err
+	return all, err
 }
 
 // discussion is a document's current version, with its threads.
 type discussion struct {
 	locate.Document
 	current vault.Entry
-	threads []thread
-	locked  int
+	margin
 }
 
 func (s *Service) open(doc schema.Doc) (d discussion, err error) {
@@ -90,7 +108,7 @@ func (s *Service) open(doc schema.Doc) (d discussion, err error) {
 	}
 	d.current, err = s.Finder.Unlocked(d.Scope, func() (vault.Entry, error) { return s.Vault.Stat(d.Scope, d.Resource, item.ID{}) })
 	if err == nil {
-		d.threads, d.locked, err = s.withGuests(d.Document)
+		d.margin, err = s.withGuests(d.Document)
 	}
 	return d, locate.About(doc, err)
 }
@@ -98,7 +116,7 @@ func (s *Service) open(doc schema.Doc) (d discussion, err error) {
 // List returns a document's threads, each at the place that its passage has now.
 func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, error) {
 	d, err := s.open(doc)
-	out := schema.Comments{Threads: []schema.Thread{}, Locked: d.locked}
+	out := schema.Comments{Threads: []schema.Thread{}, Locked: d.locked, SetAside: d.waiting}
 	if err != nil || len(d.threads) == 0 {
 		return out, err
 	}
@@ -159,11 +177,11 @@ func findComment(threads []thread, text string) (thread, item.ID, error) {
 // RemarksOf returns what must be erased to be rid of a comment: for the first of a thread, all of the thread.
 // They are in the margin of home.
 func (s *Service) RemarksOf(at locate.Document, comment string) (home locate.Document, _ []item.ID, _ error) {
-	threads, _, err := s.withGuests(at)
+	m, err := s.withGuests(at)
 	if err != nil {
 		return at, nil, err
 	}
-	t, id, err := findComment(threads, comment)
+	t, id, err := findComment(m.everything, comment)
 	if err != nil {
 		return at, nil, err
 	}
@@ -288,14 +306,14 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, state schema.State,
 }
 
 func (s *Service) checkWritable(d discussion) error {
-	margin, _ := s.Node.Reader.Document(d.Scope.Space, vault.MarginOf(d.Scope, d.Resource))
+	remarks, _ := s.Node.Reader.Document(d.Scope.Space, vault.MarginOf(d.Scope, d.Resource))
 	switch {
 	case d.Scope == publication.ScopeOf(d.Scope.Space):
 		return schema.Errorf(schema.CodeInvalid, "a public copy takes no comments").WithHint("comment on the document that it was made from")
 	case d.current.Deleted:
 		return schema.Errorf(schema.CodeNotFound, "%q has been deleted or moved away", d.current.Path)
-	case margin.Versions >= maxRemarks:
+	case remarks.Versions >= maxRemarks:
 		return schema.Errorf(schema.CodeTooLarge, "a document takes at most %d comments, replies and resolvings", maxRemarks).WithHint("an admin can erase old threads")
 	}
-	return s.Names.Require(d.Scope, authority.Comment)
+	return cmp.Or(s.Names.Require(d.Scope, authority.Comment), s.Catalog.CheckReachesTeam(d.Doc()))
 }

@@ -7,6 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"harborline/internal/app/catalog"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/typing"
 	"harborline/internal/base/codec"
@@ -25,8 +26,9 @@ type pin struct {
 
 // texts reads versions as an editor has them.
 type texts struct {
-	ctx   context.Context
-	vault *vault.Vault
+	ctx     context.Context
+	vault   *vault.Vault
+	catalog *catalog.Catalog
 	// read has the latest few. An empty text cannot be read here.
 	read  *lru.Cache[versionOf, string]
 	diffs *lru.Cache[[2]string, []merge.Edit]
@@ -40,7 +42,7 @@ type versionOf struct {
 func (s *Service) texts(ctx context.Context) *texts {
 	read, _ := lru.New[versionOf, string](maxTexts) // only a size below 1 fails
 	diffs, _ := lru.New[[2]string, []merge.Edit](maxTexts)
-	return &texts{ctx, s.Vault, read, diffs}
+	return &texts{ctx, s.Vault, s.Catalog, read, diffs}
 }
 
 func (x *texts) diff(before, after string) []merge.Edit {
@@ -69,7 +71,7 @@ func (x *texts) of(at locate.Document, version item.ID) string {
 
 // quote returns the words at a pin, or none if they cannot be read here.
 func (x *texts) quote(t thread, p pin) string {
-	if text := x.of(t.home(), p.Version); p.Span.fits(text) {
+	if text := x.pinned(t, p); p.Span.fits(text) {
 		return p.Span.of(text)
 	}
 	return ""
@@ -88,7 +90,7 @@ var arrivals, _ = lru.New[journey, span](maxArrivals)
 func (x *texts) place(t thread, at locate.Document, version item.ID) (span, bool) {
 	text := x.of(at, version)
 	for _, p := range t.pins() {
-		before := x.of(t.home(), p.Version)
+		before := x.pinned(t, p)
 		if text == "" || !p.Span.fits(before) {
 			continue
 		}
@@ -104,33 +106,66 @@ func (x *texts) place(t thread, at locate.Document, version item.ID) (span, bool
 }
 
 // Outlast is called before some versions of a document are erased. It pins the threads that rest on those to the latest one that stays.
+// If a guest's copy has no such place left, as while the next text is held back, it is one in the team's document.
 func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.ResourceID, doomed []item.ID) error {
-	at := locate.Document{Scope: in, Resource: resource}
-	threads, _, err := s.threads(at)
-	threads = slices.DeleteFunc(threads, func(t thread) bool {
-		pins := t.pins()
-		return len(pins) == 0 || !slices.Contains(doomed, pins[0].Version)
-	})
-	if err != nil || len(threads) == 0 {
+	m, err := s.withGuests(locate.Document{Scope: in, Resource: resource})
+	if err != nil {
 		return err
 	}
-	log, err := s.Vault.Log(in, resource)
-	log = slices.DeleteFunc(log, func(r vault.Revision) bool {
-		return !r.Standing.Admitted() || r.Locked || r.Deleted || slices.Contains(doomed, r.Version)
-	})
-	if err != nil || len(log) == 0 {
-		return err
-	}
-	x, latest := s.texts(ctx), log[len(log)-1].Version
-	for _, t := range threads {
-		if now, found := x.place(t, at, latest); found {
-			e := t.next(pins)
-			e.Pin = &pin{latest, now}
-			_, e.Fits = x.withSuggestion(t, at, latest)
-			if _, err := s.Vault.Remark(in, resource, codec.Marshal(e)); err != nil {
-				return err
+	x, latest := s.texts(ctx), map[locate.Document]item.ID{}
+	for _, t := range m.everything { // One that waits for review may yet be accepted.
+		if t, err = s.rightful(t); err != nil {
+			return err
+		}
+		t = slices.DeleteFunc(t, func(r remark) bool { return r.Act == pins && !r.Standing.Admitted() })
+		if pins := t.pins(); len(pins) == 0 || !slices.Contains(doomed, pins[0].Version) {
+			continue
+		}
+		for _, at := range x.withOriginal(t.home()) {
+			if _, known := latest[at]; !known {
+				if latest[at], err = s.latestBut(at, doomed); err != nil {
+					return err
+				}
+			}
+			if now, found := x.place(t, at, latest[at]); found {
+				e := t.next(pins)
+				e.Pin = &pin{latest[at], now}
+				_, e.Fits = x.withSuggestion(t, at, latest[at])
+				if _, err := s.Vault.Remark(t.home().Scope, t.home().Resource, codec.Marshal(e)); err != nil {
+					return err
+				}
+				break
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// latestBut returns a document's latest text other than some versions, or zero.
+func (s *Service) latestBut(at locate.Document, doomed []item.ID) (item.ID, error) {
+	log, err := s.Vault.Log(at.Scope, at.Resource)
+	for _, r := range slices.Backward(log) {
+		if r.Standing.Admitted() && !r.Locked && !r.Deleted && !slices.Contains(doomed, r.Version) {
+			return r.Version, nil
+		}
+	}
+	return item.ID{}, err
+}
+
+// withOriginal returns a document and, if it is a guest's copy and this device is an admin's, the team's.
+func (x *texts) withOriginal(at locate.Document) []locate.Document {
+	if group := x.catalog.GuestGroup(at.Scope); group != nil && group.Hidden {
+		return []locate.Document{at, {Scope: group.Team, Resource: group.Original}}
+	}
+	return []locate.Document{at}
+}
+
+// pinned returns the text that one of a thread's pins is in.
+func (x *texts) pinned(t thread, p pin) string {
+	for _, at := range x.withOriginal(t.home()) {
+		if text := x.of(at, p.Version); text != "" {
+			return text
+		}
+	}
+	return ""
 }

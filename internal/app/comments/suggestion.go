@@ -82,7 +82,7 @@ func (x *texts) withSuggestion(t thread, at locate.Document, version item.ID) (s
 	}
 	text := x.of(at, version)
 	now, found := x.place(t, at, version)
-	if !found || now.of(text) != x.quote(t, basis) || now.readsAs(text, replacement) || bringsBack(replacement, x.of(t.home(), basis.Version), text) {
+	if !found || now.of(text) != x.quote(t, basis) || now.readsAs(text, replacement) || bringsBack(replacement, x.pinned(t, basis), text) {
 		return "", false
 	}
 	return text[:now.Start] + replacement + text[now.End:], true

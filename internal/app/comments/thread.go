@@ -55,6 +55,13 @@ func Words(data []byte) string { return entryOf(data).words() }
 // Said is Words without the suggested ones.
 func Said(data []byte) string { return entryOf(data).Text }
 
+// Summary is Words, or for a remark that has none, what it does.
+func Summary(data []byte) string {
+	e := entryOf(data)
+	deeds := map[act]string{says: "suggests a cut", resolves: "resolves a thread", reopens: "reopens a thread", pins: "keeps a thread's place", accepts: "accepts a suggestion", declines: "declines a suggestion"}
+	return cmp.Or(strings.ToValidUTF8(e.words(), ""), "("+cmp.Or(deeds[e.Act], "says nothing")+")")
+}
+
 func entryOf(data []byte) (e entry) {
 	if codec.Unmarshal(data, &e) != nil {
 		return entry{}
@@ -78,16 +85,13 @@ type remark struct {
 // thread is a first comment and all that followed from it, in order.
 type thread []remark
 
-// threadsOf depends only on the set of remarks. It leaves out a thread whose first comment is not among them.
-// If that is only withheld, the thread begins with the first reply that is not.
-func threadsOf(remarks []vault.Remark) (threads []thread) {
+// threadsOf depends only on the set of remarks. A thread whose first comment is not among them
+// begins with its first reply, unless that comment has been erased, which takes its replies with it.
+func threadsOf(remarks []vault.Remark, erased func(item.ID) bool) (threads []thread) {
 	var all []remark
-	withheld := map[item.ID]bool{}
 	for _, r := range remarks {
 		var e entry
-		if r.Withheld {
-			withheld[r.ID] = true
-		} else if codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
+		if !r.Withheld && codec.Unmarshal(r.Data, &e) == nil && len(e.Text) <= maxText && utf8.ValidString(e.Text) {
 			all = append(all, remark{r, e})
 		}
 	}
@@ -98,7 +102,7 @@ func threadsOf(remarks []vault.Remark) (threads []thread) {
 	for _, r := range all {
 		if i, begun := place[r.Thread]; begun {
 			threads[i] = append(threads[i], r)
-		} else if r.Act == says && (r.Thread == item.ID{} || withheld[r.Thread]) {
+		} else if r.Act == says && (r.Thread == item.ID{} || !erased(r.Thread)) {
 			place[cmp.Or(r.Thread, r.ID)], threads = len(threads), append(threads, thread{r})
 		}
 	}

@@ -79,7 +79,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 	return versions
 }
 
-// SetAside lists the versions that wait for review in a scope and its groups, or everywhere.
+// SetAside lists the versions and comments that wait for review in a scope and its groups, or everywhere.
 func (s *Service) SetAside(scope string) ([]schema.Version, error) {
 	var tops []vault.Scope
 	if scope != "" {
@@ -140,8 +140,8 @@ func (s *Service) toReview(in vault.Scope, doc replicate.Document, names schema.
 	}
 	me := s.Device.Person().String()
 	history, err := s.history(locate.Document{Scope: in, Resource: doc.Resource}, names)
-	if errors.Is(err, vault.ErrNotFound) { // It was deleted before this device was let in.
-		return nil, nil
+	if errors.Is(err, vault.ErrNotFound) { // It is a margin, or was deleted before this device was let in.
+		return s.remarksToReview(in, doc.Resource, names)
 	}
 	return slices.DeleteFunc(history, func(v schema.Version) bool {
 		return !v.SetAside && (!v.LeftBehind || !mayCarry && v.Author != me)

@@ -38,6 +38,9 @@ func (s *Service) Settle(ctx context.Context, doc schema.Doc, opts schema.WriteO
 // Accept takes the changes of a set-aside version into the current text.
 func (s *Service) Accept(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
 	return s.decide(ctx, doc, opts, func(at locate.Document) (settle.Outcome, error) {
+		if decision, is, err := s.reviewRemark(at, version, true); is {
+			return settle.Outcome{Entry: decision}, err
+		}
 		old, err := s.Finder.VersionOf(at, version)
 		if err == nil {
 			err = cmp.Or(s.Disclosure.PassAgain(ctx, old, opts.Consent), s.Disclosure.PassOnward(ctx, old, opts.Consent))
@@ -52,6 +55,9 @@ func (s *Service) Accept(ctx context.Context, doc schema.Doc, version string, op
 // Decline ends the review of a set-aside version, and leaves the document as it is.
 func (s *Service) Decline(ctx context.Context, doc schema.Doc, version string, opts schema.WriteOptions) (schema.Written, error) {
 	return s.alter(ctx, doc, opts, func(ctx context.Context, at locate.Document) (vault.Entry, error) {
+		if decision, is, err := s.reviewRemark(at, version, false); is {
+			return decision, err
+		}
 		id, err := s.Finder.Version(at, version)
 		if err != nil {
 			return vault.Entry{}, err

@@ -22,7 +22,7 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 		return schema.Written{}, schema.Errorf(schema.CodeInvalid, "a save needs the document's resource ID and a base")
 	}
 	opts := schema.WriteOptions{Wait: schema.Local, Base: save.Base[0], Merge: save.Base[1:], Fork: true}
-	return s.write(ctx, schema.Doc{Scope: save.Scope, Resource: save.Resource}, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+	return s.writeText(ctx, schema.Doc{Scope: save.Scope, Resource: save.Resource}, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		if in.ID == in.Space.Public() {
 			return vault.Entry{}, schema.Errorf(schema.CodeForbidden, "a public document is changed by publishing it again")
 		}

@@ -50,7 +50,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		}
 	}
 	var removed []schema.Warning
-	out, err := s.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+	out, err := s.writeText(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		if err := audience.CheckSize(in, opts.Size); err != nil {
 			return vault.Entry{}, err
 		}
@@ -81,7 +81,7 @@ func readFirst(content io.Reader, size int64) (io.Reader, error) {
 func (s *Service) Commit(ctx context.Context, doc schema.Doc, pieces []schema.Piece, opts schema.WriteOptions) (schema.Written, error) {
 	ctx = progress.Patient(ctx, opts.Timeout)
 	openEnded := slices.ContainsFunc(pieces, func(piece schema.Piece) bool { return piece.Count < 0 })
-	return s.write(ctx, doc, opts, openEnded, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+	return s.writeText(ctx, doc, opts, openEnded, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		var base []vault.ChunkInfo
 		if openEnded && len(w.Parents) > 0 {
 			var err error
@@ -172,7 +172,7 @@ func (s *Service) writeIn(ctx context.Context, in vault.Scope, doc schema.Doc, o
 			return vault.Entry{}, err
 		}
 	}
-	if err := s.Catalog.CheckNotGuestGroup(in, anotherDocument); err != nil && doc.Resource == "" && len(s.Vault.Namesakes(in, doc.Path)) == 0 {
+	if err := s.beginNothingForGuest(in, &w); err != nil {
 		return vault.Entry{}, err
 	}
 	if pin || opts.Base != "" || opts.Create || len(opts.Merge) > 0 {

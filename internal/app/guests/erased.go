@@ -77,19 +77,30 @@ func (r *round) keepUntaken(in vault.Scope) (kept bool, err error) {
 		return false, err
 	}
 	for _, v := range r.theirs {
-		if settled[v.Version] || !v.Changes() || v.Deleted || r.goesOn(v) {
+		if settled[v.Version] || !v.Changes() || v.Deleted || goesOn(v, r.theirs) {
 			continue
 		} else if repeats, err := r.repeatsSettled(v, settled); err != nil {
 			return false, err
 		} else if repeats {
 			continue
-		} else if level, _ := r.Catalog.LevelIn(in); level < authority.Write || in != r.team && r.settler().Widens(r.team, in) { // an unknown space gives no rights
+		} else if !r.mayKeepIn(in) {
 			return false, nil
-		} else if err := r.saveBeside(v, in); err != nil {
+		} else if v.Locked {
+			return false, vault.ErrNoKey
+		} else if err := r.saveBeside(r.copyID(), v.Version, in); err != nil {
 			return false, err
 		}
 	}
-	return true, nil
+	if strays, err := r.strays(); err != nil || len(strays) > 0 && !r.mayKeepIn(in) {
+		return false, err
+	}
+	return true, r.keepStrays(in)
+}
+
+// mayKeepIn reports whether this device can put a guest's words in a scope, and so shows them to nobody new.
+func (r *round) mayKeepIn(in vault.Scope) bool {
+	level, _ := r.Catalog.LevelIn(in) // an unknown space gives no rights
+	return level >= authority.Write && (in == r.team || !r.settler().Widens(r.team, in))
 }
 
 // repeatsSettled reports whether a version of the copy has only the bytes of one that the original had too, as after a rename.
@@ -108,11 +119,8 @@ func (r *round) repeatsSettled(v vault.Revision, settled map[item.ID]bool) (bool
 }
 
 // saveBeside does so with one version, and waits until the loss of this device would not lose it.
-func (r *round) saveBeside(v vault.Revision, in vault.Scope) error {
-	if v.Locked {
-		return vault.ErrNoKey
-	}
-	version, err := r.Vault.Stat(r.group, r.copyID(), v.Version)
+func (r *round) saveBeside(resource item.ResourceID, id item.ID, in vault.Scope) error {
+	version, err := r.Vault.Stat(r.group, resource, id)
 	if err != nil {
 		return err
 	}

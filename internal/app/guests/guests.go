@@ -51,6 +51,8 @@ type Service struct {
 	Finder     *locate.Finder
 	Disclosure *disclosure.Checker
 	Door       *door.Door
+	// Outlast keeps the comments on some versions of a document that are about to be erased.
+	Outlast func(context.Context, vault.Scope, item.ResourceID, []item.ID) error
 
 	// turns lets one goroutine at a time work on the shares of a document.
 	turns await.Locks[item.ResourceID]

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/locate"
-	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -46,6 +46,12 @@ func (r *round) unsure() bool {
 func (r *round) orphans(settled map[item.ID]bool) (orphans []item.ID, _ error) {
 	unsure := r.unsure()
 	for _, v := range r.theirs {
+		if v.Standing == standing.Declined { // It never had a twin, and goes with the text that it was made from.
+			if v.AfterGap || slices.ContainsFunc(v.Parents, func(parent item.ID) bool { return slices.Contains(orphans, parent) }) {
+				orphans = append(orphans, v.Version)
+			}
+			continue
+		}
 		if !settled[v.Version] || v.Deleted || v.Locked || unsure && !slices.Contains(r.named, v.Version) {
 			continue
 		}
@@ -70,6 +76,9 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 			return err
 		}
 	}
+	if err := r.Outlast(r.ctx, r.group, r.copyID(), orphans); err != nil {
+		return err
+	}
 	_, err = r.Vault.EraseVersions(r.ctx, r.group, r.copyID(), orphans)
 	return err
 }
@@ -87,9 +96,7 @@ func (r *round) conflictCopies() (unchanged, edited []vault.Entry, _ error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if slices.ContainsFunc(log, func(v vault.Revision) bool {
-			return !v.Deleted && !slices.Contains([]document.Action{document.Conflicted, document.Joined, document.Renamed}, v.Action)
-		}) {
+		if slices.ContainsFunc(log, isWritten) {
 			edited = append(edited, made)
 		} else {
 			unchanged = append(unchanged, made)

@@ -23,6 +23,7 @@ import (
 //  2. The original's current text goes into the copy, unless it has metadata or is an earlier draft, and nobody has agreed to that.
 //     The copy of an ended share is deleted instead.
 //  3. A version of the copy whose twin is gone has been erased by the team, and is erased too, with any conflict copy that was made of it.
+//  4. What the guest has written in any other document of the group is kept for review.
 type round struct {
 	*Service
 	link
@@ -66,7 +67,7 @@ func (r *round) run(agreed item.ID) error {
 	} else {
 		err = r.removeCopy(settled)
 	}
-	return errors.Join(err, r.eraseOrphans(settled), r.eraseConflictCopies()) // 3
+	return errors.Join(err, r.eraseOrphans(settled), r.eraseConflictCopies(), r.keepStrays(r.team)) // 3, 4
 }
 
 func (r *round) load() (err error) {

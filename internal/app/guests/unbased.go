@@ -41,9 +41,9 @@ func (r *round) lacksBase(v vault.Revision) (bool, error) {
 	return false, nil
 }
 
-// goesOn reports whether a later version of the guest's has the words of one of the copy's. One that ends a conflict may not.
-func (r *round) goesOn(v vault.Revision) bool {
-	return slices.ContainsFunc(r.theirs, func(later vault.Revision) bool {
+// goesOn reports whether a later version of the guest's has the words of one in a log. One that ends a conflict may not.
+func goesOn(v vault.Revision, log []vault.Revision) bool {
+	return slices.ContainsFunc(log, func(later vault.Revision) bool {
 		return slices.Contains(later.Parents, v.Version) && !later.Deleted && later.Changes() && later.Action != document.Mirrored && later.Action != document.Conflicted
 	})
 }

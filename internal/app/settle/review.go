@@ -90,11 +90,20 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 
 // Decline ends the review of a version that was set aside or left behind. It stays in the history.
 func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.ResourceID, version item.ID) (vault.Entry, error) {
-	if current, err := s.Vault.Stat(in, resource, item.ID{}); err == nil && current.Action == document.MovedAway {
+	current, _ := s.Vault.Stat(in, resource, item.ID{}) // There is none if all are set aside.
+	if current.Action == document.MovedAway {
 		if err := s.joiner(ctx, in, resource).recallCuts(current, version); err != nil && !isLost(err) {
 			return vault.Entry{}, err
 		}
 		return s.dismiss(ctx, current, version)
+	}
+	history := ancestry.Of(&s.Node.Reader, in.Space, resource)
+	if slices.ContainsFunc(current.Heads, func(head item.ID) bool { // A head that it was made from would be declined with it.
+		return head != current.Version && head != version && history.Includes([]item.ID{version}, []item.ID{head})
+	}) {
+		if err := s.Join(ctx, in, resource, s.Heads(in, resource)); err != nil {
+			return vault.Entry{}, err
+		}
 	}
 	return s.Vault.Decline(ctx, in, resource, version)
 }

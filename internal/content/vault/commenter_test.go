@@ -15,7 +15,9 @@ func (m *member) wantRemarks(t *testing.T, doc Entry, want ...string) {
 	remarks, _, err := m.Margin(t.Context(), doc.Scope, doc.Resource)
 	var got []string
 	for _, r := range remarks {
-		got = append(got, string(r.Data))
+		if r.Standing.Admitted() {
+			got = append(got, string(r.Data))
+		}
 	}
 	if slices.Sort(got); err != nil || !slices.Equal(got, want) {
 		t.Errorf("the remarks are %q (%v), want %q", got, err, want)

@@ -61,7 +61,7 @@ func (v *Vault) ErasedApart(in Scope) (erased []item.ResourceID) {
 
 // EraseVersions destroys some versions of a document, and the blobs that only they have.
 func (v *Vault) EraseVersions(ctx context.Context, in Scope, resource item.ResourceID, versions []item.ID) ([]item.ID, error) {
-	return v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(item.Listed, versions) })
+	return v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(ctx, item.Listed, versions) })
 }
 
 // MayErase reports why this device may not erase some versions of a document, or with none all of it.
@@ -155,7 +155,7 @@ func (v *Vault) erasing(ctx context.Context, in Scope, resource item.ResourceID,
 	return x.made, err
 }
 
-func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
+func (x *eraser) eraseVersions(ctx context.Context, extent item.Extent, versions []item.ID) error {
 	doomed := make(map[item.ID]bool, len(versions))
 	for _, id := range versions {
 		doomed[id] = true
@@ -163,7 +163,7 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 	if err := x.check(versions); err != nil {
 		return err
 	}
-	if err := x.checkDeclines(doomed); err != nil {
+	if err := x.keepDeclined(ctx, doomed); err != nil {
 		return err
 	}
 	// touched are the blobs of the doomed versions. What cannot be read of those has no key left once they are gone.
@@ -195,25 +195,6 @@ func (x *eraser) eraseVersions(extent item.Extent, versions []item.ID) error {
 		return err
 	}
 	return x.erase(extent, versions, carriers)
-}
-
-// ErrUncoversDeclined is an erasure that would make a declined edit the text before.
-var ErrUncoversDeclined = fmt.Errorf("%w: that version has no text, and only records that an edit was declined; erase the edit too, or the whole document", document.ErrInvalid)
-
-// checkDeclines refuses to uncover an edit by erasing a decline that has no other parent.
-func (x *eraser) checkDeclines(doomed map[item.ID]bool) error {
-	covered := map[item.ID]bool{}
-	for _, r := range slices.Backward(x.history) {
-		for _, parent := range r.Parents {
-			covered[parent] = covered[parent] || covered[r.ID] || !doomed[r.ID]
-		}
-		if doomed[r.ID] && !covered[r.ID] && len(r.Parents) == 1 && !doomed[r.Parents[0]] {
-			if ver, err := x.s.version(x.resource, r.ID); err == nil && ver.Action == document.Declined && ver.Deleted {
-				return ErrUncoversDeclined
-			}
-		}
-	}
-	return nil
 }
 
 // spareUnread takes the unread versions' own parts out of some carriers. Those versions build on no doomed one, so they use
@@ -304,7 +285,9 @@ func (x *eraser) noteUsed(id item.ID) error {
 // collectBlobs adds a version's blobs to a set.
 func (s *scope) collectBlobs(resource item.ResourceID, id item.ID, set map[item.Origin]bool) error {
 	ver, err := s.version(resource, id)
-	if err != nil {
+	if errors.Is(err, errMargin) { // It has none.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return ver.EachBlob(blobs{s, resource}, func(ref *document.Ref) bool {

@@ -9,13 +9,14 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/seal"
+	"harborline/internal/content/standing"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
 
 // A document's margin is a second resource in its scope, for what people say about it. Each version
-// there is one remark and has no parents, so remarks that were made apart never conflict. To the
+// there is one remark and has no parents, or else is the decision on one. So remarks that were made apart never conflict. To the
 // Node a margin is a document like any other. Here it never opens as one: nothing that lists,
 // copies, publishes or moves documents can come across a remark.
 
@@ -41,10 +42,30 @@ type Remark struct {
 	Data []byte
 	// Withheld is set if it is from before this device was let in. Only its ID is then known.
 	Withheld bool
+	// Standing is set by [Vault.Margin].
+	Standing standing.Standing
 }
 
 // Remark adds to a document's margin. The data goes in the manifest, so even a device that keeps no blobs has it.
 func (v *Vault) Remark(in Scope, subject item.ResourceID, data []byte) (item.ID, error) {
+	return v.writeInMargin(in, subject, authority.Comment, document.Meta{Provenance: document.Provenance{Edits: data}})
+}
+
+// ErrNotWaiting is a decision on a remark that needs none.
+var ErrNotWaiting = fmt.Errorf("%w: that comment does not wait for review", document.ErrInvalid)
+
+// ReviewRemark accepts or declines a remark that is set aside. The decision is a version of the margin that follows it.
+func (v *Vault) ReviewRemark(r Remark, accept bool) (item.ID, error) {
+	decision := document.Meta{Deleted: true, Provenance: document.Provenance{Action: document.Declined}}
+	if !v.Standings(r.Scope, MarginOf(r.Scope, r.Subject)).Of(r.ID).Waits() {
+		return item.ID{}, ErrNotWaiting
+	} else if accept {
+		decision = document.Meta{Provenance: document.Provenance{Action: document.Accepted}}
+	}
+	return v.writeInMargin(r.Scope, r.Subject, authority.Write, decision, r.ID)
+}
+
+func (v *Vault) writeInMargin(in Scope, subject item.ResourceID, level authority.Level, meta document.Meta, parents ...item.ID) (item.ID, error) {
 	s, err := v.scope(in)
 	if err != nil {
 		return item.ID{}, err
@@ -52,14 +73,15 @@ func (v *Vault) Remark(in Scope, subject item.ResourceID, data []byte) (item.ID,
 		return item.ID{}, errPublicMargin
 	}
 	now := v.config.Now()
-	manifest := document.Manifest{Meta: document.Meta{Path: subject.String(), Time: now, Provenance: document.Provenance{Written: now, Edits: data}}}
+	meta.Path, meta.Time, meta.Written = subject.String(), now, now
+	manifest := document.Manifest{Meta: meta}
 	if err := manifest.Check(); err != nil {
 		return item.ID{}, err
 	}
-	it, err := s.publishWith(authority.Comment, item.Version, nil, false, func(body *item.Body) error {
+	it, err := s.publishWith(level, item.Version, nil, false, func(body *item.Body) error {
 		key, err := s.writeKey(body.Heads)
 		if err == nil {
-			body.Nonce = item.MarginNonce(subject)
+			body.Nonce, body.Parents = item.MarginNonce(subject), parents
 			body.Epoch, body.Sealed = key.id, manifest.Seal(key.secret, body.Nonce)
 		}
 		return err
@@ -92,7 +114,7 @@ func (s *scope) openRemark(id item.ID) (Remark, error) {
 }
 
 // Margin returns the remarks on a document, and counts those that wait for their key.
-// It leaves out those that are set aside or malformed.
+// It leaves out those that are malformed, and the decisions of reviews.
 func (v *Vault) Margin(ctx context.Context, in Scope, subject item.ResourceID) (remarks []Remark, locked int, _ error) {
 	s, err := v.scope(in)
 	if err != nil {
@@ -105,17 +127,19 @@ func (v *Vault) Margin(ctx context.Context, in Scope, subject item.ResourceID) (
 	history := v.node.Reader.History(in.Space, margin)
 	standings := s.standings(margin).startingWith(history)
 	for _, r := range history {
-		if !standings.Of(r.ID).Admitted() {
+		is := standings.Of(r.ID)
+		if len(r.Parents) > 0 {
 			continue
 		}
 		switch remark, err := s.openRemark(r.ID); {
-		case err == nil:
+		case err == nil && is != standing.Unknown:
+			remark.Standing = is
 			remarks = append(remarks, remark)
 		case errors.Is(err, ErrWithheld):
-			remarks = append(remarks, Remark{ID: r.ID, Withheld: true})
+			remarks = append(remarks, Remark{ID: r.ID, Withheld: true, Standing: is})
 		case isPassing(err):
 			return nil, 0, err
-		case errors.Is(err, ErrNoKey) || isUnread(err):
+		case is == standing.Unknown, is.Admitted() && (errors.Is(err, ErrNoKey) || isUnread(err)):
 			locked++
 		}
 	}
@@ -139,6 +163,15 @@ func (v *Vault) OpenRemark(in Scope, id item.ID) (Remark, error) {
 		return Remark{}, err
 	}
 	return s.openRemark(id)
+}
+
+// SubjectOf returns the document that a resource is the margin of, if it is one and any of its remarks opens.
+func (v *Vault) SubjectOf(in Scope, margin item.ResourceID) (item.ResourceID, bool) {
+	s, err := v.scope(in)
+	if err != nil {
+		return item.ResourceID{}, false
+	}
+	return s.subjectOf(margin)
 }
 
 // subjectOf returns the document that a margin belongs to, if any of its remarks opens.

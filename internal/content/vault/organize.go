@@ -5,9 +5,7 @@ import (
 	"slices"
 
 	"harborline/internal/content/document"
-	"harborline/internal/content/standing"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 )
 
 // rewrite is write for a document that must exist. A zero resource must not mean a new one.
@@ -67,8 +65,8 @@ func (e *edit) followAll() {
 	e.parents, e.others = append(e.parents, e.others[:n]...), e.others[n:]
 }
 
-// Restore writes a new version with the content of an earlier one. It follows
-// every head, so that nothing is merged into that content later. It sends no blobs.
+// Restore writes a new version with the content of an earlier one. It sends no blobs. It follows every head
+// that counts, so that none is merged into that content later. Work that waits is left to be merged, as if it had come afterwards.
 func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
 	entry, err := v.overAllHeads(ctx, in, resource, func(e *edit) (document.Written, error) {
 		if e.locked {
@@ -78,6 +76,11 @@ func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID,
 		if err != nil {
 			return document.Written{}, err
 		}
+		shown, err := e.s.view(resource)
+		if err != nil {
+			return document.Written{}, err
+		}
+		e.others = without(e.others, without(slices.Concat(shown.leftBehind, shown.crossed), []item.ID{id}))
 		e.followAll()
 		e.needs, e.meta.Mode, e.meta.Deleted, e.meta.Action = []item.ID{id}, old.Mode, old.Deleted, document.Restored
 		return e.repeat(old)
@@ -92,52 +95,4 @@ func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID,
 		})
 	}
 	return entry, err
-}
-
-// Decline ends the review of a set-aside version, and changes nothing else: it
-// repeats the current version on top of it. With none, it writes a deletion.
-func (v *Vault) Decline(ctx context.Context, in Scope, resource item.ResourceID, id item.ID) (Entry, error) {
-	return v.rewrite(ctx, in, resource, func(e *edit) (document.Written, error) {
-		if e.locked {
-			return document.Written{}, errLocked
-		} else if e.damage != nil {
-			return document.Written{}, e.damage
-		}
-		if _, err := e.s.item(item.Version, id); err != nil {
-			return document.Written{}, err
-		}
-		e.meta.Deleted, e.yields = e.listed() != nil, e.base.rank() != final
-		e.meta.Time, e.meta.Action = e.base.Time, document.Declined
-		kept := e.parents[:min(1, len(e.parents))] // Any other parent would be declined with it.
-		if slices.Contains(kept, id) {
-			return document.Written{}, errUnchanged
-		}
-		e.others = without(slices.Concat(e.parents[len(kept):], e.others), []item.ID{id})
-		e.parents = append(slices.Clip(kept), id)
-		merges := mergesWithin(v.node.Reader.History(in.Space, resource), e.parents)
-		e.parents = append(e.parents, merges[:min(len(merges), item.MaxLinks-len(e.parents))]...)
-		if e.meta.Deleted {
-			return document.Written{Content: e.base.Emptied()}, nil
-		}
-		return e.repeat(e.base)
-	})
-}
-
-// mergesWithin returns the dormant merges in a history that hold nothing but some versions and their ancestors.
-// Left alone, one would count as soon as the late edit in it has been reviewed.
-func mergesWithin(history []replicate.Revision, versions []item.ID) (merges []item.ID) {
-	within := map[item.ID]bool{}
-	for _, r := range slices.Backward(history) {
-		if within[r.ID] = within[r.ID] || slices.Contains(versions, r.ID); within[r.ID] {
-			for _, parent := range r.Parents {
-				within[parent] = true
-			}
-		}
-	}
-	for _, r := range history {
-		if bySupport(r) == standing.Dormant && !within[r.ID] && !slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return !within[parent] }) {
-			within[r.ID], merges = true, append(merges, r.ID)
-		}
-	}
-	return merges
 }

@@ -94,7 +94,7 @@ func (st *Standings) readMore() bool {
 	return len(st.read) > had
 }
 
-// facts opens a version only if it can be a decision. With one parent, that is the decline of a whole document, on which no edit builds.
+// facts opens a version only if it can be a decision. With one parent, that is one on a remark or a whole document, on which no edit builds.
 func (st *Standings) facts(r replicate.Revision) standing.Version {
 	v := standing.Version{ID: r.ID, Own: bySupport(r), Takes: r.Parents}
 	if v.Own.SetAside() {
@@ -103,20 +103,34 @@ func (st *Standings) facts(r replicate.Revision) standing.Version {
 		v.Own = standing.LeftBehind
 	}
 	if len(r.Parents) > 1 || len(r.Parents) == 1 && (r.AfterGap || !st.edited[r.ID]) {
-		switch ver, err := st.s.version(st.resource, r.ID); {
-		case err == nil && ver.Action == document.Declined:
+		ver, err := st.s.version(st.resource, r.ID)
+		kept := 1
+		if errors.Is(err, errMargin) {
+			kept = 0
+			ver, err = st.s.decisionInMargin(r.ID)
+		}
+		switch {
+		case err == nil && ver.Action == document.Declined && len(ver.item.Parents) > 0:
 			v.Takes, v.Declines, v.Passes = ver.partsOfDecline(r.Parents)
 			return v
 		case err == nil:
 			v.Chosen = ver.Action == document.Accepted
 		case errors.Is(err, ErrNoKey) && !errors.Is(err, ErrWithheld) || isAwaited(err):
-			v.Takes, v.Unsure = r.Parents[:1], r.Parents[1:]
+			v.Takes, v.Unsure = r.Parents[:kept], r.Parents[kept:]
 		}
 	}
 	for _, parent := range r.Parents {
 		st.edited[parent] = true
 	}
 	return v
+}
+
+func (s *scope) decisionInMargin(id item.ID) (*version, error) {
+	it, err := s.item(item.Version, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.openVersion(it)
 }
 
 // partsOfDecline sorts the parents that a decline has now. Of those that it was signed with, the first

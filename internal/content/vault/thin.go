@@ -78,7 +78,7 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	now := policy.Now.Add(-lead)
 	doomed, more := h.supersededSaves(now, func(r Revision) ([]byte, error) { return v.textToBlame(in, resource, r) })
 	if policy.KeepFor > 0 {
-		doomed = append(doomed, h.expired(now.Add(-policy.KeepFor))...)
+		doomed = append(doomed, v.pairDeclines(in, log, h.expired(now.Add(-policy.KeepFor)))...)
 	}
 	if doomed = codec.SortIDs(doomed); len(doomed) == 0 {
 		return 0, more, nil
@@ -90,7 +90,7 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	}
 	_, err = v.erasing(ctx, in, resource, func(x *eraser) error {
 		x.optional = true
-		return x.eraseVersions(item.Thinned, doomed)
+		return x.eraseVersions(ctx, item.Thinned, doomed)
 	})
 	return len(doomed), more, err
 }

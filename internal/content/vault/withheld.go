@@ -45,10 +45,10 @@ func (s *scope) showBeside(shown view, hidden withheldHeads) (view, error) {
 		_, withheld := s.whyWithheld(head)
 		return !withheld
 	}
-	switch moved := shown.version != nil && shown.movedAway(); {
+	switch ended := shown.version != nil && shown.rank() >= final; { // No edit wins over that.
 	case hidden.departed:
 		return view{doc: shown.doc}, ErrWithheld
-	case !moved && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || (shown.locked || hidden.overruled && shown.version == nil) && len(shown.edited) == 0:
+	case !ended && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || (shown.locked || hidden.overruled && shown.version == nil) && len(shown.edited) == 0:
 		return view{doc: shown.doc, locked: true}, ErrNoKey
 	case len(hidden.belated) == len(shown.doc.Heads): // What replaced their text has been erased.
 		return view{doc: shown.doc, locked: true}, ErrNoKey

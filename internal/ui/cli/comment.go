@@ -133,6 +133,9 @@ func (l commentListCmd) Run(ctx context.Context, e *env, c *client.Client) error
 	} else if all == 0 {
 		e.note("No comments.")
 	}
+	if comments.SetAside > 0 {
+		e.note("This leaves out %s set aside for review. See `harborline set-aside`.", count(comments.SetAside, "comment"))
+	}
 	if comments.Locked > 0 {
 		e.note("Some comments wait for their key, which comes when another reader is online.")
 	}

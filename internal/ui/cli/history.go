@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"harborline/client"
@@ -122,6 +123,7 @@ func versionRow(v client.Version) []string {
 		when(v.Locked && !v.Damaged, "no key yet"),
 		when(v.Damaged, "damaged"),
 		when(!v.State.Reached(client.Saved), "on this device only"),
+		when(v.Comment != "", "comment: "+strconv.Quote(v.Comment)),
 	)}
 }
 

@@ -12,8 +12,8 @@ import { changed, fromStore, may, store } from './store.js';
 import { button, dialog, primary, reviewCard as card } from './ui.js';
 import { docHref, explain, place, scopeHref } from './words.js';
 
-/** The newest disputed or else set-aside version of each document that the user can decide on. */
-const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write', v.scope)), (v) => v.resource).values()].map((all) => all.find((v) => v.disputed) ?? all[0]);
+/** The newest disputed or else set-aside version of each document that the user can decide on, and each such comment. */
+const setAside = () => [...Map.groupBy(store.set_aside.filter((v) => may('write', v.scope)), (v) => (v.comment ? v.version : v.resource)).values()].map((all) => all.find((v) => v.disputed) ?? all[0]);
 
 /** Changes that a synced folder holds back until the user decides. */
 const held = () => store.folders.flatMap((folder) => (folder.problems ?? []).filter((p) => p.kind === 'held').map((p) => ({ folder, ...p })));
@@ -79,7 +79,19 @@ function noticeCard({ id, from, from_name, space_name }) {
     button('Decline', () => call('notice/decline', { id }).then(changed)), primary('Accept', accept));
 }
 
+/** @param {{scope: string, resource: string, version: string, path: string, comment: string, disputed?: boolean}} remark */
+function remarkCard(remark) {
+  const { scope, resource, version } = remark;
+  /** @param {'accept' | 'decline'} operation */
+  const decide = (operation) => () => call(operation, { scope, resource, version }).then(changed);
+  return card([named(remark.path), ' has a comment that was set aside'],
+    h('div', h('p', named(authorOf(remark)), ' wrote it in ', named(place(scope)),
+      remark.disputed ? ', and nobody can tell whether that was before they were removed.' : ', but it arrived after they were removed.'), h('blockquote', named(remark.comment))),
+    button('Decline', decide('decline')), primary('Accept', decide('accept')));
+}
+
 function setAsideCard(version) {
+  if (version.comment) return remarkCard(version);
   const read = link(docHref(version, 'history', version.version), 'Read the change', '.button.primary');
   if (version.crossed_deletion) {
     return card([named(version.path), ' was changed while it was being deleted'],

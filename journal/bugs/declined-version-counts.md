@@ -1,0 +1,7 @@
+# A declined version counted
+
+- **Found by** a model tester. The erased decline was found by reading.
+- **How it showed.** Declining a removed guest's late edit made it the team's text. Declining a late deletion ended the document's shares. A decline let an offline `rm` and `put` undo a deletion. Erasing or thinning a decline made the declined version count again.
+- **Cause.** A decline has the declined version as a parent, which gives it support, and each caller took support to mean that a version counts.
+- **Fix.** `Vault.Standings` gives each version one standing, and the linter keeps other code from the raw support. An eraser repeats a decline before it erases it, and a decline expires only with what it declined. A concurrent version that the edit was made from is merged first, so that it is not declined too.
+- **Test.** `TestAGuestsLateEditReachesTheTeamOnlyIfAccepted`, `TestDecliningALateDeletionEndsNoShare`, `TestADeclineLetsNoReplacementUndoADeletion`, `TestDecliningAnEditSparesTheVersionThatItWasMadeFrom`, `TestErasingADeclineLeavesTheEditDeclined` and `TestLateWorkExpiresWithItsDecline`.
