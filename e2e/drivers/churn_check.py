@@ -47,7 +47,7 @@ class Churn(base.Run):
         self.touched, self.erasures, self.cuts, self.words, self.away, self.comments = set(), [], [], [], threading.Lock(), []
 
     def flag(self, kind, text, limit=False):
-        """A limit is a known fault, or one that has a script of its own. Only the others fail the run."""
+        """A limit is something that no promise rules out. Only the others fail the run."""
         self.found[limit, kind].append(text)
 
     def start(self, p):
@@ -545,7 +545,7 @@ class Churn(base.Run):
             self.hold()
         self.judge(views["w1"])
         for text in self.holdings()[1]:
-            self.flag("a former host keeps its copy (K10?)", text, True)
+            self.flag("a former host keeps its copy", text)
         for n in STEADY:
             self.kill(P[n])
             self.start(P[n])
@@ -579,7 +579,7 @@ class Churn(base.Run):
             self.flag("P23 a cut that was signed after its signer's removal was confirmed is in force", "v has no access")
         for n in CHURN:
             if not any(may(n, s) for s in SCOPES) and (held := self.call(P[n], "blobs", "GET", "blobs")[1]):
-                self.flag("P20 a removed device keeps its copy (K10?)", f"{n} lists {len(held)} blobs", True)
+                self.flag("P20 a removed device keeps its copy", f"{n} lists {len(held)} blobs")
 
     def judge_folders(self):
         read = lambda n: {f: open(f"{self.net.TMP}/folder-{n}/{f}").read() for f in os.listdir(f"{self.net.TMP}/folder-{n}") if f[0] != "."}
@@ -612,11 +612,11 @@ class Churn(base.Run):
             e, out = self.call(p, "audit", "GET", "content", query=dict(scope=self.ids[w["scope"]], resource=w["resource"], version=w["version"]))
             near = [(o["p"], o["version"] and o["version"][:10], o["t0"], o["code"]) for o in orders if o["resource"] == w["resource"]]
             if e["code"] == 404 and any(o["code"] == 409 and o["resource"] == w["resource"] and o["version"] in (None, w["version"]) for o in self.erasures):
-                self.flag("P29 an erasure that reported failure took effect (refused_erasure_happens.py)", tell(w), True)
+                self.flag("P29 an erasure that reported failure took effect", tell(w))
             elif e["code"] == 404 and w["resource"] in whole:
-                self.flag("P55 erasing the only version that a device had destroyed others (erase_one_version_takes_all.py)", f"{tell(w)}; erasures there {near}", True)
+                self.flag("P55 erasing the only version that a device had destroyed others", f"{tell(w)}; erasures there {near}")
             elif (w["version"] not in logs and e["code"] != 200) or "id" in w and out != wording(w):
-                self.flag(f"B4 a {'local' if w['state'] == 'local' else 'saved'} write cannot be read", f"{tell(w)}: {e.get('msg')}; erasures there {near}", w["state"] == "local" and bool(near))
+                self.flag(f"B4 a {'local' if w['state'] == 'local' else 'saved'} write cannot be read", f"{tell(w)}: {e.get('msg')}; erasures there {near}")
             elif w["version"] not in logs:
                 self.flag("a saved write is in no listed document's log", f"{tell(w)}; erasures there {near}")
             elif logs[w["version"]][1]:
@@ -624,7 +624,7 @@ class Churn(base.Run):
                 before = [c for c in cuts if c["t0"] < w["t1"] + 0.2 and not any(g["op"] == "grant" and g["to"] == w["p"] and c["t0"] < g["t0"] < w["t0"] and c["confirmed"] for g in self.events)]
                 after = min((c for c in cuts if c["t0"] > w["t1"]), key=lambda c: c["t0"], default={})
                 self.flag("a standing writer's version is set aside" if w["p"] in [*STEADY, "v"] else "a write saved as or after its author was removed is set aside" if before else
-                          "P21 a write saved before its author's removal is set aside (K5?)", f"{tell(w)}; next cut by {after.get('p')} at {after.get('t0')}; erasures there {near}", w["p"] not in [*STEADY, "v"])
+                          "P21 a write saved before its author's removal is set aside", f"{tell(w)}; next cut by {after.get('p')} at {after.get('t0')}; erasures there {near}", w["p"] not in [*STEADY, "v"] and bool(before))
         paths = {v[0] for k, v in view.items() if k.startswith("ls ") and isinstance(v, list)}
         for w in self.writes:
             if w.get("code", 0) >= 400 and w["where"].get("path") == f"c/{w['id']}":
@@ -647,7 +647,7 @@ class Churn(base.Run):
                 self.cases["late edits"] += 1
                 if w["version"] in logs and not logs[w["version"]][1] and w["version"] not in built:
                     near = [o for o in orders if o["resource"] == w["resource"]]
-                    self.flag("P21 a late edit counts, and nobody built on it" + " (after an erasure: declined_edit_returns.py?)" * bool(near), tell(w), bool(near))
+                    self.flag("P21 a late edit counts, and nobody built on it" + " (after an erasure)" * bool(near), tell(w))
         for o in orders:
             if o.get("confirmed") and o["p"] in STEADY:
                 for n in STEADY:
@@ -664,7 +664,7 @@ class Churn(base.Run):
                 self.flag("a peer exited by itself", str(f))
         for e in self.events:
             if e["code"] == 500:
-                self.flag("an internal error", f"{e['p']} {e['op']} at {e['t0']}: {e['msg']}", True)
+                self.flag("an internal error", f"{e['p']} {e['op']} at {e['t0']}: {e['msg']}")
 
     def play(self):
         self.moves, self.splitting = [], threading.Lock()

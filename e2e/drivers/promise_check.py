@@ -1087,7 +1087,7 @@ class Judge:
             if e.get("intact") is not None:
                 self.cases["intact bytes"] += 1
                 if e["intact"] and e["op"] != "fetch" and e["version"] not in self.by_version and self.strays >> e["w"] & 1:
-                    self.flag("a second document at a path was written over the first (same_path_overwrites.py)", e, f"{s}:{e.get('path')}", True)
+                    self.flag("a second document at a path was written over the first", e, f"{s}:{e.get('path')}")
                 elif not e["intact"] or e["op"] != "fetch" and self.writes[e["w"]].get("version", e["version"]) != e["version"]:
                     self.flag("other bytes than were written", e, f"{e['op']} {s}:{e.get('path')}")
                     continue
@@ -1418,7 +1418,7 @@ class Judge:
                 self.cases["erasing: ciphertext looked for on every disk"] += 1
                 if has:
                     self.flag(f"erased ciphertext is on a disk {HEAL} s after healing" + " (former members only)" * (not may & set(has)),
-                              order, f"story {x['id']} ({order['how']}, {order['code']}) on {has}", not may & set(has))
+                              order, f"story {x['id']} ({order['how']}, {order['code']}) on {has}")
             elif x["needle"] and not order:
                 self.cases["erasing: the search finds ciphertext that was not erased"] += bool(has)
 
@@ -1466,15 +1466,15 @@ class Judge:
                 elif saved and end["versions"].get(w["version"], {"set_aside": 1})["set_aside"]:
                     s, t = w["scope"][0], w["t1"] + 0.5  # lease.md: it stays only if it is known to be from before the cut
                     late = self.retired.get(w["p"], 1e9) <= t or self.level(w["p"], w["scope"], self.at(self.given[s], w["t0"] - 2) | self.at(self.cut[s], t)) < 3
-                    excuse = "" if late else self.unvouched(w)
+                    cause = "" if late else self.unvouched(w)
                     self.flag("a write that was saved as or after its author was cut is set aside" if late else
-                              "a write that was saved before its author's removal is set aside" + excuse + " (K5)" * bool(excuse), w, self.story(w), late or bool(excuse))
+                              "a write that was saved before its author's removal is set aside" + cause, w, self.story(w), late)
         listed = functools.reduce(int.__or__, (int(e["cold"], 16) for e in self.events if e["op"] == "last ls" and e["code"] == 200), 0)
         for w in self.writes:
-            if w.get("state") == "pending":
-                self.flag('a put returned 202 with the state "pending", where api.md says at least "local"', w, self.story(w), True)
+            if w.get("state") == "pending" and not self.during(w["p"], w["t0"], w["t1"], "full"):
+                self.flag('a put returned 202 with the state "pending", though its disk had room', w, self.story(w))
             if w["code"] >= 400 and listed >> w["id"] & 1:
-                self.flag("a put that failed took effect", w, f"{self.story(w)} got {w['code']}", True)
+                self.flag("a put that failed took effect", w, f"{self.story(w)} got {w['code']}")
         documents = collections.defaultdict(set)
         for w in self.writes:
             if "resource" in w and w["resource"] not in (known := documents[w["scope"], w["path"]]):
@@ -1506,10 +1506,10 @@ class Judge:
         for f in self.faults:
             if f["kind"] in ("died", "no start"):
                 full = f["kind"] == "no start" and self.during(f["p"], f["t0"] - 1, f["t0"], "full")
-                self.flag("a peer cannot start on a full disk" if full else f"a peer exited by itself ({f['kind']})", f, "see its log", bool(full))
+                self.flag("a peer cannot start on a full disk" if full else f"a peer exited by itself ({f['kind']})", f, "see its log")
         for e in self.events:
             if e["code"] == 500:
-                self.flag("an internal error", e, f"{e['op']}: {e['msg']}", True)
+                self.flag("an internal error", e, f"{e['op']}: {e['msg']}")
 
     def report(self):
         for check in self.secrecy, self.answers, self.in_sync, self.reads, self.lease, self.two_disks, self.erasing, self.folders, self.ending:
