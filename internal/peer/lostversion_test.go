@@ -50,6 +50,27 @@ func TestASearchSaysThatItLeavesOutADamagedDocument(t *testing.T) {
 	}
 }
 
+func TestALostEntryThatNoOtherPeerHadIsToldOfUntilThatIsAccepted(t *testing.T) {
+	t.Parallel()
+	ana, disk, redaction := redactAlone(t)
+	wantTold := func(want bool) {
+		t.Helper()
+		ana.Start().AwaitText("paper:tip", "The clerk said so.")
+		problems, report := must(ana.Status(t.Context()))(t).Problems, must(ana.Verify(t.Context()))(t)
+		if strings.Contains(strings.Join(problems, "\n"), "the disk has lost") != want || report.LostEntries != want {
+			t.Errorf("the status has %q, and verify gives %+v", problems, report)
+		}
+	}
+	ana.Stop()
+	rotFirst(disk, redaction[:])
+	wantTold(true)
+	ana.Stop()
+	wantTold(true)
+	must(0, ana.AcceptLoss(t.Context()))(t)
+	ana.Stop()
+	wantTold(false)
+}
+
 func TestADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync(t *testing.T) {
 	t.Parallel()
 	ctx, hosts, disk := t.Context(), testnet.Community(t, 1), crashfs.New(1)

@@ -161,7 +161,11 @@ func (p *Peer) openStore() (err error) {
 	if err := p.openHandouts(); err != nil {
 		return err
 	}
-	if p.store, err = store.Open(p.home.LogFS(fs), StoreDir(p.home.Dir())); err != nil {
+	open := store.Open
+	if p.role != mesh.RoleCommunity { // A device has the only copy of what it has yet to send.
+		open = func(disk store.FS, dir string) (*store.Store, error) { return store.OpenSole(disk, dir, false) }
+	}
+	if p.store, err = open(p.home.LogFS(fs), StoreDir(p.home.Dir())); err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
