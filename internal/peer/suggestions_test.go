@@ -161,3 +161,40 @@ func TestAGuestsThreadsAreWithTheAdmins(t *testing.T) {
 	must(s.editor.EraseComment(ctx, client.EraseCommentRequest{Doc: story, Comment: id}))(t)
 	until(t, "the thread to be erased", func() bool { return len(threads(s.gus, s.copy)) == 0 })
 }
+
+func TestASuggestionStaysWithItsOwnPassage(t *testing.T) {
+	const line, end = "The prosecutor says that he has not been charged with any offence.\n\n", "The trial begins in May.\n"
+	const smith, jones = "## Alan Smith\n\n" + line, "## Bert Jones\n\n" + line
+	for name, e := range map[string]struct {
+		before, after string
+		want          client.SuggestionStatus
+	}{
+		"its section is cut":          {smith + jones + end, smith + end, client.SuggestionOutdated},
+		"another takes its place":     {jones + end, smith + end, client.SuggestionOutdated},
+		"its paragraph names another": {"Jones was held. " + line, "Smith was held. " + line, client.SuggestionOutdated},
+		"the other section is cut":    {smith + jones + end, jones + end, client.SuggestionOpen},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTip(t)
+			c.rewrite(c.ana, e.before)
+			passage := &client.Passage{Quote: "has not been charged with any offence", Occurrence: strings.Count(e.before, line)}
+			id := must(c.ana.Comment(t.Context(), client.CommentRequest{Doc: testnet.Doc(tip), Passage: passage, Replacement: new("has been charged with fraud")}))(t).Thread
+			c.rewrite(c.ana, e.after)
+			awaitSuggestion(t, c.ana, tip, id, e.want)
+			if err := decide(t, c.ana, tip, id, true); (err == nil) != (e.want == client.SuggestionOpen) {
+				t.Errorf("accepting it gives %v", err)
+			}
+		})
+	}
+}
+
+func TestASuggestionBringsBackNoNameThatCameAndWentAfterIt(t *testing.T) {
+	c := newTip(t)
+	id := suggest(t, c.ana, tip, "Nobody else", "Petrov alone")
+	c.rewrite(c.ana, tipText+"\nAsk Petrov.\n")
+	named := c.stat(c.ana, tip)
+	c.rewrite(c.ana, tipText)
+	awaitSuggestion(t, c.ana, tip, id, client.SuggestionOutdated)
+	must(c.ana.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc(tip), Version: named.Version}))(t)
+	wantCode(t, decide(t, c.ana, tip, id, true), client.CodeConflict)
+}

@@ -7,6 +7,8 @@ const (
 	maxRemarks = 5000
 	// A passage that stands once in each of two texts is the same one, if it is distinct bytes long with its surroundings.
 	distinct = 48
+	// maxSurroundings is how many bytes on each side may tell two like passages apart.
+	maxSurroundings = 8 << 10
 	// maxTexts is how many versions one request keeps in memory.
 	maxTexts = 8
 	// maxArrivals is how many passages' places are remembered between requests.

@@ -77,7 +77,14 @@ func (s span) passage(text string) *schema.Passage {
 func (s span) follow(before, after string, diff func(before, after string) []merge.Edit) (span, bool) {
 	if before == after {
 		return s, true
+	} else if now, found := s.seek(before, after, diff); found && !s.hasRival(before, now, after) {
+		return now, true
 	}
+	return span{}, false
+}
+
+// seek returns the likeliest place.
+func (s span) seek(before, after string, diff func(before, after string) []merge.Edit) (span, bool) {
 	margin := max(0, distinct-(s.End-s.Start)+1) / 2
 	around := span{max(0, s.Start-margin), min(len(before), s.End+margin)}
 	if _, only := onlyPlace(before, around.of(before)); only {

@@ -26,6 +26,8 @@ func TestAPassageFollowsEdits(t *testing.T) {
 		{"One.\nThe clerk [Lopez] kept them all.\nLopez left.\n", "One.\nLopez left.\n"},
 		{"It paid [three times] its estimate.\n\nTwo.\n\nThree.\n", "Two.\n\nThree.\n\nIt paid [three or four times] its estimate.\n"},
 		{"[All] of it.", ""},
+		{"## Smith\n\nHe is [not] charged.\n\n## Jones\n\nHe is not charged.\n", "## Jones\n\nHe is not charged.\n"},
+		{"## Smith\n\nHe is not charged.\n\n## Jones\n\nHe is [not] charged.\n", "## Jones\n\nHe is [not] charged.\n"},
 	} {
 		before, at := marked(c[0])
 		after, want := marked(c[1])

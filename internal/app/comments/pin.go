@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/settle"
 	"harborline/internal/app/typing"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/merge"
@@ -29,6 +30,7 @@ type texts struct {
 	ctx     context.Context
 	vault   *vault.Vault
 	catalog *catalog.Catalog
+	settler settle.Settler
 	// read has the latest few. An empty text cannot be read here.
 	read  *lru.Cache[versionOf, string]
 	diffs *lru.Cache[[2]string, []merge.Edit]
@@ -42,7 +44,7 @@ type versionOf struct {
 func (s *Service) texts(ctx context.Context) *texts {
 	read, _ := lru.New[versionOf, string](maxTexts) // only a size below 1 fails
 	diffs, _ := lru.New[[2]string, []merge.Edit](maxTexts)
-	return &texts{ctx, s.Vault, s.Catalog, read, diffs}
+	return &texts{ctx, s.Vault, s.Catalog, settle.Settler{Vault: s.Vault, Node: s.Node}, read, diffs}
 }
 
 func (x *texts) diff(before, after string) []merge.Edit {
@@ -107,6 +109,7 @@ func (x *texts) place(t thread, at locate.Document, version item.ID) (span, bool
 
 // Outlast is called before some versions of a document are erased. It pins the threads that rest on those to the latest one that stays.
 // If a guest's copy has no such place left, as while the next text is held back, it is one in the team's document.
+// It also pins a suggestion that would bring back cut words, since nothing may show that afterwards.
 func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.ResourceID, doomed []item.ID) error {
 	m, err := s.withGuests(locate.Document{Scope: in, Resource: resource})
 	if err != nil {
@@ -118,7 +121,11 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 			return err
 		}
 		t = slices.DeleteFunc(t, func(r remark) bool { return r.Act == pins && !r.Standing.Admitted() })
-		if pins := t.pins(); len(pins) == 0 || !slices.Contains(doomed, pins[0].Version) {
+		if len(t.pins()) == 0 {
+			continue
+		}
+		rests := slices.Contains(doomed, t.pins()[0].Version)
+		if !rests && (!t.undecided() || t.foundUnfit()) {
 			continue
 		}
 		for _, at := range x.withOriginal(t.home()) {
@@ -130,7 +137,10 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 			if now, found := x.place(t, at, latest[at]); found {
 				e := t.next(pins)
 				e.Pin = &pin{latest[at], now}
-				_, e.Fits = x.withSuggestion(t, at, latest[at])
+				var suggested string
+				if suggested, e.Fits = x.withSuggestion(t, at, latest[at]); !rests && (e.Fits || suggested == "") {
+					continue
+				}
 				if _, err := s.Vault.Remark(t.home().Scope, t.home().Resource, codec.Marshal(e)); err != nil {
 					return err
 				}

@@ -1,12 +1,14 @@
 package comments
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
 	"harborline/internal/app/locate"
 	"harborline/internal/app/typing"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/sync/item"
 	"harborline/schema"
@@ -74,7 +76,7 @@ func (x *texts) wording(t thread) (basis pin, replacement string, ok bool) {
 	return pin{}, "", false
 }
 
-// withSuggestion returns the text of a version as a suggestion would have it, and whether that fits.
+// withSuggestion returns the text of a version as a suggestion would have it, and whether that fits. There is no text unless its passage is sure.
 func (x *texts) withSuggestion(t thread, at locate.Document, version item.ID) (string, bool) {
 	basis, replacement, known := x.wording(t)
 	if !known {
@@ -82,10 +84,16 @@ func (x *texts) withSuggestion(t thread, at locate.Document, version item.ID) (s
 	}
 	text := x.of(at, version)
 	now, found := x.place(t, at, version)
-	if !found || now.of(text) != x.quote(t, basis) || now.readsAs(text, replacement) || bringsBack(replacement, x.pinned(t, basis), text) {
+	if !found || now.of(text) != x.quote(t, basis) || now.readsAs(text, replacement) || !basis.Span.keepsSubject(x.pinned(t, basis), now, text) {
 		return "", false
 	}
-	return text[:now.Start] + replacement + text[now.End:], true
+	suggested := text[:now.Start] + replacement + text[now.End:]
+	return suggested, !t.foundUnfit() && !x.bringsBack(suggested, t, basis.Version, at, version)
+}
+
+// foundUnfit reports whether a suggestion did not fit when versions were erased, which may have been all that showed why.
+func (t thread) foundUnfit() bool {
+	return slices.ContainsFunc(t, func(r remark) bool { return r.Act == pins && !r.Fits })
 }
 
 // readsAs reports whether a replacement only adds words around a passage, and the text has those already.
@@ -98,13 +106,28 @@ func (s span) readsAs(text, replacement string) bool {
 	return false
 }
 
-// bringsBack reports whether a replacement has a word that one text had, and that a later one has nowhere.
-func bringsBack(replacement, before, after string) bool {
-	if before == after {
-		return false
+// bringsBack reports whether a text has anything that was cut from a document since a suggestion was made on basis. In doubt it has.
+func (x *texts) bringsBack(text string, t thread, basis item.ID, at locate.Document, version item.ID) bool {
+	if x.of(at, basis) == "" { // It was made on a guest's copy.
+		if merge.CutsOf(x.of(t.home(), basis), x.of(at, version), false).In(text) > 0 {
+			return true
+		}
+		basis = cmp.Or(x.original(t.home(), basis, at), version)
 	}
-	had, has := vocabulary(before), vocabulary(after)
-	return slices.ContainsFunc(wordsOf(replacement), func(word string) bool { return had[word] && !has[word] })
+	cuts, err := x.settler.CutSince(x.ctx, at.Doc(), basis, version)
+	return err != nil || cuts.In(text) > 0
+}
+
+// original returns the version that a document had when a version of its guest's copy was written, or zero.
+func (x *texts) original(guests locate.Document, version item.ID, of locate.Document) item.ID {
+	passed, _ := x.vault.Stat(guests.Scope, guests.Resource, version) // It has just been read.
+	log, _ := x.vault.Log(of.Scope, of.Resource)
+	for _, r := range slices.Backward(log) {
+		if r.Changes() && !r.Locked && !r.Deleted && !r.Written.After(passed.Written) {
+			return r.Version
+		}
+	}
+	return item.ID{}
 }
 
 func wordsOf(text string) []string {

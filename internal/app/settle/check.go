@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -69,6 +70,17 @@ func (j *joiner) cuts(side, base, other *draft) (merge.Cuts, error) {
 	cuts.Spare(now)
 	cuts.Add(merge.CutsOf(began, now, false))
 	return cuts, errors.Join(errBase, err)
+}
+
+// CutSince returns what has been taken out on the way from one version to a later one, and has not been put back.
+func (s Settler) CutSince(ctx context.Context, of vault.Doc, earlier, later item.ID) (merge.Cuts, error) {
+	j := s.joiner(ctx, of.Scope, of.Resource)
+	base, errBase := j.load(earlier)
+	now, errNow := j.load(later)
+	if err := errors.Join(errBase, errNow); err != nil {
+		return nil, err
+	}
+	return j.cuts(now, base, base)
 }
 
 // cutsOfAllTime returns all that has ever been taken out of a document, up to a version.
