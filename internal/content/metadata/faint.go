@@ -2,15 +2,10 @@ package metadata
 
 import (
 	"cmp"
-	"context"
 	"encoding/hex"
-	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
-
-	drawn "harborline/internal/content/pdf"
 )
 
 // Words can be on a page and still not be seen: white, blacked out, or tiny. What lies behind them in an office file
@@ -131,18 +126,4 @@ func (f *faintness) hides(e *element) bool {
 		}
 	}
 	return false
-}
-
-// UnseenInPDF draws a PDF's pages, and returns the words that they hold and do not show. That takes seconds. It fails only if ctx ends.
-func UnseenInPDF(ctx context.Context, file io.Reader) (found []Finding, _ error) {
-	hidden, err := drawn.Unseen(ctx, file)
-	for i, words := range hidden.Pages {
-		if len(wordsOf(words)) > 0 && len(found) < maxFindings {
-			found = append(found, Finding{Hidden, fmt.Sprintf("words that page %d does not show", i+1), printable(words)})
-		}
-	}
-	if err != nil || len(hidden.Pages) < hidden.Total {
-		found = append(found, Finding{Unchecked, "PDF", fmt.Sprintf("from page %d on, it was not searched for words that do not show", len(hidden.Pages)+1)})
-	}
-	return found, ctx.Err()
 }

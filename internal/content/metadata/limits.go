@@ -11,6 +11,8 @@ const (
 	// maxTime and maxMemory bound the process that reads one file.
 	maxTime   = 20 * time.Second
 	maxMemory = 2 << 30
+	// No page of a PDF is begun after lookTime, and the process that draws them is ended after maxLookTime.
+	lookTime, maxLookTime = 40 * time.Second, 100 * time.Second
 	// maxNesting bounds files within files, and maxXMLDepth elements within elements.
 	maxNesting  = 12
 	maxXMLDepth = 1000

@@ -31,6 +31,10 @@ type pdf struct {
 	annotations map[string]bool
 	// drawn is the pictures and patterns that some commands name.
 	drawn map[int]bool
+	// hasRichFill is set if some pattern draws a picture or text, which PDFium does not list among a page's objects.
+	hasRichFill bool
+	// onSideText, if set, is given the wording that the copy keeps and no command draws.
+	onSideText func(place, text string)
 }
 
 // pdfReference is an object, and the place where it was first referred to.

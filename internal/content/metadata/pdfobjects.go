@@ -13,11 +13,18 @@ import (
 // In a PDF, words and data can only be in strings and streams. So each of those must
 // be in a place where it is known to serve what a reader sees, or it is reported and left out.
 var (
-	// pdfShownStrings is the keys whose strings are shown, read aloud, or needed to find or draw something.
-	pdfShownStrings = setOf(`Title Contents RC DS DA V DV T TU Opt CA AC URI Alt ActualText E Lang Summary Headers ID P D Dest Names Limits Fields
-		Registry Ordering CharSet FontFamily Panose Name Indexed OutputCondition OutputConditionIdentifier RegistryName Info Order Tabs F UF`)
+	// pdfWording is the keys whose strings a viewer may show or read aloud, and what to call each.
+	pdfWording = map[string]string{
+		"Title": "a bookmark", "ActualText": readAloud, "Alt": readAloud, "E": readAloud, "Summary": readAloud, "T": readAloud,
+		"V": "a field", "DV": "a field", "TU": "a field", "Opt": "a field", "CA": "a button", "AC": "a button",
+		"Contents": "a note", "RC": "a note", "P": "a page's label", "Name": "a layer's name", "Order": "a layer's name",
+		"URI": "a link", "F": "a file's name", "UF": "a file's name",
+	}
+	// pdfCodes is the keys whose strings are needed to find or draw something.
+	pdfCodes = setOf(`DS DA Lang Headers ID D Dest Names Limits Fields
+		Registry Ordering CharSet FontFamily Panose Indexed OutputCondition OutputConditionIdentifier RegistryName Info Tabs`)
 	// pdfDrawingStreams is the keys whose streams are fonts or tables, and pdfDrawingTypes the keys that mark a stream as one that draws.
-	pdfDrawingStreams = setOf("FontFile FontFile2 FontFile3 ToUnicode CIDToGIDMap CIDSet Encoding UseCMap Indexed JBIG2Globals RC V")
+	pdfDrawingStreams = setOf("FontFile FontFile2 FontFile3 ToUnicode CIDToGIDMap CIDSet Encoding UseCMap Indexed JBIG2Globals")
 	pdfDrawingTypes   = []string{"FunctionType", "ShadingType", "HalftoneType"}
 	// pdfTables is the keys whose dictionaries have keys of the writer's choosing.
 	pdfTables = setOf("Font XObject ExtGState ColorSpace Pattern Shading Properties CharProcs Dests RoleMap ClassMap Colorants N D")
@@ -50,13 +57,17 @@ func (d *pdf) copy(object types.Object, at pdfPlace) types.Object {
 	case types.IndirectRef:
 		return d.reference(object, at)
 	case types.StringLiteral, types.HexLiteral:
-		if text := d.text(object); !pdfShownStrings[at.key] {
+		text := d.text(object)
+		if pdfWording[at.key] == "" && !pdfCodes[at.key] {
 			d.in("PDF").describe(at.key, text)
 			return nil
-		} else if slices.Contains([]string{"F", "UF", "URI", "Alt", "Title"}, at.key) {
-			if at.key == "Alt" || at.key == "URI" && webLink.MatchString(text) {
-				d.add(Hidden, "a link or a picture's description, which no page shows", text)
-			}
+		}
+		if at.key == "Alt" || at.key == "URI" && webLink.MatchString(text) {
+			d.add(Hidden, "a link or a picture's description, which no page shows", text)
+		} else {
+			d.sideText(at, text)
+		}
+		if slices.Contains([]string{"F", "UF", "URI", "Alt", "Title"}, at.key) {
 			return d.fileName(object, text)
 		}
 	case types.Array:
@@ -259,6 +270,9 @@ func (d *pdf) hiddenContent(dict types.Dict, at pdfPlace) {
 // inlinePhoto matches a JPEG that stands among the commands that draw a page.
 var inlinePhoto = regexp.MustCompile(`/DCT(Decode)?[\s\]/]`)
 
+// pictureOrText matches the commands that draw one.
+var pictureOrText = regexp.MustCompile(`\b(Do|BI|BT)\b`)
+
 func (d *pdf) stream(s types.StreamDict, at pdfPlace) types.Object {
 	s.Dict = maps.Clone(s.Dict)
 	d.discard(s.Dict["Length"])
@@ -278,9 +292,14 @@ func (d *pdf) stream(s types.StreamDict, at pdfPlace) types.Object {
 	case at.key == "ICCBased", at.key == "DestOutputProfile":
 		replaceStream(&s, deflate(d.in("PDF").profile(d.decode(s, filters))), types.PDFFilter{Name: filter.Flate})
 	case at.key == "Contents", at.parent == "CharProcs", s.Dict["BBox"] != nil:
-		if commands := d.decode(s, filters); bytes.Contains(commands, []byte("/DCT")) && inlinePhoto.Match(commands) {
+		commands := d.decode(s, filters)
+		d.sideTextAmong(commands)
+		d.hasRichFill = d.hasRichFill || s.Dict["PatternType"] != nil && pictureOrText.Match(commands)
+		if bytes.Contains(commands, []byte("/DCT")) && inlinePhoto.Match(commands) {
 			d.add(Unchecked, "PDF", "photographs that stand among a page's commands are not read")
 		}
+	case at.key == "RC", at.key == "V":
+		d.sideText(at, d.text(types.NewHexLiteral(d.decode(s, filters))))
 	case subtype == "Image", pdfDrawingStreams[at.key], slices.ContainsFunc(pdfDrawingTypes, func(key string) bool { return s.Dict[key] != nil }):
 	case subtype == "XML":
 		d.in("PDF").xmp(d.decode(s, filters))

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // An office file keeps words outside its text: in a filter, the choices of a drop-down, a citation, an index mark, a formula.
@@ -36,8 +35,7 @@ var (
 	// layoutFields are Word's fields whose code names only styles, bookmarks and formats.
 	layoutFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES TOC INDEX REF PAGEREF NOTEREF STYLEREF SEQ SYMBOL
 		DATE TIME CREATEDATE SAVEDATE PRINTDATE`)
-	// linkStart matches what any link may begin with, and givenName a name that the program made up.
-	linkStart   = regexp.MustCompile(`(?i)\b(https?|mailto|tel):(//)?(www\.)?`)
+	// givenName matches a name that the program made up.
 	givenName   = regexp.MustCompile(`^(_.*|[\pL :]+\d+(_\d+)?|)$`)
 	fieldSwitch = regexp.MustCompile(`\\\*\s*\w+|\\\w\b`)
 )
@@ -67,19 +65,13 @@ func (p part) reportUnshownWords(members []member, isBody func(name string) bool
 			}
 		}
 	}
-	shown := map[string]bool{}
-	for _, word := range wordsOf(w.text.String()) {
-		shown[word] = true
-	}
+	shown := vocabulary{}
+	shown.learn(w.text.String())
 	for _, k := range w.kept {
-		if slices.ContainsFunc(wordsOf(linkStart.ReplaceAllString(k.value, "")), func(word string) bool { return !shown[word] }) {
+		if shown.lacks(k.value) {
 			p.in(k.member).add(Hidden, "words that no page shows, in "+k.place, k.value)
 		}
 	}
-}
-
-func wordsOf(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
 func (w *wording) read(member string, e *element) {

@@ -8,9 +8,7 @@ import (
 	"unicode"
 
 	"github.com/klippa-app/go-pdfium/enums"
-	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
-	"github.com/klippa-app/go-pdfium/responses"
 )
 
 // A letter shows only if the page looks different without it. So it does not matter what covers it, or what is written on that.
@@ -22,133 +20,112 @@ type letter struct {
 	shows bool
 }
 
-// tells reports whether it can be part of a name or a number. Punctuation is too small to judge.
-func (l letter) tells() bool {
+func (l letter) isAlphanumeric() bool {
 	return strings.ContainsFunc(l.text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
 }
 
-// judgeLetters returns the characters of a page, in the order of its text.
-func (f *File) judgeLetters(ctx context.Context, index int) ([]letter, error) {
-	text, err := f.engine.GetPageTextStructured(&requests.GetPageTextStructured{Page: f.page(index), Mode: requests.GetPageTextStructuredModeChars})
+// tells reports whether it can be part of a name or a number. A font need not say what its shapes mean, so any can that is high enough.
+func (l letter) tells() bool { return l.isAlphanumeric() || l.box.Dy() > minLetter && l.box.Dx() > 0 }
+
+// showsIn judges it by the page with it and without it. A sign, such as a colon, may be mostly gaps.
+func (l letter) showsIn(with, without *image.Gray) bool {
+	if l.isAlphanumeric() {
+		return leavesMark(with, without, l.box)
+	}
+	return !l.tells() || 2*changed(with, without, l.box, minContrast).Dy() >= l.box.Dy()
+}
+
+// judgeLetters returns the characters of the page, in the order of its text.
+func (s sheet) judgeLetters(ctx context.Context) ([]letter, error) {
+	runs := s.all(enums.FPDF_PAGEOBJ_TEXT)
+	for _, run := range runs {
+		if err := s.dropActualText(run); err != nil {
+			return nil, err
+		}
+	}
+	text, err := s.engine.GetPageTextStructured(&requests.GetPageTextStructured{Page: s.page(s.index), Mode: requests.GetPageTextStructuredModeChars})
 	if err != nil || len(text.Chars) == 0 {
 		return nil, err
 	}
-	whole, err := f.shades(index)
+	bare, err := s.without(runs...)
 	if err != nil {
-		return nil, err
-	}
-	runs, err := f.runsOfText(index)
-	if err != nil {
-		return nil, err
-	}
-	errOff := f.setDrawn(false, runs...)
-	bare, err := f.shades(index)
-	if err := errors.Join(errOff, err, f.setDrawn(true, runs...)); err != nil {
 		return nil, err
 	}
 	letters := make([]letter, len(text.Chars))
 	for i, char := range text.Chars {
-		l := letter{text: char.Text}
-		if l.box, err = f.inPixels(index, char.PointPosition, whole.Bounds().Size()); err != nil {
-			return nil, err
-		}
-		l.shows = !l.tells() || leavesMark(whole, bare, l.box)
-		letters[i] = l
+		at := char.PointPosition
+		letters[i] = letter{text: char.Text, box: s.place.box(at.Left, at.Bottom, at.Right, at.Top)}
+		letters[i].shows = letters[i].showsIn(s.whole, bare)
 	}
-	return letters, f.judgeCrowded(ctx, index, letters, whole)
+	return letters, s.judgeCrowded(ctx, letters)
 }
 
-// judgeCrowded looks again at the letters whose mark may be another's, and leaves out one run of text at a time.
-func (f *File) judgeCrowded(ctx context.Context, index int, letters []letter, whole *image.Gray) error {
-	text, err := f.engine.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: f.page(index)})
+// dropActualText takes away a run's text for screen readers, which PDFium would give in place of the letters that are drawn.
+func (s sheet) dropActualText(run object) error {
+	marks, err := s.engine.FPDFPageObj_CountMarks(&requests.FPDFPageObj_CountMarks{PageObject: run.handle})
 	if err != nil {
 		return err
 	}
-	var off []references.FPDF_PAGEOBJECT
-	var without *image.Gray
-	for _, i := range crowded(letters, whole.Bounds()) {
-		run, err := f.engine.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: text.TextPage, Index: i})
+	for i := range marks.Count {
+		got, err := s.engine.FPDFPageObj_GetMark(&requests.FPDFPageObj_GetMark{PageObject: run.handle, Index: uint64(i)})
 		if err != nil {
 			return err
 		}
-		drawn, err := f.engine.FPDFPageObj_GetIsActive(&requests.FPDFPageObj_GetIsActive{PageObject: run.TextObject})
-		if err != nil {
-			return err
-		}
-		if drawn.Active { // Otherwise it is the run of the letter before.
-			errSet := errors.Join(f.setDrawn(true, off...), f.setDrawn(false, run.TextObject))
-			off = []references.FPDF_PAGEOBJECT{run.TextObject}
-			without, err = f.shades(index)
-			if err := errors.Join(errSet, err, ctx.Err()); err != nil {
-				return err
-			}
-		}
-		letters[i].shows = without != nil && leavesMark(whole, without, letters[i].box)
-	}
-	_, err = f.engine.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: text.TextPage})
-	return errors.Join(err, f.setDrawn(true, off...))
-}
-
-func (f *File) setDrawn(drawn bool, objects ...references.FPDF_PAGEOBJECT) error {
-	for _, object := range objects {
-		if _, err := f.engine.FPDFPageObj_SetIsActive(&requests.FPDFPageObj_SetIsActive{PageObject: object, Active: drawn}); err != nil {
-			return err
-		}
+		// This fails if the mark has none.
+		_, _ = s.engine.FPDFPageObjMark_RemoveParam(&requests.FPDFPageObjMark_RemoveParam{PageObject: run.handle, PageObjectMark: got.Mark, Key: "ActualText"})
 	}
 	return nil
 }
 
-// runsOfText returns a page's objects that are text, also those inside its forms.
-func (f *File) runsOfText(index int) (runs []references.FPDF_PAGEOBJECT, _ error) {
-	objects, err := f.engine.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: f.page(index)})
+// judgeCrowded looks again at the letters whose mark may be another's, and leaves out one run of text at a time.
+func (s sheet) judgeCrowded(ctx context.Context, letters []letter) error {
+	text, err := s.engine.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: s.page(s.index)})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for i := range objects.Count {
-		object, err := f.engine.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: f.page(index), Index: i})
-		if err == nil {
-			runs, err = f.appendRuns(runs, object.PageObject)
-		}
+	var off []object
+	var without *image.Gray
+	for _, i := range crowded(letters, s.whole.Rect) {
+		run, err := s.engine.FPDFText_GetTextObject(&requests.FPDFText_GetTextObject{TextPage: text.TextPage, Index: i})
 		if err != nil {
-			return nil, err
+			return err
 		}
+		drawn, err := s.engine.FPDFPageObj_GetIsActive(&requests.FPDFPageObj_GetIsActive{PageObject: run.TextObject})
+		if err != nil {
+			return err
+		}
+		if drawn.Active { // Otherwise it is the run of the letter before.
+			errOn := s.setDrawn(true, off...)
+			off = []object{{handle: run.TextObject}}
+			errOff := s.setDrawn(false, off...)
+			without, err = s.shades(s.index)
+			if err := errors.Join(errOn, errOff, err, ctx.Err()); err != nil {
+				return err
+			}
+		}
+		letters[i].shows = without != nil && letters[i].showsIn(s.whole, without)
 	}
-	return runs, nil
+	_, err = s.engine.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: text.TextPage})
+	return errors.Join(err, s.setDrawn(true, off...))
 }
 
-func (f *File) appendRuns(runs []references.FPDF_PAGEOBJECT, object references.FPDF_PAGEOBJECT) ([]references.FPDF_PAGEOBJECT, error) {
-	switch kind, err := f.engine.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object}); {
-	case err != nil:
-		return nil, err
-	case kind.Type == enums.FPDF_PAGEOBJ_TEXT:
-		return append(runs, object), nil
-	case kind.Type != enums.FPDF_PAGEOBJ_FORM:
-		return runs, nil
-	}
-	objects, err := f.engine.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})
-	if err != nil {
-		return nil, err
-	}
-	for i := range objects.Count {
-		inner, err := f.engine.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})
-		if err == nil {
-			runs, err = f.appendRuns(runs, inner.PageObject)
-		}
-		if err != nil {
-			return nil, err
+// divideWords returns the words of which every letter shows, and the rest.
+func divideWords(letters []letter) (shown, hidden string) {
+	words := map[bool][]string{}
+	var word strings.Builder
+	whole := true
+	for _, l := range append(letters, letter{}) {
+		if strings.TrimSpace(l.text) != "" || l.tells() && !l.shows {
+			if l.text == "" || strings.ContainsFunc(l.text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }) {
+				l.text = string(unicode.ReplacementChar)
+			}
+			word.WriteString(l.text)
+			whole = whole && l.shows
+		} else if word.Len() > 0 {
+			words[whole] = append(words[whole], word.String())
+			word.Reset()
+			whole = true
 		}
 	}
-	return runs, nil
-}
-
-func (f *File) inPixels(index int, at responses.CharPosition, size image.Point) (image.Rectangle, error) {
-	var corners [2]image.Point
-	for i, corner := range [2][2]float64{{at.Left, at.Top}, {at.Right, at.Bottom}} {
-		pixel, err := f.engine.FPDF_PageToDevice(&requests.FPDF_PageToDevice{Page: f.page(index), SizeX: size.X, SizeY: size.Y, PageX: corner[0], PageY: corner[1]})
-		if err != nil {
-			return image.Rectangle{}, err
-		}
-		corners[i] = image.Pt(pixel.DeviceX, pixel.DeviceY)
-	}
-	return image.Rectangle{corners[0], corners[1]}.Canon(), nil
+	return strings.Join(words[true], " "), strings.Join(words[false], " ")
 }

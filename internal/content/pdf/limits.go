@@ -16,10 +16,14 @@ const (
 	pageQuality           = 88
 	// scanSize is the longer side of a page whose words are to be recognised: 300 dots to the inch of A4.
 	scanSize = 3500
-	// searchTime bounds the search for words that do not show. A letter shows if it is minLetter pixels long, and changes the page's shades by minContrast.
-	searchTime             = 40 * time.Second
-	minLetter, minContrast = 4, 32
-	// maxTime, maxMemory and maxDrawn bound that process and its answer.
+	// A letter shows if it is minLetter pixels long, and changes the page's shades by minContrast. Shades up to nearBlack count as one.
+	minLetter, minContrast, nearBlack = 4, 32, 64
+	// minIntricate is the points of a path that may be a letter or handwriting. A box with round corners has fewer.
+	minIntricate = 24
+	// A picture has an edge where pixels that are edgeWidth apart on the page differ by minEdge. It hides something if minLost edges
+	// are not drawn, or if so many are covered in a square of patchSize pixels, and they are most of those there.
+	edgeWidth, minEdge, minLost, patchSize = 2, 16, 24, 16
+	// maxTime, maxMemory and maxDrawn bound the process that draws pages, and its answer.
 	maxTime   = time.Minute
 	maxMemory = 2 << 30
 	maxDrawn  = 64 << 20

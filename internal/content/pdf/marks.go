@@ -21,7 +21,18 @@ func (f *File) shades(index int) (*image.Gray, error) {
 	return &page, nil
 }
 
-func contrast(a, b color.Gray) uint8 { return max(a.Y, b.Y) - min(a.Y, b.Y) }
+// contrast says how far apart two shades look. The darkest all look black.
+func contrast(a, b color.Gray) uint8 { return max(a.Y, b.Y, nearBlack) - max(min(a.Y, b.Y), nearBlack) }
+
+// changed returns the bounds of what differs by so much between two pictures of a page, in and just around a box.
+func changed(with, without *image.Gray, box image.Rectangle, by uint8) (bounds image.Rectangle) {
+	for p := range pixels(box.Inset(-1).Intersect(with.Rect)) {
+		if contrast(with.GrayAt(p.X, p.Y), without.GrayAt(p.X, p.Y)) >= by {
+			bounds = bounds.Union(image.Rect(p.X, p.Y, p.X+1, p.Y+1))
+		}
+	}
+	return bounds
+}
 
 // leavesMark reports whether a letter can be read, given the page with it and without it. It must be large enough,
 // change half of the rows and half of the columns of its box, and stand out from most of what else is there.

@@ -70,8 +70,8 @@ func TestAWordIsHiddenWhateverCoversIt(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer file.Close()
-			if got, err := file.unseen(t.Context(), 0); err != nil || got != c.want {
-				t.Errorf("got %q, %v; want %q", got, err, c.want)
+			if got, err := file.Look(t.Context(), 0); err != nil || got.Hidden != c.want {
+				t.Errorf("got %q, %v; want %q", got.Hidden, err, c.want)
 			}
 		})
 	}
