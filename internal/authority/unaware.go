@@ -7,7 +7,7 @@ import (
 )
 
 // MayBeUnaware reports whether a member's device could be at work without having heard of a record:
-// neither its enrolment nor all of its person's access has that in its past. A host or a relay never is.
+// neither its enrolment nor all of its person's access has that in its past. It says nothing of hosts and relays.
 func (g *Graph) MayBeUnaware(device identity.DeviceID, of RecordID) bool {
 	predates := g.predates(of)
 	return slices.ContainsFunc(g.enrolmentsOf(device), func(e *enrolment) bool {
@@ -35,4 +35,12 @@ func (g *Graph) EndsOlder(id, than RecordID) bool {
 func (g *Graph) predates(id RecordID) func(position) bool {
 	follows := g.follows([]position{g.positions[id]})
 	return func(at position) bool { return !follows(at) }
+}
+
+// FormerServers returns, in order, the devices that are out, and were once hosts or readers. One that has not heard of its removal goes on serving.
+func (g *Graph) FormerServers() []identity.DeviceID {
+	return deviceIDs(g.enrolments, func(e *enrolment) bool {
+		return g.Membership(e.chain.Device()) == Former &&
+			(len(e.person.seats) > 0 || slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.level > Hold || x.makesHost() }))
+	})
 }

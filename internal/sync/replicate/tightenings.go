@@ -85,7 +85,7 @@ func (ts *tightenings) inForce() []tightening {
 	founds := func(t tightening) bool { return t.firstHosts && g.Record(t.id).Warrant() != authority.Recovered }
 	for _, r := range slices.Backward(g.RostersSince(nil)) {
 		if r.Warrant() == authority.Founded && slices.ContainsFunc(ts.list, founds) {
-			return append(slices.DeleteFunc(slices.Clone(ts.list), founds), tightening{id: r.ID(), by: r.Signer(), before: authority.NoLease})
+			return append(slices.DeleteFunc(slices.Clone(ts.list), founds), tightening{id: r.ID(), by: r.Signer(), before: authority.NoLease, firstHosts: true})
 		}
 	}
 	return ts.list
@@ -95,9 +95,12 @@ func (ts *tightenings) heard(t tightening, device identity.DeviceID, vote *votes
 	return device == t.by || vote != nil && vote.Covers(ts.space.graph, t.id)
 }
 
-// owesWord reports whether this node has yet to say that it has heard of one. own is its latest vote, or nil.
+// owesWord reports whether this node has yet to say that it has heard of one, or of its removal under a lease that may be shortened. own is its latest vote, or nil.
 func (ts *tightenings) owesWord(own *votes.Vote) bool {
 	s := ts.space
+	if s.membership == authority.Former && len(ts.bearing) > 0 {
+		return !ts.knowsOfRemoval(s.n.self, own)
+	}
 	return slices.ContainsFunc(slices.Concat(ts.inForce(), ts.bearing), func(t tightening) bool {
 		return !ts.heard(t, s.n.self, own) && s.graph.MayBeUnaware(s.n.self, t.id)
 	})
@@ -106,20 +109,48 @@ func (ts *tightenings) owesWord(own *votes.Vote) bool {
 // unheard returns the devices that may still serve those whom a cut removed, as far as this host knows.
 func (ts *tightenings) unheard(cut authority.RecordID) (devices []identity.DeviceID) {
 	s := ts.space
-	g, book := s.graph, &s.voting.book
+	g := s.graph
 	for _, t := range ts.inForce() {
-		if !g.EndsOlder(cut, t.id) {
+		if !g.EndsOlder(cut, t.id) || ts.outlasted(t.id, t.before) {
 			continue
 		}
-		at, confirmed := book.ConfirmedAt(g, t.id, len(g.Hosts()))
-		if t.before != authority.NoLease && confirmed && s.n.now.Sub(at) > time.Duration(t.before)*time.Second {
-			continue // Every lease of the old length has ended.
-		}
-		for _, device := range g.Members() {
-			if !ts.heard(t, device, book.Latest(device)) && g.MayBeUnaware(device, t.id) && !slices.Contains(devices, device) {
+		unaware := slices.DeleteFunc(slices.Clone(g.Members()), func(device identity.DeviceID) bool {
+			return !g.MayBeUnaware(device, t.id) && (t.firstHosts || device == s.n.self || !g.IsHost(device))
+		})
+		for _, device := range append(unaware, ts.lingering(t, cut)...) {
+			if !ts.heard(t, device, s.voting.book.Latest(device)) && !slices.Contains(devices, device) {
 				devices = append(devices, device)
 			}
 		}
 	}
 	return devices
+}
+
+// outlasted reports whether every lease of some length has ended that began before a record was confirmed.
+func (ts *tightenings) outlasted(id authority.RecordID, lease authority.LeaseSeconds) bool {
+	s := ts.space
+	at, confirmed := s.voting.book.ConfirmedAt(s.graph, id, len(s.graph.Hosts()))
+	return lease != authority.NoLease && confirmed && s.n.now.Sub(at) > time.Duration(lease)*time.Second
+}
+
+// lingering returns the former hosts and members that may still hold an old lease, not knowing that they are out. It leaves out those that
+// a person has given up so as not to wait for them, and all where that lease has no end, since nothing could then end the wait.
+func (ts *tightenings) lingering(t tightening, cut authority.RecordID) []identity.DeviceID {
+	if t.before == authority.NoLease {
+		return nil
+	}
+	s := ts.space
+	g := s.graph
+	hosts, abandoned := g.FormerHosts(), g.AbandonedHosts()
+	return slices.DeleteFunc(g.FormerServers(), func(device identity.DeviceID) bool {
+		removal := g.Removal(device)
+		givenUp := slices.Contains(abandoned, device) || !slices.Contains(hosts, device) && g.Covers(removal, t.id)
+		return givenUp || slices.Contains(removal, cut) || ts.knowsOfRemoval(device, s.voting.book.Latest(device)) ||
+			!slices.ContainsFunc(removal, func(id authority.RecordID) bool { return !ts.outlasted(id, t.before) })
+	})
+}
+
+func (ts *tightenings) knowsOfRemoval(device identity.DeviceID, vote *votes.Vote) bool {
+	g := ts.space.graph
+	return vote != nil && !slices.ContainsFunc(g.Removal(device), func(id authority.RecordID) bool { return !vote.Covers(g, id) })
 }
