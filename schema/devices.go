@@ -78,6 +78,8 @@ type RetireRequest struct {
 	// is locked out too, but its grants stand until they are reviewed.
 	Reviewed []string `json:"reviewed,omitempty"`
 	Keep     []string `json:"keep,omitempty"`
+	// EndUnseenHosts goes ahead though the device may have given a space its first hosts, unknown to this one. Those end with it.
+	EndUnseenHosts bool `json:"end_unseen_hosts,omitempty"`
 	Waiting
 }
 

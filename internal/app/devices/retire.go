@@ -40,6 +40,10 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if req.DryRun {
 		s.Life.Poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(s.Node.Spaces(), s.awaitsRecords) })
 	}
+	reviewed, err := s.spacesToSign(ctx, req, target)
+	if err != nil {
+		return schema.Retirement{}, err
+	}
 	out := s.review(notice)
 	if req.DryRun {
 		return out, nil
@@ -51,10 +55,6 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	keep, err := input.ResolveAll(req.Keep, func(text string) (authority.RecordID, error) {
 		return input.ParseID[authority.RecordID]("grant ID", text)
 	})
-	if err != nil {
-		return schema.Retirement{}, err
-	}
-	reviewed, err := input.ResolveAll(req.Reviewed, s.Names.Space)
 	if err != nil {
 		return schema.Retirement{}, err
 	}

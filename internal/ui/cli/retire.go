@@ -10,10 +10,11 @@ import (
 )
 
 type deviceRetireCmd struct {
-	Device       string   `arg:"" help:"Its name or ID, as \"harborline device list\" shows."`
-	Keep         []string `placeholder:"GRANT" help:"Keep these of its grants, and its hosts, and end the rest. Also \"all\" or \"none\"."`
-	Drop         []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
-	RecoveryFile string   `placeholder:"FILE" help:"Needed unless this device linked that one. With -, type the secret."`
+	Device         string   `arg:"" help:"Its name or ID, as \"harborline device list\" shows."`
+	Keep           []string `placeholder:"GRANT" help:"Keep these of its grants, and its hosts, and end the rest. Also \"all\" or \"none\"."`
+	Drop           []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
+	EndUnseenHosts bool     `help:"Go ahead offline, though it ends any hosts that the device gave to a space that has none here."`
+	RecoveryFile   string   `placeholder:"FILE" help:"Needed unless this device linked that one. With -, type the secret."`
 	confirmFlags
 	waitingFlags
 }
@@ -24,7 +25,7 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return err
 	}
 	review, err := during(e, "Reviewing", func() (client.Retirement, error) {
-		return c.RetireDevice(ctx, client.RetireRequest{Device: r.Device, Recovery: recovery, DryRun: true})
+		return c.RetireDevice(ctx, client.RetireRequest{Device: r.Device, Recovery: recovery, EndUnseenHosts: r.EndUnseenHosts, DryRun: true})
 	})
 	if err != nil {
 		return err
@@ -33,7 +34,7 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return e.result(review, func() { describeReview(e.say, review) })
 	}
 	describeReview(e.note, review)
-	req := client.RetireRequest{Device: review.Device, Recovery: recovery, Waiting: r.waiting()}
+	req := client.RetireRequest{Device: review.Device, Recovery: recovery, EndUnseenHosts: r.EndUnseenHosts, Waiting: r.waiting()}
 	for _, space := range review.Spaces {
 		req.Reviewed = append(req.Reviewed, space.Space)
 	}
