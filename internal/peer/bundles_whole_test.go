@@ -69,8 +69,8 @@ func TestABundleHasTheKeyThatAnotherDeviceMade(t *testing.T) {
 func TestABundleHasAllThatFollowsAnErasedVersion(t *testing.T) {
 	t.Parallel()
 	c := newCourier(t)
-	first, last := c.owner.Write("Courier:layout.bin", "first", client.Saved), make([]byte, 600_000)
-	for range 20 {
+	first, last := c.owner.Write("Courier:layout.bin", "first", client.Saved), make([]byte, 200_000)
+	for range 60 { // Each is one item, and together they are more than can wait in memory.
 		rand.Read(last)
 		c.owner.Write("Courier:layout.bin", string(last), client.Saved)
 	}
