@@ -40,6 +40,7 @@ func TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile(t *testing.T) {
 	for name, harm := range map[string]func(nest *home.Nest, table, inner string) error{
 		"table lost":    func(n *home.Nest, table, _ string) error { return n.Remove(table) },
 		"table zeroed":  func(n *home.Nest, table, _ string) error { return n.WriteFile(table, make([]byte, 99), osfile.Durable) },
+		"key lost":      func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.DeviceFile)) },
 		"settings lost": func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.SettingsFile)) },
 	} {
 		t.Run(name, func(t *testing.T) {

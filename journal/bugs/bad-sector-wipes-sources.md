@@ -9,3 +9,5 @@
 **Cost.** A home of an earlier release that crashed during its very first invitation of a source is refused too, until `aliases/` is moved away.
 
 **Tests.** `TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile`, `TestAnAliasThatNothingListsAnyMoreIsNotDestroyed`.
+
+**Found again** by another tester. A sector with an alias's `device.key` closed its space for good. The key is now written again from the table, as the case "key lost" of `TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile` shows. Damage to one of its other small files still closes it.

@@ -9,3 +9,5 @@
 **Cost.** The passphrase cannot be removed until such a file is restored or moved away.
 
 **Tests.** `TestSealedWorkThatIsDamagedIsNamed`.
+
+**Found again** by another tester. After an interrupted `device passphrase`, files that were still plain were skipped, and the user was told to delete their directory. `unsaved` now refuses until the peer has finished sealing: `TestUnsavedWorkIsNotCalledAbsentWhileAHomeIsHalfSealed`.

@@ -53,7 +53,13 @@ func (n *Nest) CreateHome(name string, c Contents) error {
 }
 
 // OpenHome is [Open] for an inner home. Its settings and files can be read at once.
-func (n *Nest) OpenHome(name string) (*Home, error) { return n.home(name).open() }
+// One whose key the disk has lost or damaged is not found, so that [Nest.CreateHome] gives it that again.
+func (n *Nest) OpenHome(name string) (*Home, error) {
+	if _, err := n.PersonOf(name); err != nil {
+		return nil, schema.Errorf(schema.CodeNotFound, "an inner home has no key: %v", err)
+	}
+	return n.home(name).open()
+}
 
 // PersonOf returns whose key an inner home has.
 func (n *Nest) PersonOf(name string) (identity.PersonID, error) {

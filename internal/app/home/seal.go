@@ -216,7 +216,16 @@ func (h *Home) Unsaved(passphrase Passphrase) (atrest.Tree, error) {
 	if !h.sealed {
 		s.key = nil
 	}
-	return atrest.Tree{Dir: h.Path(UnsavedDir), Key: s.key}, err
+	work := atrest.Tree{Dir: h.Path(UnsavedDir), Key: s.key}
+	if err != nil || !h.sealed || s.allSealed {
+		return work, err
+	}
+	mixed, err := work.HasPlain()
+	if mixed {
+		err = schema.Errorf(schema.CodeUnavailable, "a change of passphrase has not finished, so some unsaved work cannot be listed").
+			WithHint("nothing is lost; start the peer, which finishes it, and try again")
+	}
+	return work, err
 }
 
 // DamagedWork returns the error for files of [Home.Unsaved] that are damaged, or nil if there are none.

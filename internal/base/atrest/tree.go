@@ -118,11 +118,22 @@ func (t Tree) Names() ([]string, error) {
 func (t Tree) Nameless() (paths []string, err error) {
 	_, others, err := t.survey()
 	for _, name := range others {
-		if hidden, err := hex.DecodeString(name); t.Key != nil && err == nil && len(hidden) == hiddenNameSize {
+		if t.isHidden(name) {
 			paths = append(paths, filepath.Join(t.Dir, name))
 		}
 	}
 	return paths, err
+}
+
+// HasPlain reports whether some files are not sealed.
+func (t Tree) HasPlain() (bool, error) {
+	_, others, err := t.survey()
+	return slices.ContainsFunc(others, func(name string) bool { return !t.isHidden(name) }), err
+}
+
+func (t Tree) isHidden(name string) bool {
+	hidden, err := hex.DecodeString(name)
+	return t.Key != nil && err == nil && len(hidden) == hiddenNameSize
 }
 
 // Check reads every file. It returns the names of those that are whole, and the paths of all others.
