@@ -220,7 +220,7 @@ func (e *extraction) member(m member, read reader) {
 	file, err := e.unpack(m)
 	if err == nil {
 		e.within = append(e.within, name)
-		err = read(e, file)
+		err = read(e, m.readable(file))
 		e.within = e.within[:len(e.within)-1]
 	}
 	e.note(name, err)

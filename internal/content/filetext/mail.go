@@ -1,37 +1,26 @@
 package filetext
 
 import (
+	"bufio"
 	"bytes"
 	"regexp"
 	"time"
 
-	"github.com/emersion/go-message"
-	_ "github.com/emersion/go-message/charset" // lets it decode every common encoding
 	"github.com/emersion/go-message/mail"
 )
-
-// mailboxSeparator comes before each message of an mbox file.
-var mailboxSeparator = regexp.MustCompile(`(?m)^From \S+ .*\d:\d\d.*\n`)
 
 // plumbingHeader matches the headers that hold only formats and signatures.
 var plumbingHeader = regexp.MustCompile(`(?i)^(MIME-|Content-|ARC-|X-Microsoft-Antispam|X-Gm-|Autocrypt)|Signature$`)
 
 // readMailbox reads one message, or an mbox file of many.
 func (e *extraction) readMailbox(file []byte) error {
-	for _, text := range mailboxSeparator.Split(string(bytes.TrimPrefix(file, []byte("\ufeff"))), -1) {
-		if text != "" {
-			e.note("", e.readMessage([]byte(text)))
+	for m, err := range Messages(bufio.NewReader(bytes.NewReader(file))) {
+		if text := withoutSeparator(m.Content); len(text) > 0 {
+			err = e.readMessage(text)
 		}
+		e.note("", err)
 	}
 	return nil
-}
-
-func openMessage(file []byte) (*mail.Reader, error) {
-	letter, err := mail.CreateReader(bytes.NewReader(bytes.TrimPrefix(file, []byte("\ufeff"))))
-	if message.IsUnknownCharset(err) {
-		err = nil
-	}
-	return letter, err
 }
 
 func (e *extraction) readMessage(file []byte) error {
@@ -42,7 +31,7 @@ func (e *extraction) readMessage(file []byte) error {
 	if e.mail == nil && len(e.within) == 0 {
 		e.mail = envelopeOf(letter.Header)
 	}
-	for fields := letter.Header.Fields(); fields.Next(); {
+	for fields := letter.Fields(); fields.Next(); {
 		if value, _ := fields.Text(); !plumbingHeader.MatchString(fields.Key()) { // undecoded, if it must be
 			e.note("", e.write(fields.Key()+": "+value+"\n"))
 		}

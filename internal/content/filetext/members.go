@@ -12,16 +12,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/emersion/go-message/mail"
 )
 
 // member is a file inside another: in an archive, or a part of a message.
 type member struct {
 	name string
-	// size is known only in a ZIP or tar file, and contentType and attached only in a message.
+	// size is known only in a ZIP or tar file, and contentType, charset and attached only in a message.
 	size        int64
 	contentType string
+	charset     string
 	attached    bool
 	// open works until the next member is asked for.
 	open func() (io.Reader, error)
@@ -84,26 +83,6 @@ func eachOfTar(file []byte, visit visitor) error {
 			return nil
 		} else if err != nil || header.Typeflag == tar.TypeReg && !visit(member{name: header.Name, size: header.Size, open: opened(archive)}) {
 			return err
-		}
-	}
-}
-
-func eachOfMessage(letter *mail.Reader, visit visitor) error {
-	for {
-		part, err := letter.NextPart()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if part == nil {
-			return err
-		}
-		var header mail.AttachmentHeader
-		header.Set("Content-Type", part.Header.Get("Content-Type"))
-		header.Set("Content-Disposition", part.Header.Get("Content-Disposition"))
-		m := member{open: opened(part.Body)}
-		m.name, _ = header.Filename()
-		m.contentType, _, _ = header.ContentType()
-		if _, m.attached = part.Header.(*mail.AttachmentHeader); !visit(m) {
-			return nil
 		}
 	}
 }

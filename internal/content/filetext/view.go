@@ -84,7 +84,7 @@ func init() {
 	limits := sandbox.Limits{Time: maxFileTime, Memory: maxMemory, Output: maxUnpacked + headSize}
 	viewJob = sandbox.NewJob("view", limits, atPlace(func(v *viewing, file []byte, err error) any {
 		if err == nil {
-			err = v.show(file)
+			err = v.show(v.taken.readable(file))
 		}
 		if v.note("", err); v.words.Len() > 0 {
 			v.Spans = append(v.Spans, Span{Text: v.words.String()})
@@ -144,6 +144,8 @@ type viewing struct {
 	extraction
 	View
 	name string
+	// taken is the member that the trail led to.
+	taken member
 	// sought is empty once it has been found.
 	sought string
 	// cells and shown count the cells or spans so far, and their bytes.
@@ -272,6 +274,7 @@ func (v *viewing) take(file []byte, index int) (part []byte, err error) {
 	err = ErrNoPart
 	_ = v.eachMember(file, func(m member) bool { // What fails before the part leaves it missing.
 		if index--; index == -1 {
+			v.taken = m
 			part, err = v.unpack(m)
 		}
 		return index >= 0

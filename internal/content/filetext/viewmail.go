@@ -19,7 +19,7 @@ func (v *viewing) showMessage(file []byte) error {
 		return v.readText(file)
 	}
 	v.Layout = AsMail
-	for fields := letter.Header.Fields(); fields.Next(); {
+	for fields := letter.Fields(); fields.Next(); {
 		value, _ := fields.Text() // undecoded, if it must be
 		v.Headers = append(v.Headers, [2]string{fields.Key(), value})
 		v.finds(value)
@@ -31,9 +31,10 @@ func (v *viewing) showMessage(file []byte) error {
 		v.note("", err)
 		if index++; m.attached || m.name != "" || !slices.Contains([]string{"", "text/plain", "text/html"}, m.contentType) {
 			name := cmp.Or(m.name, map[string]string{"message/rfc822": unnamedMessage}[m.contentType], "attachment."+path.Base(m.contentType))
-			v.Parts = append(v.Parts, Part{Index: index, Name: name, Size: int64(len(content)), Match: v.findsIn(m.name, content)})
+			v.Parts = append(v.Parts, Part{Index: index, Name: name, Size: int64(len(content)), Match: v.findsIn(m.name, m.readable(content))})
 			return true
 		}
+		content = m.readable(content)
 		text, gap := decode(content)
 		if m.contentType == "text/html" {
 			var page extraction
