@@ -130,6 +130,12 @@ func (c *Client) Import(ctx context.Context, scope string, files iter.Seq2[File,
 	return out, opts.Explain(out.State, out.Trouble)
 }
 
+// CheckPut fails with [CodeHeld] if [Client.Put] would, and writes nothing. Use it to ask about several files before sending any.
+func (c *Client) CheckPut(ctx context.Context, doc Doc, content io.Reader) error {
+	_, err := do[struct{}](ctx, c, request{method: http.MethodPost, path: "/v1/guard", query: docParams(doc), contentType: ContentBinary, body: io.NopCloser(content)})
+	return err
+}
+
 func writeFiles(w io.Writer, files iter.Seq2[File, error]) error {
 	buffered := bufio.NewWriterSize(w, 256<<10)
 	lines := json.NewEncoder(buffered)

@@ -7,17 +7,62 @@ import (
 	"iter"
 	"slices"
 
+	"harborline/internal/base/spool"
 	"harborline/internal/content/vault"
 	"harborline/schema"
 )
 
-// PassAll is [Guard.Pass] for the files of an import. Those that need consent are
-// left out, and reported together at the end, so that the user confirms nothing unseen.
-// It appends to removed what the cleaned copies lack.
-func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Consent, files iter.Seq2[schema.File, error], removed *[]schema.Warning) iter.Seq2[schema.File, error] {
+// PassAll is [Guard.Pass] for the files of an import. If any needs consent, it gives none of them, and reports all those together.
+// Until that is known they wait in a [spool.Spool] in dir. It appends to removed what the cleaned copies lack.
+func (g Guard) PassAll(ctx context.Context, to vault.Scope, consent schema.Consent, files iter.Seq2[schema.File, error], dir string, removed *[]schema.Warning) iter.Seq2[schema.File, error] {
 	if g = g.Towards(to); !g.Examines(to) && !g.mayRecognise() {
 		return files
 	}
+	passed := g.passEach(ctx, to, consent, files, removed)
+	if consent.Confirmed {
+		return passed
+	}
+	return func(yield func(schema.File, error) bool) {
+		if err := allOrNone(passed, dir, yield); err != nil {
+			yield(schema.File{}, err)
+		}
+	}
+}
+
+// allOrNone yields some files once all have come without an error.
+func allOrNone(files iter.Seq2[schema.File, error], dir string, yield func(schema.File, error) bool) error {
+	waiting, err := spool.New(dir)
+	if err != nil {
+		return err
+	}
+	defer waiting.Close()
+	var list []schema.File
+	for file, err := range files {
+		if err == nil {
+			_, err = io.CopyN(waiting, file.Content, file.Size)
+		}
+		if err != nil {
+			return err
+		}
+		file.Content = nil
+		list = append(list, file)
+	}
+	all, err := waiting.Replay()
+	if err != nil {
+		return err
+	}
+	for _, file := range list {
+		if file.Content = io.LimitReader(all, file.Size); !yield(file, nil) {
+			break
+		} else if _, err := io.Copy(io.Discard, file.Content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passEach leaves out the files that need consent, and ends with an error that tells of them.
+func (g Guard) passEach(ctx context.Context, to vault.Scope, consent schema.Consent, files iter.Seq2[schema.File, error], removed *[]schema.Warning) iter.Seq2[schema.File, error] {
 	return func(yield func(schema.File, error) bool) {
 		var held []string
 		all := schema.Disclosure{Anyone: isPublic(to)}

@@ -71,7 +71,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 			}
 		}
 	}
-	passed := s.Disclosure.Guard().PassAll(ctx, in, opts.Consent, s.allBesideEarlier(in, named), &out.Removed)
+	passed := s.Disclosure.Guard().PassAll(ctx, in, opts.Consent, s.allBesideEarlier(in, named), s.Home.SpoolDir(), &out.Removed)
 	err = judge.write(ctx, passed, done, leaveOut)
 	if err != nil {
 		if len(versions) == 0 {

@@ -155,6 +155,14 @@ func (h *Home) Path(elem ...string) string {
 	return filepath.Join(append([]string{h.dir}, elem...)...)
 }
 
+// SpoolDir returns where a large temporary file fits. A home in memory has no such place, and gives "".
+func (h *Home) SpoolDir() string {
+	if h.transient != nil {
+		return ""
+	}
+	return filepath.Dir(h.UnsavedPath())
+}
+
 // UnsavedPath returns the directory of the work that was exported, which inner homes share with the outer one.
 func (h *Home) UnsavedPath() string {
 	if h.nest != nil {

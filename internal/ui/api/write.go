@@ -61,6 +61,15 @@ func writeRoutes() []route {
 				}
 				return c.peer.Documents.Put(c.ctx, c.doc(), content, opts)
 			}),
+		{
+			method: http.MethodPost, path: "/v1/guard", summary: "Find out whether a file needs consent, and write nothing",
+			params: docParams, in: body{contentType: client.ContentBinary}, out: jsonBody[struct{}](),
+			handle: func(c *call) error {
+				err := c.peer.Documents.CheckPut(c.ctx, c.doc(), c.r.Body)
+				_, _ = io.Copy(io.Discard, c.r.Body) // A caller that is still sending would miss the answer.
+				return c.reply(struct{}{}, err)
+			},
+		},
 		waiting(http.MethodPost, "/v1/commit", "Write a version from the application's own chunks", writeParams,
 			body{client.ContentFrames, new(client.CommitHeader)},
 			func(c *call, opts client.WriteOptions) (client.Written, error) {

@@ -11,7 +11,7 @@ import (
 	"harborline/client"
 )
 
-// upload streams the request's body into a document, or imports it as a bundle. It replaces a document only if asked to.
+// upload streams the request's body into a document, shows it to the guard, or imports it as a bundle. It replaces a document only if asked to.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("bundle") {
 		got, err := s.peer.ImportBundle(r.Context(), r.Body)
@@ -23,9 +23,14 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	query := r.URL.Query()
+	doc := client.Doc{Scope: query.Get("scope"), Path: query.Get("path")}
+	if query.Has("check") {
+		reply(w, client.Written{}, s.peer.CheckPut(r.Context(), doc, r.Body))
+		return
+	}
 	opts := consenting(client.Consent{Confirmed: query.Get("confirmed") == "true", KeepMetadata: query.Get("keep_metadata") == "true"})
 	opts.Create, opts.Size = query.Get("replace") != "true", r.ContentLength
-	written, err := s.peer.Put(r.Context(), client.Doc{Scope: query.Get("scope"), Path: query.Get("path")}, r.Body, opts)
+	written, err := s.peer.Put(r.Context(), doc, r.Body, opts)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // a browser reads no answer until it has sent everything
 	}

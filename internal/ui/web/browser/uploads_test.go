@@ -10,6 +10,8 @@ import (
 	"testing/fstest"
 
 	"github.com/chromedp/chromedp"
+
+	"harborline/client"
 )
 
 func TestAFolderThatIsUploadedAgainAsksOnceAndCanBeStopped(t *testing.T) {
@@ -52,4 +54,27 @@ func TestAFolderThatIsUploadedAgainAsksOnceAndCanBeStopped(t *testing.T) {
 	b.click("Stop")
 	b.release("document")
 	b.see("Added 0 files, and left out 5.")
+}
+
+func TestAnUploadOfManyFilesAsksBeforeItSendsAny(t *testing.T) {
+	t.Parallel()
+	const statement = "The statement of the clerk, as he gave it."
+	n, dir := newNewsroom(t), t.TempDir()
+	must(n.editor.CreateGroup(t.Context(), "Courier/desk"))(t)
+	n.editor.Write("Courier/desk:statement.txt", statement, client.Saved)
+	n.editor.AwaitText("Courier/desk:statement.txt", statement)
+	tree := fstest.MapFS{"case/5 statement.txt": {Data: []byte(statement)}}
+	for i := range 10 {
+		tree[fmt.Sprintf("case/%d.txt", i)] = &fstest.MapFile{Data: []byte("A call with Ines.")}
+	}
+	b := open(t, n.editor)
+	b.check(os.CopyFS(dir, tree))
+	b.click("Courier")
+	for _, step := range [][2]string{{"Cancel", "Added 0 files, and left out 11."}, {"Go ahead", "Added 11 files."}} {
+		b.until(`() => document.querySelector('input[webkitdirectory]')?.value === ''`)
+		b.do(chromedp.SetUploadFiles(chromedp.CSS("input[webkitdirectory]"), []string{filepath.Join(dir, "case")}))
+		b.see("Show it to more people?")
+		b.submit(step[0])
+		b.see(step[1])
+	}
 }

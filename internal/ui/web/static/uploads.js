@@ -45,11 +45,12 @@ export async function uploadFiles(scope, folder, files) {
   const label = h('span');
   const shown = toast([label, batch.bar, queue.length > 1 && h('.actions', button('Stop', () => (batch.stopped = true)))], { stay: true });
   let stored = 0;
+  const answers = queue.length > 1 ? await askAboutAll(queue, batch, label) : new Map();
   for (const { file, target } of queue) {
     batch.left--;
     try {
       fill(label, 'Uploading ', named(file.name));
-      if (!batch.stopped && (await uploadFile(target, file, batch))) stored++;
+      if (!batch.stopped && (await uploadFile(target, file, batch, answers.get(target)))) stored++;
     } catch (error) {
       report(new Error(`${target.path}: ${explain(error)}`));
       batch.stopped ||= isOutage(/** @type {{code: string}} */ (error));
@@ -62,16 +63,41 @@ export async function uploadFiles(scope, folder, files) {
 }
 
 /**
+ * Asks the guard's questions before any file is sent, since one may show that all are going to the wrong place. Cancelling stops the batch.
+ * @param {{file: File, target: Target}[]} queue
+ * @param {Batch} batch
+ * @param {HTMLElement} label
+ */
+async function askAboutAll(queue, batch, label) {
+  /** @type {Map<Target, import('./consent.js').Consent>} */
+  const answers = new Map();
+  for (const { file, target } of queue) {
+    if (batch.stopped) break;
+    fill(label, 'Checking ', named(file.name));
+    const agreed = await withConsent(async (consent) => {
+      answers.set(target, consent);
+      return consent.confirmed ? {} : upload({ ...target, check: true }, file);
+    }).catch((error) => {
+      if (isOutage(error)) report(error);
+      return !isOutage(error); // Any other failure is that file's own, and its upload tells of it.
+    });
+    batch.stopped ||= !agreed;
+  }
+  return answers;
+}
+
+/**
  * Reports whether the file was stored. Cancelling a question about it stops the batch.
  * @param {Target} target
  * @param {File} file
  * @param {Batch} batch
+ * @param {import('./consent.js').Consent} [given]
  */
-async function uploadFile(target, file, batch) {
+async function uploadFile(target, file, batch, given) {
   const replace = await call('document', target).then(() => true, () => false);
   if (batch.stopped) return false;
   if (replace && !(batch.replace ?? (await askToReplace(target, batch)))) return false;
-  const done = await withConsent((consent) => upload({ ...target, replace, ...consent }, file, (part) => (batch.bar.value = part || 0)));
+  const done = await withConsent((consent) => upload({ ...target, replace, ...given, ...consent }, file, (part) => (batch.bar.value = part || 0)));
   batch.stopped ||= !done;
   return Boolean(done);
 }
