@@ -135,7 +135,7 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 		shown := schema.Thread{Comment: said[0], Replies: said[1:], Resolved: t.resolved(), Suggestion: x.suggestion(t, d)}
 		if t.home() != d.Document {
 			terms, _, _ := s.Catalog.ShareTerms(t.home().Scope)
-			shown.Guest = cmp.Or(names[terms.Person.String()], terms.Name, names.Of(terms.Person.String()))
+			shown.Guest = cmp.Or(names[terms.Person.String()], s.Catalog.GuestName(d.Scope, t.home().Scope.ID), names.Of(terms.Person.String()))
 		}
 		if first := t[0].Pin; first != nil {
 			now, found := x.place(t, d.Document, d.current.Version)

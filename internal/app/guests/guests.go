@@ -187,7 +187,7 @@ func (s *Service) linkTo(at locate.Document, person identity.PersonID) (link, bo
 func (s *Service) begin(ctx context.Context, original door.Cleared, person identity.PersonID) (link, error) {
 	team := original.Entry.Scope
 	l := link{
-		Share: note.Share{Resource: original.Entry.Resource, Version: original.Entry.Version, Person: person, Name: s.Names.In(team.Space)[person.String()], Salt: identity.NewSeed()},
+		Share: note.Share{Resource: original.Entry.Resource, Version: original.Entry.Version, Person: person, Salt: identity.NewSeed()},
 		team:  team, group: vault.Scope{Space: team.Space}, maker: s.Device.ID(),
 	}
 	l.Deletions = strings.Join(s.deletions(team, l.Resource), "")
@@ -334,7 +334,7 @@ func (s *Service) describe(l link) (shares []schema.Share) {
 			share.Name = names[share.Person]
 		}
 		if grant.To.Person == l.Person {
-			share.Name = cmp.Or(share.Name, l.Name)
+			share.Name = cmp.Or(share.Name, s.Catalog.GuestName(l.team, l.group.ID), names.Of(share.Person))
 			shares = slices.Insert(shares, 0, share)
 		} else {
 			shares = append(shares, share)

@@ -124,7 +124,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.mu.Unlock()
 			err := k.service.tend(ctx, l, &k.sums, nil, func(side item.ResourceID) bool { return k.justChanged(l, side) })
 			if err == nil {
-				err = k.service.tellOfOthers(l, all)
+				err = errors.Join(k.service.tellOfOthers(l, all), k.service.tellOfName(l))
 			}
 			if err == nil || ctx.Err() != nil {
 				continue

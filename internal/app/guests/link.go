@@ -20,7 +20,7 @@ const takenTopic = "share-taken/"
 
 // IsProgress reports whether a note only says how far a copy is in step, which gives no device work.
 func IsProgress(topic string) bool {
-	return strings.HasPrefix(topic, takenTopic) || strings.HasPrefix(topic, heldTopic)
+	return strings.HasPrefix(topic, takenTopic) || strings.HasPrefix(topic, note.HeldTopic)
 }
 
 // link ties a document to its copy.
@@ -142,22 +142,10 @@ func (s *Service) revoke(l link, keep authority.RecordID) (cuts []*authority.Rec
 // taken returns the versions of a copy that those who were admins then say they took into the original. Their ancestors are taken too.
 func (s *Service) taken(l link) map[item.ID]bool {
 	taken := map[item.ID]bool{}
-	for _, head := range slices.Concat(adminNotes[[]item.ID](s, l, takenTopic)...) {
+	for _, head := range slices.Concat(catalog.ShareNotes[[]item.ID](s.Catalog, l.team, takenTopic, l.group.ID)...) {
 		taken[head] = true
 	}
 	return taken
-}
-
-// adminNotes returns what those who were admins then have noted about a share.
-func adminNotes[T any](s *Service, l link, topic string) (values []T) {
-	notes, _ := s.Vault.Notes(l.team, topic+l.group.ID.String()) // the others come with the error
-	for _, n := range notes {
-		var value T
-		if s.Vault.NotedWith(l.team, n, authority.Admin) && codec.Unmarshal(n.Value, &value) == nil {
-			values = append(values, value)
-		}
-	}
-	return values
 }
 
 func (s *Service) markTaken(l link, heads []item.ID) error {

@@ -8,6 +8,13 @@ import (
 // ShareTopic with a group's ID after it holds the [Share] that the group was made for.
 const ShareTopic = "share/"
 
+// GuestTopic with a group's ID after it holds the name that its guest goes by, for those of the team who cannot read the group.
+const GuestTopic = "share-guest/"
+
+// HeldTopic with a group's ID after it tells them that a version is held back from the guest.
+// It counts the times that a hold began or ended. So the highest count is the latest, whatever the clocks say, and it is odd during a hold.
+const HeldTopic = "share-held/"
+
 // CopyTopic with a document's ID after it holds the terms of its public copies, which package publication reads.
 const CopyTopic = "published/"
 
@@ -15,8 +22,8 @@ const CopyTopic = "published/"
 type Share struct {
 	Resource item.ResourceID   `cbor:"1,keyasint"`
 	Person   identity.PersonID `cbor:"2,keyasint"`
-	// Name is what the admin calls the person.
-	Name string `cbor:"3,keyasint"`
+	// Unused is where releases up to 0.6.0 stored the admin's private name for the person. The group's nonce covers it.
+	Unused string `cbor:"3,keyasint"`
 	// Salt keeps hosts from testing guesses at the rest.
 	Salt [32]byte `cbor:"4,keyasint"`
 	// Deletions are the IDs, run together, of the deletions that the document had been restored from. Any other ends the share.
