@@ -51,6 +51,10 @@ type Guard struct {
 	// HasShared reports whether a scope may have guests, and Guests returns those of one document.
 	HasShared func(vault.Scope) bool
 	Guests    func(vault.Scope, Target) []identity.PersonID
+	// IsTarget reports whether a write is known to be a version of some document.
+	IsTarget func(vault.Doc, vault.Scope, Target) bool
+	// Given returns those of a document's guests who are known to get one version of it.
+	Given func(handouts.Origin) []identity.PersonID
 
 	// synced is set by [Guard.Towards].
 	synced Finder
@@ -66,6 +70,8 @@ type Passage struct {
 	ToGuest bool
 	// Name is what to call it in a message.
 	Name string
+	// Paths are those that it has had or will have, besides that of Over.
+	Paths []string
 	// Publishing means that the user has asked for the public as its audience in so many words.
 	Publishing bool
 	// Doubts are warnings that the content alone does not show. They do not go with it, so they are shown even if nobody gains.
@@ -154,13 +160,17 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 	if slices.Contains(p.From, vault.Scope{}) && g.hasLoss() { // 5
 		out.Warnings = append(out.Warnings, schema.Warning{Kind: schema.WarnUnchecked, Field: "its origin", Value: "this device's record of downloads and synced files is damaged"})
 	}
-	if g.IsLeftover != nil && p.Over.Path != "" && slices.ContainsFunc(strings.Split(p.Over.Path, "/"), g.IsLeftover) { // 2
+	if g.isLeftover(p.Over.Path) || slices.ContainsFunc(p.Paths, g.isLeftover) { // 2
 		out.Warnings = append(out.Warnings, schema.Warning{Kind: schema.WarnUnchecked, Field: "its name", Value: "a program left it, and it may name its user or machine"})
 	}
 	if !p.Confirmed && (gain.Any() && !p.Publishing || len(out.Warnings) > 0) { // 1, 4
 		return out, Held(p.Name, out.Disclosure)
 	}
 	return out, nil
+}
+
+func (g Guard) isLeftover(path string) bool {
+	return g.IsLeftover != nil && path != "" && slices.ContainsFunc(strings.Split(path, "/"), g.IsLeftover)
 }
 
 // Check is Pass for content that will be written as it is.

@@ -38,12 +38,17 @@ func (g Guard) hasLoss() bool { return g.HasLoss != nil && g.HasLoss() }
 
 // GainOver is Gain for a write over a document, which its guests read too.
 func (g Guard) GainOver(from vault.Doc, to vault.Scope, over Target) Gain {
+	return g.gainOfFile(handouts.Origin{Doc: from}, to, over)
+}
+
+// gainOfFile is GainOver for any version.
+func (g Guard) gainOfFile(from handouts.Origin, to vault.Scope, over Target) Gain {
 	gain := g.Gain(from.Scope, to)
 	if g.Guests == nil || isPublic(from.Scope) || isPublic(to) {
 		return gain
 	}
-	if guests := g.Guests(to, over); len(guests) > 0 {
-		before := slices.Concat(g.Readers(from.Scope), g.Guests(from.Scope, Target{Resource: from.Resource}))
+	if guests := g.Guests(to, over); len(guests) > 0 && !g.IsTarget(from.Doc, to, over) { // A share itself holds back its document's earlier drafts.
+		before := slices.Concat(g.Readers(from.Scope), g.Given(from))
 		gain.People = append(gain.People, slices.DeleteFunc(guests, func(guest identity.PersonID) bool { return slices.Contains(before, guest) })...)
 	}
 	return gain
@@ -66,9 +71,9 @@ func (g Guard) Origins(start []byte, to vault.Scope, over Target) (scopes []vaul
 	}
 	var narrow, wide []handouts.Origin
 	for _, from := range found {
-		if g.GainOver(from.Doc, to, over).Any() {
+		if g.gainOfFile(from, to, over).Any() {
 			narrow = append(narrow, from)
-		} else {
+		} else if !g.GainOver(from.Doc, to, over).Any() {
 			wide = append(wide, from)
 		}
 	}

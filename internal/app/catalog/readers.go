@@ -1,35 +1,56 @@
 package catalog
 
 import (
+	"slices"
+
 	"harborline/internal/app/note"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
 )
 
 // HasShared reports whether any document of a scope has ever been shared with a guest.
-func (c *Catalog) HasShared(team vault.Scope) bool {
-	return len(c.Vault.Topics(team, note.ShareTopic)) > 0
+func (c *Catalog) HasShared(team vault.Scope) bool { return len(c.guestGroupsOf(team)) > 0 }
+
+// guestGroupsOf goes by the groups as well as by the notes, of which the disk may have lost one.
+func (c *Catalog) guestGroupsOf(team vault.Scope) (groups []authority.ScopeID) {
+	for _, topic := range c.Vault.Topics(team, note.ShareTopic) {
+		if id, err := authority.ParseScopeID(topic[len(note.ShareTopic):]); err == nil {
+			groups = append(groups, id)
+		}
+	}
+	for _, id := range c.ScopesOf(team.Space) {
+		if group := c.GuestGroup(vault.Scope{Space: team.Space, ID: id}); group != nil && group.Team == team {
+			groups = append(groups, id)
+		}
+	}
+	return slices.Compact(codec.SortIDs(groups))
 }
 
-// GuestsOf returns the people who read a document through a share and not through its scope, with what they call themselves.
-func (c *Catalog) GuestsOf(doc vault.Doc) map[identity.PersonID]string {
-	guests := map[identity.PersonID]string{}
-	for _, topic := range c.Vault.Topics(doc.Scope, note.ShareTopic) {
-		group, err := authority.ParseScopeID(topic[len(note.ShareTopic):])
+// Guest is someone who reads a document through a share, and not through its scope.
+type Guest struct {
+	Person identity.PersonID
+	Group  authority.ScopeID
+	// Terms are zero if they cannot be read. The share may then be of any document.
+	Terms note.Share
+}
+
+// GuestsOf returns those of a document, or with no resource those of all in its scope.
+func (c *Catalog) GuestsOf(doc vault.Doc) (guests []Guest) {
+	for _, group := range c.guestGroupsOf(doc.Scope) {
 		terms, _, found := c.ShareTerms(vault.Scope{Space: doc.Scope.Space, ID: group})
-		if err != nil || !found || terms.Resource != doc.Resource {
+		if found && doc.Resource != (item.ResourceID{}) && terms.Resource != doc.Resource {
 			continue
 		}
-		_ = c.Node.Graph(doc.Scope.Space, func(g *authority.Graph) { // it has just given the terms
+		_ = c.Node.Graph(doc.Scope.Space, func(g *authority.Graph) { // an unknown space has no guests
+			if parent, _ := g.Parent(group); parent != doc.Scope.ID {
+				return
+			}
 			for _, access := range g.Who(group) {
-				switch {
-				case access.Level < authority.Read || g.Level(access.Person, doc.Scope.ID) >= authority.Read:
-				case access.Person == terms.Person:
-					guests[access.Person] = c.GuestName(doc.Scope, group)
-				case guests[access.Person] == "":
-					guests[access.Person] = ""
+				if access.Level >= authority.Read && g.Level(access.Person, doc.Scope.ID) < authority.Read {
+					guests = append(guests, Guest{access.Person, group, terms})
 				}
 			}
 		})

@@ -63,18 +63,8 @@ func (c *Checker) Guard() audience.Guard {
 		Guests: func(scope vault.Scope, over audience.Target) []identity.PersonID {
 			return slices.Collect(maps.Keys(c.guestsOf(scope, over)))
 		},
+		Given: c.guestsGiven, IsTarget: c.isTarget,
 	}
-}
-
-// guestsOf returns the guests of the document that a write is a version of, with their names.
-func (c *Checker) guestsOf(scope vault.Scope, over audience.Target) map[identity.PersonID]string {
-	if c = c.Holder(scope.Space); over == (audience.Target{}) || !c.Catalog.HasShared(scope) {
-		return nil
-	} else if over.Resource == (item.ResourceID{}) {
-		listed, _ := c.Vault.Lookup(scope, over.Path) // a new document has no guests
-		over.Resource = listed.Resource
-	}
-	return c.Catalog.GuestsOf(vault.Doc{Scope: scope, Resource: over.Resource})
 }
 
 func targetOf(doc schema.Doc) audience.Target {
@@ -125,7 +115,7 @@ func (c *Checker) describeReaders(ctx context.Context, scope vault.Scope, over a
 	for guest, name := range c.guestsOf(scope, over) {
 		if unnamed[guest.String()] {
 			delete(unnamed, guest.String())
-			names = append(names, cmp.Or(name, "a guest"))
+			names = append(names, cmp.Or(c.Holder(scope.Space).Names.In(scope.Space)[guest.String()], name, "a guest"))
 		}
 	}
 	if slices.Sort(names); len(unnamed) > 0 {

@@ -128,7 +128,7 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 	}
 	passage := audience.Passage{
 		From: []vault.Scope{exit.From.Scope}, To: exit.To, ToGuest: exit.ToGuest, Publishing: exit.Publishing,
-		Name: text.Current.Path, Doubts: text.undecided, Consent: exit.Consent,
+		Name: text.Current.Path, Paths: []string{text.Current.Path, exit.Path}, Doubts: text.undecided, Consent: exit.Consent,
 	}
 	if d.Widens(exit) {
 		passage.Doubts = text.Doubts
