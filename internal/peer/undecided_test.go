@@ -93,6 +93,7 @@ func TestAGuestIsNotPassedAFileWhoseClashIsUndecided(t *testing.T) {
 	s, ctx := shareStory(t, client.Read), t.Context()
 	const name, first, hers = "paper:story.csv", "who,where\nRobin,Dover\n", "who,where\nRobin,\n"
 	must(s.editor.Move(ctx, testnet.Doc(storyDoc), testnet.Doc(name), client.WriteOptions{}))(t)
+	s.copy = s.group + ":story.csv"
 	base := s.editor.Write(name, first, client.Saved).Version
 	s.editor.Write(name, hers, client.Saved)
 	s.gus.AwaitText(s.copy, hers)

@@ -8,7 +8,6 @@ package guests
 import (
 	"cmp"
 	"context"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -212,8 +211,7 @@ func (s *Service) begin(ctx context.Context, original door.Cleared, person ident
 		return l, err
 	}
 	s.Catalog.ForgetNotes(team)
-	// The names of its folders are the team's business.
-	_, err := s.Vault.Put(ctx, l.group, vault.Write{New: true, Seed: l.group.ID, Path: path.Base(original.Current.Path), Action: document.Mirrored}, original)
+	_, err := s.Vault.Put(ctx, l.group, vault.Write{New: true, Seed: l.group.ID, Path: titleOf(original.Current), Action: document.Mirrored}, original)
 	return l, err
 }
 

@@ -42,7 +42,7 @@ func (r *round) unsure() bool {
 	return r.withheld || slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Locked })
 }
 
-// orphans returns the versions of the copy whose twins are gone.
+// orphans returns the versions of the copy whose twins or titles are gone.
 func (r *round) orphans(settled map[item.ID]bool) (orphans []item.ID, _ error) {
 	unsure := r.unsure()
 	for _, v := range r.theirs {
@@ -52,7 +52,10 @@ func (r *round) orphans(settled map[item.ID]bool) (orphans []item.ID, _ error) {
 			}
 			continue
 		}
-		if !settled[v.Version] || v.Deleted || v.Locked || unsure && !slices.Contains(r.named, v.Version) {
+		if settled[v.Version] && r.hasErasedTitle(v) {
+			orphans = append(orphans, v.Version)
+			continue
+		} else if !settled[v.Version] || v.Deleted || v.Locked || unsure && !slices.Contains(r.named, v.Version) {
 			continue
 		}
 		if _, found, err := r.twin(v, func(vault.Revision) bool { return true }); err != nil {

@@ -37,7 +37,7 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 	}
 	inStep := true
 	for _, head := range heads {
-		if inStep = inStep && !head.Deleted && head.Size == original.Entry.Size; inStep {
+		if inStep = inStep && !head.Deleted && head.Path == titleOf(original.Entry) && head.Size == original.Entry.Size; inStep {
 			if inStep, err = r.same(original.Entry.Version, head.Version); err != nil {
 				return err
 			}
@@ -60,7 +60,7 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 		}
 	}
 	r.held.Delete(r.group)
-	w := vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Action: document.Mirrored}
+	w := vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Path: titleOf(original.Entry), Action: document.Mirrored}
 	if sent, err := r.twinsOf(w.Parents); err == nil { // Without them nothing is claimed of the typing.
 		w.Edits = typing.Passed(r.settler(), r.original(), original.Entry.Version, sent)
 	}

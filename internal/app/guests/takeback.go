@@ -9,17 +9,17 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// takeBack deletes the copy while a version is held back from it, unless that is shown to have all the copy's text.
+// takeBack deletes the copy while a version is held back from it, unless that is shown to have the copy's title and all its text.
 // An edit that the guest makes meanwhile wins over the deletion, and is taken in.
 func (r *round) takeBack(held vault.Entry, heads []vault.Revision) error {
 	next, known := r.shortText(r.original(), held.Version)
 	if !slices.ContainsFunc(heads, func(head vault.Revision) bool {
 		text, read := r.shortText(vault.Doc{Scope: r.group, Resource: r.copyID()}, head.Version)
-		return !head.Deleted && (!known || !read || !bytes.Contains(next, text))
+		return head.Path != titleOf(held) || !head.Deleted && (!known || !read || !bytes.Contains(next, text))
 	}) {
 		return nil
 	}
-	_, err := r.Vault.TidyAway(r.ctx, r.group, r.copyID(), idsOf(heads))
+	_, err := r.Vault.TidyAwayAs(r.ctx, r.group, r.copyID(), idsOf(heads), titleOf(held))
 	return err
 }
 

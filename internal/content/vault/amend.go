@@ -23,16 +23,21 @@ func (v *Vault) Amend(ctx context.Context, in Scope, w Write) (Entry, error) {
 
 // RemoveSeen writes a deletion that follows only the given versions. An edit which the caller has not seen is left behind for review.
 func (v *Vault) RemoveSeen(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID) (Entry, error) {
-	return v.removeSeen(ctx, in, resource, seen, false)
+	return v.removeSeen(ctx, in, Write{Resource: resource, Parents: seen}, false)
 }
 
 // TidyAway is RemoveSeen for a deletion that no person has asked for. An edit which the caller has not seen wins over it.
 func (v *Vault) TidyAway(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID) (Entry, error) {
-	return v.removeSeen(ctx, in, resource, seen, true)
+	return v.TidyAwayAs(ctx, in, resource, seen, "")
 }
 
-func (v *Vault) removeSeen(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, yields bool) (Entry, error) {
-	return v.rewriteParents(ctx, in, Write{Resource: resource, Parents: seen}, func(e *edit) (document.Written, error) {
+// TidyAwayAs is TidyAway that also gives the document another path.
+func (v *Vault) TidyAwayAs(ctx context.Context, in Scope, resource item.ResourceID, seen []item.ID, path string) (Entry, error) {
+	return v.removeSeen(ctx, in, Write{Resource: resource, Parents: seen, Path: path}, true)
+}
+
+func (v *Vault) removeSeen(ctx context.Context, in Scope, w Write, yields bool) (Entry, error) {
+	return v.rewriteParents(ctx, in, w, func(e *edit) (document.Written, error) {
 		e.meta.Deleted, e.yields = true, yields
 		return document.Written{Content: e.base.Emptied()}, nil
 	})
