@@ -12,13 +12,13 @@ import (
 // Spool is written, and then read once.
 type Spool struct {
 	file   *os.File
-	key    *age.X25519Identity
+	key    *age.HybridIdentity
 	sealer io.WriteCloser
 }
 
 // New makes one in dir, or with "" among the system's temporary files.
 func New(dir string) (*Spool, error) {
-	key, err := age.GenerateX25519Identity()
+	key, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return nil, err
 	}
