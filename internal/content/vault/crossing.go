@@ -189,11 +189,13 @@ func (e *edit) marks() document.Marks {
 
 // key returns the epoch to seal an edit under. An edit of an outdated or undecided version may have words that were taken out
 // before someone was let in. So it goes behind the same horizons as that version, as if it had been written offline.
+// So does an edit of a version that newcomers are not known to have: a grant's records can arrive before the cut that it followed.
 // If a removal has spoilt the epochs there, it goes under one that only readers with history have.
 func (e *edit) key(heads []authority.RecordID) (*tip, error) {
-	if behind := e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted; !behind || !e.s.hasHorizon() {
+	if behind := e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted; !e.s.hasHorizon() || !behind && e.descendsFromGiven() {
 		return e.s.writeKey(heads)
 	}
+	e.behind = true
 	var since []authority.RecordID
 	if !e.unbased {
 		epoch, err := e.s.item(item.Epoch, e.base.item.Epoch)

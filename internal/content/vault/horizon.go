@@ -216,6 +216,19 @@ func (t *stocktake) everyoneHas(id item.ID) bool {
 	return !behind || slices.ContainsFunc(t.listingsOf(id), func(l listing) bool { return l.opens() && t.forAll[l.page] })
 }
 
+// descendsFromGiven reports whether an edit has no earlier text, or the readers without history can open one of its parents.
+func (e *edit) descendsFromGiven() bool {
+	if e.base == nil || len(e.parents) == 0 || e.meta.Deleted {
+		return true
+	}
+	latest := e.s.latestHorizons()
+	byEpochs := &stocktake{scope: e.s, horizons: latest, behind: map[item.ID]bool{}} // Most edits need no look at the pages.
+	if _, behind := byEpochs.itemBehind(e.parents[0]); !behind {
+		return true
+	}
+	return slices.ContainsFunc(e.parents, newStocktake(e.s, latest).everyoneHas)
+}
+
 // itemBehind returns an item if it can be read, and is behind a horizon or sealed as if it were.
 func (t *stocktake) itemBehind(id item.ID) (*item.Item, bool) {
 	it, err := t.anyItem(id)

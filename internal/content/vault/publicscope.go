@@ -8,6 +8,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // HoldsPublic reports whether this device is given a space's public scope.
@@ -28,6 +29,11 @@ func (stubError) Unwrap() error { return ErrNoKey }
 func (v *Vault) IsStub(in Scope, version item.ID) bool {
 	it, err := v.node.Reader.Item(in.Space, version)
 	return err == nil && it.Stub
+}
+
+// hasWholeHead reports whether a head of a public document is no stub. Those that are have then lost to it.
+func (s *scope) hasWholeHead(doc replicate.Document) bool {
+	return slices.ContainsFunc(doc.Heads, func(head item.ID) bool { return !s.v.IsStub(s.Scope, head) })
 }
 
 // An admin without history is not given replaced public versions, and a current one may keep some of their blobs.

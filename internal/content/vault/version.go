@@ -189,7 +189,7 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 		switch isHead := slices.Contains(doc.Heads, id); {
 		case err == nil:
 			return ver
-		case errors.Is(err, ErrWithheld) && !isHead:
+		case errors.Is(err, ErrWithheld) && !isHead, errors.Is(err, ErrStub) && isHead && s.hasWholeHead(doc):
 		case errors.Is(err, ErrWithheld) || errors.Is(err, ErrNoKey):
 			if why, withheld := s.whyWithheld(id); withheld && isHead {
 				hidden.add(id, why, len(shown.edited) > 0)

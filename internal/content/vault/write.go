@@ -125,6 +125,8 @@ type edit struct {
 	blobs     []item.BlobID
 	// undecided is set if base is a file whose clash nobody has decided.
 	undecided bool
+	// behind is set if newcomers can open it only through an inventory.
+	behind bool
 }
 
 // errUnchanged ends an edit without a new version.
@@ -417,7 +419,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	if !e.bulk {
 		e.s.v.recent.put(ver.item, written.Last.Payload, e.s.v.config.Now())
 	}
-	if e.s.wrote(ver); e.outdated && e.s.hasHorizon() {
+	if e.s.wrote(ver); e.behind || e.outdated && e.s.hasHorizon() {
 		e.s.later(func(o *owed) { o.topUp = true })
 	}
 	entry := ver.entry()

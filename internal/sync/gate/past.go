@@ -13,7 +13,7 @@ import (
 
 // Editions is what a peer holds of a space's public documents.
 type Editions interface {
-	// Current reports whether a version is a head of its document, or a part was written for one.
+	// Current reports whether a version is a head of its document that has not lost to another, or a part was written for one.
 	Current(*item.Item) bool
 	// Heads returns the heads of an item's document, and whether all could be read. It has none if every version is set aside.
 	Heads(*item.Item) (heads []*item.Item, known bool)

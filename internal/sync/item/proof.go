@@ -2,6 +2,7 @@ package item
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 
 	"harborline/internal/base/flat"
 )
@@ -22,6 +23,14 @@ func (it *Item) Proof() []byte {
 
 // flagsAt is where the flags of a public version's manifest are: after the signature, the serial and the format.
 const flagsAt = KeyNameSize + ed25519.SignatureSize + 8 + 1
+
+// Serial returns that of a public version, or zero for a stub. Of two concurrent versions, the one with the higher is shown.
+func (it *Item) Serial() uint64 {
+	if len(it.Sealed) <= flagsAt {
+		return 0
+	}
+	return binary.BigEndian.Uint64(it.Sealed[KeyNameSize+ed25519.SignatureSize:])
+}
 
 // FlagDeleted is the one among them that marks a deletion.
 const FlagDeleted = 1

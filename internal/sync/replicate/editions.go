@@ -19,7 +19,20 @@ type editionsRead struct {
 func (x editions) Current(it *item.Item) bool {
 	d := x.s.documents[it.Resource]
 	return d != nil && slices.ContainsFunc(d.heads, func(head *entry) bool {
-		return head.id == it.ID || it.Kind == item.Part && slices.Contains(slices.Collect(d.partsOf(head)), it.ID)
+		return (head.id == it.ID || it.Kind == item.Part && slices.Contains(slices.Collect(d.partsOf(head)), it.ID)) && !d.hasLost(head)
+	})
+}
+
+// hasLost reports whether a head of a public document has a text, and another is shown in its place.
+func (d *document) hasLost(head *entry) bool {
+	if len(d.heads) < 2 {
+		return false
+	}
+	own := d.read(item.Version, head.id)
+	return own == nil || !own.Withdraws() && slices.ContainsFunc(d.heads, func(rival *entry) bool {
+		other := d.read(item.Version, rival.id)
+		return other != nil && !other.Stub && (other.Withdraws() || other.Serial() > own.Serial() ||
+			other.Serial() == own.Serial() && slices.Index(d.heads, rival) < slices.Index(d.heads, head))
 	})
 }
 
