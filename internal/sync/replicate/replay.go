@@ -351,7 +351,9 @@ func (ld *loader) resume() {
 				ld.ungrounded = append(ld.ungrounded, sg)
 			}
 		}
-		sc.recount()
+		if sc.recount(); sc.recallRuledOut() {
+			sc.recount()
+		}
 		for again := false; recallUnsupported(sc.documents, again); again = true {
 			sc.recount()
 		}

@@ -1,0 +1,148 @@
+package replicate
+
+import (
+	"math"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/sync/item"
+)
+
+// Building on a removed writer's version approves it only if the builder knew of the removal.
+//
+//  1. A version that has only the support of people who did not know is judged like one that has none.
+//  2. It keeps that support until a judge has ruled it late or disputed. Most such work is in time, and the oldest has no evidence left.
+//  3. Then what was built on it unawares is dormant, until the version gets a vouch or a writer decides on it.
+//
+// The public scope is left out. There a version is a whole text or a withdrawal, and the one before it must never be served again.
+
+// approvals are what has been worked out for one document since its support last changed.
+type approvals struct {
+	// of has, for a signer who was cut, the versions up to which their work is approved.
+	of map[*signer]map[*entry]bool
+	// by has the answers of [entry.approves].
+	by map[approval]bool
+}
+
+type approval struct {
+	version *entry
+	of      *signer
+}
+
+// approves reports whether to speak for a version is to speak for the earlier work of a signer who has been cut.
+func (e *entry) approves(sg *signer) bool {
+	if e.merged || e.signer == sg {
+		return !e.merged
+	}
+	does, known := e.doc.approvals.by[approval{e, sg}]
+	if !known {
+		does = e.reckonsWith(e.scope.firstCuts(sg))
+		put(&e.doc.approvals.by, approval{e, sg}, does)
+	}
+	return does
+}
+
+// reckonsWith reports whether a version cites one of some cuts, or must itself be older than them to count.
+func (e *entry) reckonsWith(cuts []authority.RecordID) bool {
+	sc, s := e.scope, e.scope.s
+	if len(cuts) == 0 || sc.id == s.id.Public() || !e.signer.live && slices.Equal(sc.firstCuts(e.signer), cuts) {
+		return true
+	}
+	it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize)
+	return err != nil || // Damage must not bring an earlier text back.
+		slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) })
+}
+
+// unapproved reports whether a version has support only from those who did not know that its author was cut.
+// Of an archived one, it reports whether that may be so.
+func (e *entry) unapproved() bool {
+	d, sg := e.doc, e.signer
+	if e.kind != item.Version || sg.live || !e.supported || e.spoken && !e.archived || e.erased {
+		return false
+	} else if e.archived {
+		return slices.ContainsFunc(d.heads, func(head *entry) bool { return !head.approves(sg) })
+	}
+	approved, known := d.approvals.of[sg]
+	if !known {
+		for _, version := range slices.Backward(d.versions) {
+			if approved[version] || version.supported && version.spoken && version.approves(sg) {
+				for _, parent := range version.links {
+					put(&approved, parent, true)
+				}
+			}
+		}
+		put(&d.approvals.of, sg, approved)
+	}
+	return !approved[e]
+}
+
+// unproven is unsupported, with a version that is unapproved (rule 1).
+func (e *entry) unproven() []*entry {
+	if e.unapproved() {
+		return []*entry{e}
+	}
+	return e.unsupported()
+}
+
+// ruledOut reports whether a judge has found a version late or disputed. A mere member's word sets no colleague's work aside.
+func (e *entry) ruledOut() bool {
+	g := e.scope.s.graph
+	return !e.signer.live && slices.ContainsFunc(e.scope.verdicts.on[e.id], func(v verdict) bool {
+		return g.IsHost(v.judge) || slices.Contains(g.FormerHosts(), v.judge) || g.DeviceLevel(v.judge, e.scope.id) == authority.Admin
+	})
+}
+
+// restsOnLateWork reports whether a version is dormant by rule 3.
+func (e *entry) restsOnLateWork() bool {
+	if len(e.scope.verdicts.on) == 0 {
+		return false
+	}
+	seen := map[*entry]bool{}
+	for todo := []*entry{e}; len(todo) > 0; todo = todo[1:] {
+		for _, parent := range todo[0].links {
+			if parent.supported || seen[parent] {
+				continue
+			} else if !parent.spoken && parent.ruledOut() && !e.approves(parent.signer) {
+				return true
+			}
+			seen[parent], todo = true, append(todo, parent)
+		}
+	}
+	return false
+}
+
+// recallRuledOut brings back from the archive the versions that may be about to lose their support, and reports whether there were any.
+func (sc *scope) recallRuledOut() (some bool) {
+	for _, e := range sc.s.entries(sc.verdicts.fresh) {
+		if e.archived && e.unapproved() && e.ruledOut() {
+			e.doc.past.recall(e.doc.extentOf(e.id).content, math.MaxInt)
+			some = true
+		}
+	}
+	sc.verdicts.fresh = nil
+	return some
+}
+
+// heedVerdicts applies rule 3 to the verdicts that have just come. A device that keeps its view does so when that ends.
+func (sc *scope) heedVerdicts() {
+	if len(sc.verdicts.fresh) == 0 || !sc.held || sc.staleSupport {
+		return
+	} else if slices.ContainsFunc(sc.s.entries(sc.verdicts.fresh), (*entry).unapproved) {
+		sc.recountAndTell(sc.inTime())
+	}
+	sc.verdicts.fresh = nil
+}
+
+// missedByRemover reports whether this device cut an unapproved version's author, and did not have the version then.
+func (e *entry) missedByRemover(deadlinesOf func(*entry) []deadline) bool {
+	return e.unapproved() && !e.ruledOut() && slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.own.had != 0 && e.ref > d.own.had })
+}
+
+// Unapproved reports whether a version by a removed writer counts only until the hosts have ruled on it.
+func (rd *Reader) Unapproved(space authority.SpaceID, version item.ID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	s := n.spaces[space]
+	return s != nil && s.items[version] != nil && s.items[version].unapproved()
+}
