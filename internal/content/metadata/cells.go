@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// This file finds what an Excel sheet keeps in cells that a merge covers.
+// This file finds what an Excel sheet keeps in cells, and does not show.
 
 type cell struct{ row, column int }
 
@@ -55,4 +55,73 @@ func hasCoveredValue(sheet []byte) bool {
 		}
 		return false
 	})
+}
+
+const sharedStrings = "xl/sharedStrings.xml"
+
+// stringsInUse returns the positions in a workbook's table of strings that some cell names.
+func stringsInUse(members []member) map[string]bool {
+	used := map[string]bool{}
+	for _, m := range members {
+		if strings.HasPrefix(m.Name, "xl/worksheets/") {
+			scan(m.content, func(e *element) {
+				if e.is("v") && e.parent.attr("t") == "s" {
+					e.editText = func(position string) string { used[strings.TrimSpace(position)] = true; return "" }
+				}
+			})
+		}
+	}
+	return used
+}
+
+// reportCellLooks reads a workbook's styles, and returns all their grounds. A condition's look may apply to any cell.
+func (p part) reportCellLooks(styles []byte, colours palette) (grounds look) {
+	lists := map[string][]look{}
+	listed := func(list, position string) look {
+		if i, _ := strconv.Atoi(position); i >= 0 && i < len(lists[list]) { // With no position, it is the first.
+			return lists[list][i]
+		}
+		return look{}
+	}
+	cells := []look{{}}
+	scan(styles, func(e *element) {
+		entry := cmp.Or(e.within("dxf"), e.within("font", "fill"))
+		switch {
+		case e.is("xf") && e.parent.is("cellXfs"):
+			cells = append(cells, listed("font", e.attr("fontId")).under(listed("fill", e.attr("fillId"))))
+		case entry == e:
+			lists[e.Name.Local] = append(lists[e.Name.Local], look{})
+		case entry != nil:
+			list := lists[entry.Name.Local]
+			list[len(list)-1] = list[len(list)-1].under(colours.lookOf(e))
+		}
+	})
+	for _, cell := range cells {
+		grounds = grounds.under(look{grounds: cell.grounds})
+		if cell.mayHide() || slices.ContainsFunc(lists["dxf"], func(l look) bool { return cell.under(l).mayHide() }) {
+			p.add(Hidden, "", faintCells)
+		}
+	}
+	return grounds
+}
+
+var (
+	// formatLiteral matches what a number format prints whatever the value, and its conditions and colours.
+	formatLiteral = regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^]hms][^]]*]`)
+	formatValue   = regexp.MustCompile(`(?i)[0#?@ymdhs]|general`)
+	whiteFormat   = regexp.MustCompile(`(?i)\[(white|color ?2)]`)
+)
+
+// hidesValue reports whether a format of Excel's prints something else, or nothing, for a cell that is not zero.
+func hidesValue(format string) bool {
+	if format == "" || format == `"TRUE";"TRUE";"FALSE"` {
+		return false
+	}
+	const forZero = 2
+	for i, section := range strings.Split(formatLiteral.ReplaceAllString(format, ""), ";") {
+		if i != forZero && !formatValue.MatchString(section) {
+			return true
+		}
+	}
+	return whiteFormat.MatchString(format)
 }

@@ -2,82 +2,98 @@ package metadata
 
 import (
 	"cmp"
-	"encoding/hex"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// Words can be on a page and still not be seen: white, blacked out, or tiny. What lies behind them in an office file
-// takes a layout to tell, so all that could be so are reported.
+// Words can be on a page and still not be seen: white, blacked out, tiny, or in the colour of their ground. What lies
+// behind them in an office file takes a layout to tell, so all that could be so are reported.
 
-var (
-	lightColours = setOf(`white background1 light1 bg1 lt1 window`)
-	darkColours  = setOf(`black text1 dark1 tx1 dk1 windowText`)
-	// These match a size under three points: in half points, in hundredths, and as OpenDocument writes it.
-	tinyHalves, tinyHundredths, tinyPoints = regexp.MustCompile(`^[0-5]$`), regexp.MustCompile(`^[12]?\d?\d$`), regexp.MustCompile(`^[0-2](\.\d+)?pt$`)
-)
+// These match a size under three points: in half points, in hundredths, and in points.
+var tinyHalves, tinyHundredths, tinyPoints = regexp.MustCompile(`^[0-5]$`), regexp.MustCompile(`^[12]?\d?\d$`), regexp.MustCompile(`^[0-2](\.\d+)?(pt)?$`)
 
-// shade returns how light a colour is, from 0 to 255, or a middle grey if it is none.
-func shade(colour string) int {
-	rgb, err := hex.DecodeString(strings.TrimPrefix(colour, "#"))
-	switch {
-	case lightColours[colour]:
-		return 255
-	case darkColours[colour]:
-		return 0
-	case err != nil || len(rgb) < 3:
-		return 128
+// look is what some formatting does to text.
+type look struct {
+	// vanishes is set if the text is tiny or has no ink.
+	vanishes      bool
+	inks, grounds []colour
+}
+
+// under returns the look that results if a nearer one is applied too.
+func (l look) under(nearer look) look {
+	if len(nearer.inks) > 0 {
+		l.inks = nearer.inks
 	}
-	rgb = rgb[len(rgb)-3:]
-	return (3*int(rgb[0]) + 6*int(rgb[1]) + int(rgb[2])) / 10
+	for _, ground := range nearer.grounds {
+		if !slices.Contains(l.grounds, ground) {
+			l.grounds = append(slices.Clip(l.grounds), ground)
+		}
+	}
+	l.vanishes = l.vanishes || nearer.vanishes
+	return l
 }
 
-func isLight(colours ...string) bool {
-	return slices.ContainsFunc(colours, func(colour string) bool { return shade(colour) > 235 })
+func (l look) mayHide() bool {
+	return l.vanishes || slices.ContainsFunc(l.inks, colour.isLight) || slices.ContainsFunc(l.grounds, colour.isDark) || anyAlike(l.inks, l.grounds) ||
+		len(l.inks) == 0 && slices.ContainsFunc(l.grounds, black.isLike)
 }
 
-func isDark(colours ...string) bool {
-	return slices.ContainsFunc(colours, func(colour string) bool { return shade(colour) < 40 })
-}
-
-// makesFaint reports whether an element gives text a look that may hide it.
-func makesFaint(e *element) bool {
-	switch e.Name.Local {
+// lookOf returns what one element of formatting does.
+func (p palette) lookOf(e *element) look {
+	switch value := e.attr("val"); e.Name.Local {
 	case "color":
-		return isLight(e.attr("val"), e.attr("themeColor"), e.attr("rgb")) || e.attr("theme") == "0" && e.attr("tint") == "" || e.attr("indexed") == "9"
-	case "highlight", "shd", "fgColor":
-		return isDark(e.attr("val"), e.attr("fill"), e.attr("rgb")) || e.attr("val") == "solid" || e.attr("theme") == "1" && e.attr("tint") == ""
+		if e.parent.is("rPr", "font") {
+			return look{inks: append(p.colours(value, e.attr("themeColor")), p.ofCell(e)...)}
+		}
+	case "highlight", "background":
+		return look{grounds: p.colours(value, e.attr("color"))}
+	case "shd":
+		return look{vanishes: value == "solid", grounds: p.colours(e.attr("fill"))}
+	case "fgColor", "bgColor":
+		if e.is("fgColor") && e.parent.attr("patternType") != "none" || e.within("dxf") != nil {
+			return look{grounds: p.ofCell(e)}
+		}
 	case "sz":
-		return e.Name.Space != "" && tinyHalves.MatchString(e.attr("val"))
+		return look{vanishes: tinyPoints.MatchString(value) || e.Name.Space != "" && tinyHalves.MatchString(value)}
 	case "rPr":
-		return tinyHundredths.MatchString(e.attr("sz"))
+		return look{vanishes: tinyHundredths.MatchString(e.attr("sz"))}
 	case "noFill":
-		return e.parent.is("rPr", "textFill")
+		return look{vanishes: e.parent.is("rPr", "textFill")}
 	case "srgbClr", "schemeClr", "prstClr", "sysClr":
-		return e.parent.is("highlight") && isDark(e.attr("val")) || e.parent.is("solidFill") && e.parent.parent.is("rPr", "textFill") && isLight(e.attr("val"))
-	case "text-properties", "paragraph-properties", "table-cell-properties":
-		return isLight(e.attr("color")) || isDark(e.attr("background-color")) || tinyPoints.MatchString(e.attr("font-size")) ||
-			e.attr("color") != "" && e.attr("color") == e.attr("background-color")
+		if filled := e.parent.parent; e.parent.is("highlight") || filled.is("spPr", "tcPr", "bgPr") {
+			return look{grounds: p.colours(value)}
+		} else if filled.is("rPr", "textFill") {
+			return look{inks: p.colours(value)}
+		}
+	case "text-properties", "paragraph-properties", "table-cell-properties", "table-row-properties", "table-properties", "section-properties",
+		"graphic-properties", "drawing-page-properties", "page-layout-properties":
+		l := look{tinyPoints.MatchString(e.attr("font-size")), p.colours(e.attr("color")), p.colours(e.attr("background-color"))}
+		if e.attr("fill") != "none" {
+			l.grounds = append(l.grounds, p.colours(e.attr("fill-color"))...)
+		}
+		return l
 	}
-	return false
+	return look{}
 }
 
-// faintness follows which text of an office file has such a look, of its own or by a style.
+// faintness follows the look of each text of an office file, of its own or by a style.
 type faintness struct {
-	elements map[*element]bool
-	// styles are those with such a look of their own, and parents what each is based on.
-	styles  map[string]bool
+	palette
+	elements map[*element]look
+	// styles has their own looks, and parents what each is based on.
+	styles  map[string]look
 	parents map[string]string
-	// colour is the latest that was given to text.
-	colour string
+	// pages has the grounds of whole pages, and parts those that each part uses anywhere.
+	pages look
+	parts map[string]look
 }
 
 func styleName(style *element) string { return cmp.Or(style.attr("styleId"), style.attr("name")) }
 
-// faintnessOf reads the styles of a file.
-func (p part) faintnessOf(members []member) faintness {
-	f := faintness{elements: map[*element]bool{}, styles: map[string]bool{}, parents: map[string]string{}}
+// faintnessOf reads the styles and the grounds of a file.
+func (p part) faintnessOf(members []member, isBody func(name string) bool) faintness {
+	f := faintness{palette: paletteOf(members), elements: map[*element]look{}, styles: map[string]look{}, parents: map[string]string{}, parts: map[string]look{}}
 	for _, m := range members {
 		if !strings.HasSuffix(m.Name, "styles.xml") && !strings.HasSuffix(m.Name, "content.xml") {
 			continue
@@ -86,44 +102,59 @@ func (p part) faintnessOf(members []member) faintness {
 			switch style := e.within("style"); {
 			case e.is("style"):
 				f.parents[styleName(e)] = e.attr("parent-style-name")
-			case e.is("basedOn") && style != nil:
+			case style != nil && e.is("basedOn"):
 				f.parents[styleName(style)] = e.attr("val")
-			case !makesFaint(e):
 			case style != nil:
-				f.styles[styleName(style)] = true
-			case e.within("fonts", "fills") != nil:
-				p.add(Hidden, "", "cells with white text or a black ground, whose words may not show")
+				f.styles[styleName(style)] = f.styles[styleName(style)].under(f.lookOf(e))
 			}
 		})
+	}
+	for _, m := range members {
+		if m.Name == "xl/styles.xml" {
+			f.parts[sharedStrings] = p.reportCellLooks(m.content, f.palette)
+		} else if isBody(m.Name) && !strings.HasPrefix(m.Name, "xl/") {
+			scan(m.content, func(e *element) {
+				grounds := look{grounds: f.given(e).grounds}
+				if f.parts[m.Name] = f.parts[m.Name].under(grounds); e.within("background", "bg", "page-layout-properties", "drawing-page-properties") != nil {
+					f.pages = f.pages.under(grounds)
+				}
+				if f.ofStyle(e.attr("apply-style-name") + e.attr("default-cell-style-name")).mayHide() {
+					p.add(Hidden, "", faintCells)
+				}
+			})
+		}
 	}
 	return f
 }
 
-func (f *faintness) hasFaintStyle(name string) bool {
+func (f *faintness) ofStyle(name string) (l look) {
 	for depth := 0; name != "" && depth < maxXMLDepth; name, depth = f.parents[name], depth+1 {
-		if f.styles[name] {
-			return true
-		}
+		l = f.styles[name].under(l)
 	}
-	return false
+	return l
+}
+
+// given returns the look that an element gives, by itself or by naming a style.
+func (f *faintness) given(e *element) look {
+	if e.is("rStyle", "pStyle") {
+		return f.ofStyle(e.attr("val"))
+	}
+	return f.ofStyle(e.attr("style-name")).under(f.lookOf(e))
 }
 
 // hides takes the elements of a part in order, and reports whether the text directly inside one may not show.
-func (f *faintness) hides(e *element) bool {
-	if e.is("color", "rPr") {
-		f.colour = e.attr("val")
+func (f *faintness) hides(member string, e *element) bool {
+	holder := e
+	if e.attr("style-name") == "" {
+		holder = e.within("r", "p", "tc", "tbl", "sp", "wsp")
 	}
-	switch holder := e.within("r", "pPr", "p", "tc"); {
-	case f.hasFaintStyle(e.attr("style-name")):
-		f.elements[e] = true
-	case holder == nil || holder.is("pPr") && e.within("rPr") != nil: // That is the look of a paragraph's mark.
-	case makesFaint(e), e.is("rStyle", "pStyle") && f.hasFaintStyle(e.attr("val")), e.is("shd") && f.colour != "auto" && f.colour != "" && e.attr("fill") == f.colour:
-		f.elements[e.within("r", "p", "tc")] = true
+	isOfMark := e.within("pPr") != nil && e.within("rPr") != nil // That is the look of a paragraph's mark.
+	if given := f.given(e); holder != nil && !isOfMark && (given.vanishes || len(given.inks)+len(given.grounds) > 0) {
+		f.elements[holder] = f.elements[holder].under(given)
 	}
-	for ; e != nil && len(f.elements) > 0; e = e.parent {
-		if f.elements[e] {
-			return true
-		}
+	var l look
+	for ; e != nil; e = e.parent {
+		l = f.elements[e].under(l)
 	}
-	return false
+	return f.pages.under(l).mayHide() || len(l.grounds) == 0 && !slices.ContainsFunc(l.inks, colour.isDark) && anyAlike(l.inks, f.parts[member].grounds)
 }

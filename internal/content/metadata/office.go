@@ -143,6 +143,7 @@ const (
 	hiddenCells     = "hidden rows or columns"
 	coveredCells    = "cells that a merge covers"
 	blankedCells    = "cells whose format or protection hides what is in them"
+	faintCells      = "cells whose text may not show: it is white, tiny, blacked out or in the colour of its ground"
 	hiddenShape     = "a hidden shape or layer"
 	embeddedFile    = "another file, of which the page may show only a part"
 	attachedFile    = "an attached file, which no page shows"

@@ -137,9 +137,6 @@ func (e *element) switchesOn() bool { return e.attr("val") == "" || isOn(e.attr(
 // cropsAway matches an amount above zero.
 var cropsAway = regexp.MustCompile(`^[0.]*[1-9]`)
 
-// blankFormat matches a format of Excel's whose section for numbers, or for text, is empty.
-var blankFormat = regexp.MustCompile(`^;|^([^;]*;){3}$`)
-
 func openXMLElement(p part, e *element) {
 	isWord := e.Name.Space == "w"
 	switch name := e.Name.Local; name {
@@ -214,7 +211,7 @@ func openXMLElement(p part, e *element) {
 			p.add(Hidden, "", hiddenCells)
 		}
 	case "numFmt", "protection":
-		if blankFormat.MatchString(e.attr("formatCode")) || isOn(e.attr("hidden")) {
+		if hidesValue(e.attr("formatCode")) || isOn(e.attr("hidden")) {
 			p.add(Hidden, "", blankedCells)
 		}
 	case "sld":

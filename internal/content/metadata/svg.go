@@ -12,6 +12,7 @@ var svgPrefixes = map[string]bool{"": true, "svg": true, "xlink": true, "xml": t
 const hiddenLayer = "a layer that is not displayed"
 
 func readSVG(p part, file []byte) ([]byte, error) {
+	p.reportCoveredFigures(file)
 	return p.editXML(file, func(e *element) {
 		switch {
 		case e.removed:

@@ -30,7 +30,7 @@ var (
 	otherStart   = regexp.MustCompile(`(?i)^\s*(\{\\rtf|%!PS|%FDF-|BEGIN:V(CARD|CALENDAR)|-----BEGIN PGP MESSAGE|begin [0-7]{3} |\{\s*"cells"\s*:)`)
 )
 
-// readText takes plain text to show all that it holds, but for files that are encoded inside it.
+// readText takes plain text to show all that it holds, but for comments, and files that are encoded inside it.
 func readText(p part, file []byte) ([]byte, error) {
 	text := withoutBOM(file)
 	switch start := text[:min(len(text), 4096)]; {
@@ -45,10 +45,34 @@ func readText(p part, file []byte) ([]byte, error) {
 		p.encodedFiles(text)
 		return nil, unread("files of this type are not read")
 	}
+	p.reportComments(text)
 	if cleaned := p.encodedFiles(text); !bytes.Equal(cleaned, text) {
 		return cleaned, nil
 	}
 	return file, nil
+}
+
+// markdownComments match HTML's, and the definition of a link to nowhere, which writers use as one.
+var markdownComments = []*regexp.Regexp{regexp.MustCompile(`(?s)<!--(.*?)-->`), regexp.MustCompile(`\]: *(?:#|<>) +(.*)`)}
+
+// reportComments reports the words that are gone once a text is shown as Markdown.
+func (p part) reportComments(text []byte) {
+	var comments [][][]byte
+	for _, comment := range markdownComments {
+		if found := comment.FindAllSubmatch(text, -1); found != nil {
+			comments, text = append(comments, found...), comment.ReplaceAll(text, []byte(" "))
+		}
+	}
+	if comments == nil {
+		return
+	}
+	shown := vocabulary{}
+	shown.learn(string(text))
+	for _, comment := range comments {
+		if shown.lacks(string(comment[1])) {
+			p.add(Hidden, "a comment", string(comment[1]))
+		}
+	}
 }
 
 // describeUnknownXML reports the fields whose names give them away.

@@ -6,7 +6,9 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 )
 
 // An office file keeps words outside its text: in a filter, the choices of a drop-down, a citation, an index mark, a formula.
@@ -35,10 +37,21 @@ var (
 	// layoutFields are Word's fields whose code names only styles, bookmarks and formats.
 	layoutFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES TOC INDEX REF PAGEREF NOTEREF STYLEREF SEQ SYMBOL
 		DATE TIME CREATEDATE SAVEDATE PRINTDATE`)
-	// givenName matches a name that the program made up.
-	givenName   = regexp.MustCompile(`^(_.*|[\pL :]+\d+(_\d+)?|)$`)
+	// givenName matches a name that a program made up: a bookmark's, or a kind of shape with a number.
+	givenName = regexp.MustCompile(`^(_(Toc|Ref|Hlk|Hlt)\d+|_GoBack|_top|_xl[a-z]+\.[\w.]+|OLE_LINK\d+|__(RefHeading|RefNumPara|DdeLink|Fieldmark|UnoMark)_+(Toc)?[\d_]*|` +
+		`_(heading=h\.\w+|gjdgxs|\d[a-z\d]{5,11})|(?i:((` + strings.Join(strings.Fields(shapeWords), "|") + `)[ :_-]*)*)(\d+(_\d+)?)?)$`)
+	// givenPrompt matches what Word shows in a control that nobody has filled in.
+	givenPrompt = regexp.MustCompile(`^(Click (or tap )?(here )?to enter (text|a date)|Choose an item)\.$`)
 	fieldSwitch = regexp.MustCompile(`\\\*\s*\w+|\\\w\b`)
 )
+
+// shapeWords are what the office suites call pictures and shapes, in some of their languages.
+const shapeWords = `picture image graphic graphics object frame shape autoshape text box textbox textshape customshape chart diagram table group canvas ink
+	rectangle rounded corners oval ellipse triangle line straight elbow curved arrow connector freeform left right up down callout wordart
+	title subtitle content placeholder slide number date footer header notes vertical media
+	bild grafik objekt rahmen form textfeld rechteck diagramm tabelle gruppieren titel untertitel \pL*platzhalter
+	cadre forme objet zone de du texte graphique titre espace réservé contenu imagen imagem immagine figura marco forma objeto cuadro texto gráfico rectángulo título
+	afbeelding bilde billede kuva obraz obrázek рисунок изображение 图片 図 그림`
 
 // wording is the words of a document's text, and the values that it keeps elsewhere.
 type wording struct {
@@ -48,16 +61,28 @@ type wording struct {
 	fields  []string
 	masters masters
 	faint   faintness
+	// usedStrings is what [stringsInUse] returns, and strings counts those of the table so far.
+	usedStrings map[string]bool
+	strings     int
+	// parts has the names of the file's members and their folders.
+	parts map[string]bool
 }
 
 type keptValue struct{ member, place, value string }
 
 // reportUnshownWords looks through the cleaned members that make up the document.
 func (p part) reportUnshownWords(members []member, isBody func(name string) bool) {
-	w := wording{masters: mastersOf(members), faint: p.faintnessOf(members)}
+	w := wording{masters: mastersOf(members), faint: p.faintnessOf(members, isBody), usedStrings: stringsInUse(members), parts: map[string]bool{}}
+	for _, m := range members {
+		w.parts[m.Name], w.parts[path.Dir(m.Name)] = true, true
+	}
 	for _, m := range members {
 		if path.Ext(m.Name) == ".rels" {
-			scan(m.content, func(e *element) { w.keepLink(m.Name, e.attr("Target")) })
+			scan(m.content, func(e *element) {
+				if e.attr("TargetMode") == "External" {
+					w.keepLink(m.Name, e.attr("Target"))
+				}
+			})
 		} else if isBody(m.Name) {
 			scan(m.content, func(e *element) { w.read(m.Name, e) })
 			for len(w.fields) > 0 {
@@ -89,9 +114,24 @@ func (w *wording) read(member string, e *element) {
 		w.endField(member)
 		return
 	case e.is("p", "h", "si", "c", "v", "s", "tab", "br", "line-break"):
-		w.text.WriteByte(' ')
+		if w.text.WriteByte(' '); e.is("si") {
+			w.strings++
+		}
+	case e.is("table-cell") && e.attr("value") != "" && e.attr("value") != "0":
+		from := w.text.Len()
+		e.atEnd = func(*bytes.Buffer) {
+			if !bytes.ContainsFunc(w.text.Bytes()[from:], unicode.IsDigit) {
+				w.kept = append(w.kept, keptValue{member, blankedCells, e.attr("value")})
+			}
+		}
 	}
-	switch faint := w.faint.hides(e); {
+	switch faint := w.faint.hides(member, e); {
+	case member == sharedStrings && !w.usedStrings[strconv.Itoa(w.strings-1)]:
+		onText(func(text string) { w.kept = append(w.kept, keptValue{member, "a string that no cell uses", text}) })
+	case strings.HasPrefix(member, "word/glossary/") && e.is("t"):
+		onText(func(text string) {
+			w.kept = append(w.kept, keptValue{member, "a building block", givenPrompt.ReplaceAllString(text, "")})
+		})
 	case e.is("instrText"):
 		onText(func(code string) { w.fields[len(w.fields)-1] += code })
 	case formulaHolders[name]:
@@ -117,8 +157,12 @@ func (w *wording) read(member string, e *element) {
 		case formulaHolders[attr], formulaHolders[place]:
 			w.keepQuoted(member, name, a.Value)
 		case attr == "href":
-			w.keepLink(member, a.Value)
-		case attr == "name" && e.is("docPr", "cNvPr", "frame", "bookmarkStart", "bookmark", "bookmark-start") && !givenName.MatchString(a.Value),
+			if target := path.Join(path.Dir(member), a.Value); !w.parts[target] && !strings.HasPrefix(target, "ObjectReplacements/") {
+				w.keepLink(member, a.Value)
+			}
+		case attr == "anchor" && e.is("hyperlink"):
+			w.keepLink(member, "#"+a.Value)
+		case attr == "name" && e.is("docPr", "cNvPr", "frame", "bookmarkStart", "bookmark", "bookmark-start", "definedName", "named-range") && !givenName.MatchString(a.Value),
 			typedAttributes[attr], typedAttributes[place], e.is("bibliography-mark") && attr != "bibliography-type", !setsLayout(e, a):
 			w.kept = append(w.kept, keptValue{member, name + " " + attr, a.Value})
 		}
@@ -133,7 +177,10 @@ func setsLayout(e *element, a xml.Attr) bool {
 }
 
 func (w *wording) keepLink(member, target string) {
-	if webLink.MatchString(target) {
+	if place, isInside := strings.CutPrefix(target, "#"); isInside {
+		target, _, _ = strings.Cut(unescaped(place), "|") // OpenDocument adds the kind of place.
+	}
+	if !givenName.MatchString(target) {
 		w.kept = append(w.kept, keptValue{member, "a link", unescaped(target)})
 	}
 }

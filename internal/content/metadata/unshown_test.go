@@ -3,7 +3,7 @@ package metadata
 // unshownExamples keep words outside their text. Those that the text lacks stay, and are asked about.
 func unshownExamples() (all []example) {
 	sheet := func(text, content string) string {
-		return word("xl/sharedStrings.xml", "<si><t>"+text+"</t></si>", "xl/worksheets/sheet1.xml", "<s>"+content+"</s>")
+		return word("xl/sharedStrings.xml", "<si><t>"+text+"</t></si>", "xl/worksheets/sheet1.xml", `<s><c r="C9" t="s"><v>0</v></c>`+content+"</s>")
 	}
 	page := func(text, content string) string {
 		return story("<w:p><w:t>"+text[:2]+"</w:t><w:t>"+text[2:]+"</w:t></w:p>"+content, related())
