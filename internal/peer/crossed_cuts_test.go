@@ -58,6 +58,11 @@ func (c *colleagues) awaitTexts(p *testnet.Peer, want ...string) {
 func (c *colleagues) wantUnread(p *testnet.Peer, version string) {
 	c.Helper()
 	c.awaitVersion(c.ana, version)
+	c.wantNoKey(p, version)
+}
+
+func (c *colleagues) wantNoKey(p *testnet.Peer, version string) {
+	c.Helper()
 	in, id := must(c.ana.Running.Names.Scope("news"))(c.T), must(item.ParseID(version))(c.T)
 	must(0, c.ana.Running.Documents.Vault.TakeInventory(c.Context(), in, [32]byte{}, true))(c.T)
 	for _, due := range append(c.ana.Running.Documents.Node.Reader.Items(in.Space, in.ID, item.Note), id) {

@@ -31,6 +31,7 @@ import (
 	"harborline/internal/sync/archive"
 	"harborline/internal/sync/connect"
 	"harborline/internal/sync/gate"
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 	"harborline/internal/sync/store/scratchfs"
@@ -58,7 +59,9 @@ func Start(ctx context.Context, config Config) (*Peer, error) {
 	p.life.Go(func(ctx context.Context) { p.node.Run(ctx) })
 	p.life.Go(func(ctx context.Context) { p.life.LogFailure("running the mesh", p.mesh.Run(ctx)) })
 	p.life.Go(p.vault.Run)
-	p.life.Go(p.settling.Run)
+	if !p.config.NoSettling {
+		p.life.Go(p.settling.Run)
+	}
 	p.life.Go(p.Retention.Run)
 	p.life.LogFailure("adopting earlier invitations", p.Invitations.AdoptEarlier())
 	p.life.Go(p.register)
@@ -219,6 +222,9 @@ func (p *Peer) openStore() (err error) {
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Exporting: p.noteUnsent, Log: p.log,
 		ExportKey: p.everyday().home.Key(), RemarkWords: comments.Words, HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
+		Harm: func(of vault.Doc, head, other item.ID) (vault.Harm, error) {
+			return p.settler().Harm(p.life.Ctx, of, head, other)
+		},
 		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
 	})
 	p.settling = p.newSettleWatcher()

@@ -176,11 +176,6 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 		return nil, locate.About(doc, err)
 	}
 	current := r.Entry
-	if safest := s.Settler().Safest(s.Life.Ctx, current); safest != current.Version {
-		if r, err = s.Vault.Open(at.Scope, at.Resource, safest); err != nil {
-			return nil, locate.About(doc, err)
-		}
-	}
 	if err := s.Handouts.Note(handouts.Origin{Doc: vault.Doc{Scope: r.Entry.Scope, Resource: r.Entry.Resource}, Version: r.Entry.Version}, r); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ import (
 
 // Settled is a document that has passed the second rule.
 type Settled struct {
-	// Entry is the version whose text goes. It is not Current if the person has named another, or if `get` gives another head.
+	// Entry is the version whose text goes. It is not Current if the person has named another.
 	Entry, Current vault.Entry
 	// Doubts are what the person must be asked about before anyone new reads it.
 	Doubts []schema.Warning
@@ -138,7 +138,7 @@ func (d *Door) choose(ctx context.Context, doc vault.Doc, version item.ID) (text
 	if text.Current, err = d.current(doc); err != nil {
 		return Settled{}, err
 	} else if version == (item.ID{}) {
-		version = d.Settler.Safest(ctx, text.Current)
+		version = text.Current.Version
 	}
 	if text.Entry = text.Current; version != text.Current.Version {
 		if text.Entry, err = d.Vault.Stat(doc.Scope, doc.Resource, version); err != nil {

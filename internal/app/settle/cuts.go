@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 
@@ -89,24 +90,33 @@ func (j *joiner) crossesCut(heads []item.ID) (bool, error) {
 	return len(undone) > 0, err
 }
 
-// Safest returns the version to read until a document's heads have been joined:
-// the first that has no word which another took out, or else the current one.
-func (s Settler) Safest(ctx context.Context, current vault.Entry) item.ID {
-	if len(current.Heads) < 2 || !current.Marks.Has(document.Mergeable) {
-		return current.Version
+// Harm is [vault.Config.Harm].
+func (s Settler) Harm(ctx context.Context, of vault.Doc, head, other item.ID) (harm vault.Harm, _ error) {
+	j := s.joiner(ctx, of.Scope, of.Resource)
+	d, errHead := j.load(head)
+	cutter, errOther := j.load(other)
+	if lost, _ := j.lostBase([]item.ID{head}, []item.ID{other}); lost || errHead != nil || errOther != nil {
+		return harm, cmp.Or(errHead, errOther, errBaseGone)
 	}
-	j := s.joiner(ctx, current.Scope, current.Resource)
-	edits, _, _ := j.split(current.Heads[:min(len(current.Heads), MaxHeads)]) // A read goes on answering.
-	for _, d := range edits {
-		if !slices.Contains(current.Crossed, d.Version) && !slices.ContainsFunc(edits, func(cutter *draft) bool {
-			undoes, _ := j.anyUndoes([]*draft{d}, cutter)
-			return undoes
-		}) {
-			return d.Version
+	for _, id := range j.history.Bases(d.tips(), cutter.tips()) {
+		base, err := j.load(id)
+		if err != nil {
+			return harm, err
+		} else if words, _, err := j.bringsBack(d, base, cutter); err != nil {
+			return harm, err
+		} else if words == 0 {
+			continue
+		}
+		cuts, errCuts := j.cuts(cutter, base, d)
+		text, _, err := j.wording(d)
+		if harm = vault.UndoesWords; errCuts != nil || err != nil || cuts.HasNameIn(text) {
+			return vault.UndoesName, cmp.Or(errCuts, err)
 		}
 	}
-	return current.Version
+	return harm, nil
 }
+
+var errBaseGone = errors.New("the version from which they went apart is gone")
 
 // claim is what a clash comes to if one side keeps the name.
 type claim struct {

@@ -10,22 +10,16 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// CheckReplacements keeps what this device put in place of a document from undoing a removal that it had not seen.
+// CheckReplacements keeps what was put in place of a document from undoing a removal that its author had not seen.
 // A cut is merged into the replacement. If it does not merge, or the document was deleted, a replacement that is like
-// the old text waits for review. So does any, if that text has been erased.
+// the old text waits for review. So does any, if that text has been erased. Every writer's device comes to the same result.
 func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 	for _, resource := range s.Vault.Replacements(old) {
-		log, err := s.Vault.Log(old.Scope, resource)
-		if err != nil {
-			return err
-		} else if len(log) == 0 || log[0].Author != s.Device || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Deleted }) {
-			continue // If it is listed after a deletion, a person has decided.
-		}
 		now, err := s.Vault.Stat(old.Scope, resource, item.ID{})
 		if err != nil {
 			return err
 		}
-		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(now, log[0])
+		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(now, true)
 		if err == nil && undoes {
 			err = s.Vault.HoldForReview(ctx, now)
 		}
@@ -36,8 +30,42 @@ func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 	return nil
 }
 
-// checkReplacement gives a replacement the cuts that merge, and reports whether it still undoes a removal.
-func (j *joiner) checkReplacement(now vault.Entry, first vault.Revision) (undoes bool, _ error) {
+// awaitsCheck reports whether [Settler.CheckReplacements] has yet to change a document. In doubt it has.
+func (s Settler) awaitsCheck(ctx context.Context, file vault.Entry) bool {
+	return slices.ContainsFunc(s.Vault.Forerunners(vault.Doc{Scope: file.Scope, Resource: file.Resource}), func(old item.ResourceID) bool {
+		undoes, err := s.joiner(ctx, file.Scope, old).checkReplacement(file, false)
+		return undoes || err != nil && !isLost(err)
+	})
+}
+
+// firstReplacement returns the version that began the row of replacements which ends with one.
+// It reports false if a person has decided on one of them, by bringing it back after a deletion.
+func (j *joiner) firstReplacement(last item.ResourceID) (first vault.Revision, open bool, _ error) {
+	for _, resource := range slices.Insert(j.Vault.Forerunners(vault.Doc{Scope: j.scope, Resource: last}), 0, last) {
+		if resource == j.resource {
+			break
+		}
+		log, err := j.Vault.Log(j.scope, resource)
+		if err != nil {
+			return first, false, err
+		}
+		deletions := map[item.ID]bool{}
+		for _, r := range log {
+			if deletions[r.Version] = r.Deleted; !r.Deleted && slices.ContainsFunc(r.Parents, func(id item.ID) bool { return deletions[id] }) {
+				return first, false, nil
+			}
+		}
+		first = log[0]
+	}
+	return first, true, nil
+}
+
+// checkReplacement reports whether a replacement undoes a removal. With mend, it first gives it the cuts that merge.
+func (j *joiner) checkReplacement(now vault.Entry, mend bool) (undoes bool, _ error) {
+	first, open, err := j.firstReplacement(now.Resource)
+	if !open {
+		return false, err
+	}
 	if j.Node.Eraser.WasErased(j.scope.Space, j.scope.ID, j.resource) {
 		spared, err := j.Vault.IsSpared(vault.Doc{Scope: j.scope, Resource: j.resource}, now.Resource)
 		return !spared && j.Node.Eraser.ErasedWhole(j.scope.Space, j.scope.ID, j.resource) && j.Node.Eraser.ErasedIn(j.scope.Space, j.scope.ID)[j.resource], err
@@ -50,7 +78,7 @@ func (j *joiner) checkReplacement(now vault.Entry, first vault.Revision) (undoes
 	}
 	for _, other := range crossing {
 		if undoes = other.Action == document.MovedAway || other.Action == document.Saved && other.Marks.Has(document.Final); !other.Deleted {
-			undoes, err = j.takeCut(&now, own, other)
+			undoes, err = j.takeCut(&now, own, other, mend)
 		}
 		if err == nil && undoes {
 			undoes, err = j.mayBeMadeFrom(now, own)
@@ -62,13 +90,13 @@ func (j *joiner) checkReplacement(now vault.Entry, first vault.Revision) (undoes
 	return false, nil
 }
 
-// crossingOwnDeletion returns this device's last deletion before a replacement began,
-// and the latest versions that neither follow it nor lead to any of this device's.
+// crossingOwnDeletion returns the last deletion by a replacement's author before that began,
+// and the latest versions that neither follow it nor lead to any of that device's.
 func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossing []*draft, _ error) {
 	log, err := j.Vault.Log(j.scope, j.resource)
 	follows, covered := map[item.ID]bool{}, map[item.ID]bool{}
 	for _, r := range log {
-		if r.Deleted && r.Action != document.Declined && r.Author == j.Device && !r.Written.After(first.Written) {
+		if r.Deleted && r.Action != document.Declined && r.Author == first.Author && !r.Written.After(first.Written) {
 			own, follows = r.Version, map[item.ID]bool{r.Version: true}
 		} else {
 			follows[r.Version] = slices.ContainsFunc(r.Parents, func(id item.ID) bool { return follows[id] })
@@ -78,7 +106,7 @@ func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossin
 		return own, nil, err
 	}
 	for _, r := range slices.Backward(log) {
-		crosses := !covered[r.Version] && !follows[r.Version] && r.Author != j.Device && r.Changes()
+		crosses := !covered[r.Version] && !follows[r.Version] && r.Author != first.Author && r.Changes()
 		if crosses {
 			d, err := j.load(r.Version)
 			if err != nil {
@@ -87,14 +115,14 @@ func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossin
 			crossing = append(crossing, d)
 		}
 		for _, parent := range r.Parents {
-			covered[parent] = covered[parent] || covered[r.Version] || crosses || r.Author == j.Device && r.Action != document.Declined
+			covered[parent] = covered[parent] || covered[r.Version] || crosses || r.Author == first.Author && r.Action != document.Declined
 		}
 	}
 	return own, crossing, nil
 }
 
 // takeCut merges an edit of the old document into its replacement, if that has words which the edit took out. It reports whether those stay.
-func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft) (stay bool, _ error) {
+func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft, mend bool) (stay bool, _ error) {
 	base, err := j.base([]item.ID{deletion}, edit.Version, 0)
 	if err != nil {
 		return false, err
@@ -106,6 +134,8 @@ func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft) (stay 
 		return true, err
 	} else if same, err := j.same(joined, &draft{Entry: *now}); err != nil || same {
 		return false, err
+	} else if !mend {
+		return true, nil
 	} else if *now, err = j.copyOnto(*now, joined, document.Accepted); err != nil {
 		return false, err
 	}

@@ -16,7 +16,11 @@ import (
 
 // Undecided reports whether a file may have what was taken out in a version that it clashed with. That lasts until a person
 // has dealt with the conflict copy, or has written on both versions. Prose never is, since a join takes such words out of it.
+// Any file is, while it undoes a removal from the document that it has replaced.
 func (s Settler) Undecided(ctx context.Context, file vault.Entry) bool {
+	if !file.Deleted && s.awaitsCheck(ctx, file) {
+		return true
+	}
 	rivals := s.Vault.Rivals(vault.Doc{Scope: file.Scope, Resource: file.Resource})
 	if len(rivals) == 0 || file.Deleted || !file.Marks.Has(document.Mergeable) || file.Scope.ID == file.Scope.Space.Public() {
 		return false

@@ -152,9 +152,12 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 		return wait, err
 	}
 	heads := w.Heads(in, resource)
+	w.watchForerunners(about, state)
 	if old := (vault.Doc{Scope: in, Resource: resource}); w.mayHaveCrossedReplacement(old, heads) {
 		if !w.current(in) {
 			return turn, nil
+		} else if wait := w.othersDelay() - time.Since(state.changed); wait > 0 && !w.wroteReplacement(old) {
+			return wait, nil
 		} else if err := w.CheckReplacements(ctx, old); err != nil {
 			return 0, err
 		}
@@ -221,6 +224,24 @@ func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched)
 	}
 	_, err := w.joiner(ctx, about.scope, about.resource).redo(log)
 	return 0, err
+}
+
+// watchForerunners has the document that one has replaced looked at again, since a replacement may arrive last.
+func (w *Watcher) watchForerunners(about subject, state watched) {
+	if earlier := w.Vault.Forerunners(vault.Doc{Scope: about.scope, Resource: about.resource}); len(earlier) > 0 {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if old := (subject{about.scope, earlier[0]}); w.waiting[old] == nil {
+			w.add(old, watched{changed: state.changed})
+		}
+	}
+}
+
+func (w *Watcher) wroteReplacement(old vault.Doc) bool {
+	return slices.ContainsFunc(w.Vault.Replacements(old), func(resource item.ResourceID) bool {
+		now, err := w.Vault.Stat(old.Scope, resource, item.ID{})
+		return err == nil && now.Author == w.Device
+	})
 }
 
 // mayHaveCrossedReplacement spares a document with a plain history the search for its replacements.

@@ -145,6 +145,12 @@ func (c Cuts) In(text string) int {
 	return len(c.find(words(text)))
 }
 
+// HasNameIn reports whether a text has a word that was cut, and that has a capital in the middle of a sentence.
+func (c Cuts) HasNameIn(text string) bool {
+	tokens := words(text)
+	return slices.ContainsFunc(c.find(tokens), func(i int) bool { return isNameAt(tokens, i) })
+}
+
 // Blanked returns a text with a [Blank] in the place of what was cut.
 func (c Cuts) Blanked(text string) string {
 	tokens := words(text)

@@ -103,6 +103,9 @@ var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
 
 // Open reads a version, or the current one if version is zero.
 func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Reader, error) {
+	if s, err := v.scope(in); err == nil && version == (item.ID{}) {
+		s.fetchContenders(resource)
+	}
 	s, ver, entry, err := v.pick(in, resource, version)
 	if errors.Is(err, ErrWithheld) && version != (item.ID{}) && s.awaitsHistory(resource) {
 		return nil, ErrNoKey

@@ -66,6 +66,35 @@ func (v *Vault) Replacements(of Doc) (listed []item.ResourceID) {
 	return listed
 }
 
+// Forerunners returns the documents that one has replaced, directly or in turn, the latest first. It ends before one that has been erased.
+func (v *Vault) Forerunners(of Doc) (earlier []item.ResourceID) {
+	s, err := v.scope(of.Scope)
+	if err != nil || s.public {
+		return nil
+	} else if doc, _ := v.node.Latest.Document(s.Space, of.Resource); len(doc.Heads) > 0 {
+		if it, err := s.anyItem(doc.Heads[0]); err == nil && forerunnerIn(it.Nonce) == nil { // This spares building the index.
+			return nil
+		}
+	}
+	s.withPaths(func(x *pathIndex) {
+		for sl := x.forerunnerOf(x.slots[of.Resource]); sl != nil && !slices.Contains(earlier, sl.resource); sl = x.forerunnerOf(sl) {
+			earlier = append(earlier, sl.resource)
+		}
+	})
+	return earlier
+}
+
+func (x *pathIndex) forerunnerOf(sl *slot) *slot {
+	if sl != nil && sl.replaces != nil {
+		for resource, old := range x.slots {
+			if forerunner(resource[:]) == *sl.replaces {
+				return old
+			}
+		}
+	}
+	return nil
+}
+
 // spareReplacements comes before the erasure of a whole document, whose order does not say what its signer had seen.
 func (v *Vault) spareReplacements(of Doc) {
 	for _, resource := range v.Replacements(of) {

@@ -46,7 +46,7 @@ func (s *scope) shareOf(doc replicate.Document, given func(item.ID) bool) (sh sh
 		return share{withheld: holdBack(doc).withheld, history: true}
 	case err == nil && !shown.ended(): // 2
 		if sh.history = true; !shown.setAside {
-			sh.current = append(sh.current, shown.forNewcomers(given)) // 6
+			sh.current = append(sh.current, s.forNewcomers(shown, given)) // 6
 		}
 	case err == nil: // 1, 3
 		sh.history = s.isFolded(shown)
@@ -83,10 +83,12 @@ func (s *scope) shareOf(doc replicate.Document, given func(item.ID) bool) (sh sh
 	return sh
 }
 
-func (w *view) forNewcomers(given func(item.ID) bool) item.ID {
+func (s *scope) forNewcomers(w view, given func(item.ID) bool) item.ID {
 	if rivals := without(without(w.edited, w.belated), w.crossed); given != nil && len(rivals) > 1 && w.Marks.Has(document.Mergeable) && !given(w.item.ID) {
 		if i := slices.IndexFunc(rivals, given); i >= 0 {
-			return rivals[i]
+			if harm, err := s.harm(w.doc, w.item.ID, rivals, false); harm != Harmless || err != nil || s.isUndecided(w.version) {
+				return rivals[i]
+			}
 		}
 	}
 	return w.item.ID

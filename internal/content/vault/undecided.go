@@ -41,6 +41,8 @@ func (s *scope) isUndecided(ver *version) bool {
 func (s *scope) awaitsDecision(shown view, given func(item.ID) bool) bool {
 	if given == nil {
 		return false
+	} else if forerunnerIn(shown.item.Nonce) != nil && !slices.ContainsFunc(shown.edited, given) && len(s.rivals(shown.doc)) == 0 {
+		return s.isUndecided(shown.version) // It may undo a cut in the document that it replaces.
 	}
 	rivals := without(s.rivals(shown.doc), []item.ID{shown.item.ID})
 	if len(rivals) == 0 || slices.ContainsFunc(shown.edited, given) {

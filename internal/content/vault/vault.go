@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline/internal/authority"
 	"harborline/internal/base/atrest"
 	"harborline/internal/base/await"
@@ -60,6 +62,8 @@ type Config struct {
 	RemarkWords func(data []byte) string
 	// Undecided, if set, reports whether a file may have what one of its [Vault.Rivals] took out.
 	Undecided func(Entry) bool
+	// Harm, if set, compares a head with another. It is called with locks held, so it may read versions only by their IDs.
+	Harm func(of Doc, head, other item.ID) (Harm, error)
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
@@ -81,6 +85,7 @@ type Vault struct {
 
 	recent  recent
 	proofs  proofs
+	harms   *lru.Cache[comparison, Harm]
 	writing await.Locks[turn]
 	chores  chores
 	rereads rereads
@@ -102,6 +107,7 @@ func New(config Config) *Vault {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	v := &Vault{config: config, node: config.Node, me: config.Device.ID(), spaces: map[authority.SpaceID][]*scope{}}
+	v.harms, _ = lru.New[comparison, Harm](maxComparisons) // only a size below 1 fails
 	v.chores.wake = await.NewBell()
 	return v
 }

@@ -137,6 +137,8 @@ type view struct {
 	belated []item.ID
 	// crossed and leftBehind are the heads that had not seen an erasure, or the document's end (crossing.go).
 	crossed, leftBehind []item.ID
+	// contenders are the heads that were compared by their words (safest.go).
+	contenders []*version
 	// uncovered are the versions that stand for the heads which have crossed an erasure.
 	uncovered []item.ID
 	// unread is why a version that might be the one to show could not be read from the store.
@@ -168,7 +170,7 @@ func (s *scope) prefers(ver, to *version) bool {
 // show picks the version of a document to show. Every device that has the same
 // items and keys picks the same one. For a private document that is:
 //
-//  1. the first head of the highest [rank], leaving out those that are belated or have crossed an erasure;
+//  1. the first head of the highest [rank], leaving out those that are belated or have crossed an erasure, unless another edit does less [Harm];
 //  2. a head that is belated, or the version that the eraser left;
 //  3. the latest version that opens, so that a bad one hides nothing.
 func (s *scope) show(doc replicate.Document) (view, error) {
@@ -284,7 +286,12 @@ func (s *scope) pick(shown *view, heads []*version, deletions []item.ID) {
 			shown.version = ver
 		}
 	}
-	if shown.version == nil || len(heads) < 2 || !shown.Deleted {
+	if shown.version == nil || len(heads) < 2 {
+		return
+	} else if shown.contenders = s.contenders(shown, open); len(shown.contenders) > 1 {
+		shown.version = s.safest(shown.doc, shown.contenders, false)
+	}
+	if !shown.Deleted {
 		return
 	} else if shown.movedAway() {
 		shown.leftBehind = slices.Concat(shown.edited, crossingDeletions(shown.version, heads))
