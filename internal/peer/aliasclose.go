@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
@@ -40,9 +41,9 @@ func (p *Peer) hasEnded() bool {
 // forget stops an alias, and takes it off the list and off this device. The table goes last,
 // so after a crash the alias starts, finds its space deleted, and is forgotten again.
 func (as *Aliases) forget(kept keptAlias, q *Peer) error {
-	as.everyday.ownList.Publish(aliasEntry, kept.Person, nil)
+	as.everyday.ownList.Publish(ownlist.AliasEntry, kept.Person, nil)
 	for _, key := range kept.Keys {
-		as.everyday.ownList.Publish(aliasKeyEntry, key.Chain.Device(), nil)
+		as.everyday.ownList.Publish(ownlist.AliasKeyEntry, key.Chain.Device(), nil)
 	}
 	as.peers.Store(new(slices.DeleteFunc(slices.Clone(as.running()), func(other *Peer) bool { return other == q })))
 	as.everyday.searching.Forget()

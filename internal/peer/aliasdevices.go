@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -102,7 +103,14 @@ func (as *Aliases) retireEverywhere(ctx context.Context, req schema.RetireReques
 		return out, err
 	}
 	recovery, _ := as.everyday.Devices.OwnRecovery(req.Recovery) // an alias that needs it says so
+	if !req.DryRun {
+		as.everyday.salvage(ctx, recovery)
+		as.everyday.life.LogFailure("learning of aliases", as.learn())
+	}
 	for _, kept := range as.table.Get() {
+		if as.peerOf(kept.Person) == nil {
+			as.everyday.life.LogFailure("starting an alias", as.run(kept))
+		}
 		space, failure := as.retireFrom(ctx, kept, target, recovery, req)
 		if space.Space != "" {
 			out.Spaces = append(out.Spaces, space)
@@ -210,7 +218,7 @@ func (as *Aliases) problems() (problems []string) {
 		for _, notice := range own.Retirements {
 			if slices.ContainsFunc(kept.Keys.Under(notice.Device()).Topmost(), func(k alias.Key) bool {
 				grants, _ := q.Devices.AtStake(kept.Space, k.Chain)
-				return len(grants) > 0 || !card.Retired(k.Chain)
+				return len(grants) > 0 || !card.Retired(k.Chain) || q.catalog.Membership(kept.Space) == authority.Stranger
 			}) {
 				problems = append(problems, fmt.Sprintf("a retirement is unfinished in the source's space %s: run `harborline device retire %.8s`", as.nameOf(kept), notice.Device()))
 			}
@@ -219,6 +227,34 @@ func (as *Aliases) problems() (problems []string) {
 	problems = append(problems, as.everyday.openSourceProblems()...)
 	slices.Sort(problems)
 	return problems
+}
+
+// salvage is [devices.Service.Salvage] for a caller who waits.
+func (p *Peer) salvage(ctx context.Context, recovery *identity.Recovery) {
+	ctx, cancel := p.life.Bound(ctx, salvageWait)
+	defer cancel()
+	p.Devices.Salvage(ctx, recovery)
+}
+
+// findSpaces has each alias that lacks its space look for it on the lists of its retired keys.
+func (as *Aliases) findSpaces(ctx context.Context, recovery string) {
+	var looking sync.WaitGroup
+	for _, q := range as.running() {
+		if q.catalog.Membership(q.cover.space) == authority.Stranger {
+			root, _ := q.ownersKey(recovery) // Without it, the space may stay pending.
+			looking.Go(func() { q.salvage(ctx, root) })
+		}
+	}
+	looking.Wait()
+}
+
+// spacesAndAwaited is the node's status, with an alias's space even if it has yet to hear where that is.
+func (p *Peer) spacesAndAwaited() []replicate.SpaceStatus {
+	all := p.node.Status()
+	if p.Self.IsAlias && len(all) == 0 {
+		return []replicate.SpaceStatus{{Space: p.cover.space, Membership: authority.Stranger}}
+	}
+	return all
 }
 
 // Retire locks a device out of the spaces of all this person's identities, and only then
@@ -237,8 +273,9 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 		waits     sync.WaitGroup
 		unarrived bool
 	)
+	as.findSpaces(ctx, req.Recovery)
 	for _, q := range as.everyday.Identities() {
-		for _, status := range q.node.Status() {
+		for _, status := range q.spacesAndAwaited() {
 			if status.Membership == authority.Former && !q.Devices.IsKeptOff(status.Space, q.device.Chain()) || q.Arrival.IsCancelled(status.Space) {
 				continue
 			}
@@ -259,6 +296,9 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 		}
 	}
 	waits.Wait()
+	if lost, _ := identity.ParseDeviceID(out.Device); as.everyday.Devices.OwesSalvage(lost) && len(out.Pending) == 0 {
+		out.Pending = []string{"any space that only the lost device knew of"}
+	}
 	if slices.Sort(out.Pending); err == nil && len(out.Pending) > 0 && !req.NoWait {
 		hint := "the lost device can go on there until most hosts have heard; keep this one online, and `harborline status` shows it as pending until then"
 		if unarrived {

@@ -16,18 +16,13 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/links"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
-)
-
-// The kinds of entry by which the person's list brings aliases to their other devices.
-const (
-	aliasEntry    = "alias"
-	aliasKeyEntry = "alias-key"
 )
 
 // cover is what makes a Peer an alias. It is zero in any other.
@@ -262,9 +257,9 @@ func (as *Aliases) addListed(table map[identity.PersonID]keptAlias) {
 		var a alias.Alias
 		var key alias.Key
 		switch kind, _, _ := strings.Cut(name, "/"); {
-		case kind == aliasEntry && codec.Unmarshal(value, &a) == nil:
+		case kind == ownlist.AliasEntry && codec.Unmarshal(value, &a) == nil:
 			listed = append(listed, a)
-		case kind == aliasKeyEntry && codec.Unmarshal(value, &key) == nil:
+		case kind == ownlist.AliasKeyEntry && codec.Unmarshal(value, &key) == nil:
 			keys = append(keys, key)
 		}
 	}
@@ -330,9 +325,9 @@ func (as *Aliases) keep(kept keptAlias) error {
 			return err
 		}
 	}
-	as.everyday.ownList.Publish(aliasEntry, kept.Person, kept.Alias)
+	as.everyday.ownList.Publish(ownlist.AliasEntry, kept.Person, kept.Alias)
 	for _, key := range kept.Keys {
-		as.everyday.ownList.Publish(aliasKeyEntry, key.Chain.Device(), key)
+		as.everyday.ownList.Publish(ownlist.AliasKeyEntry, key.Chain.Device(), key)
 	}
 	return nil
 }

@@ -21,6 +21,9 @@ const (
 	defaultReviewEvery = 30 * time.Second
 )
 
+// salvageWait is how long a retirement waits for the lost device's list. It goes on in the background.
+const salvageWait = 10 * time.Second
+
 // emptyWait is how long a device that has given up a space is waited for to delete its copy.
 const emptyWait = 30 * time.Second
 

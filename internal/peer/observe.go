@@ -129,6 +129,9 @@ func (p *Peer) register(ctx context.Context) {
 	}
 	p.Self.Registered.Store(true)
 	p.pokeAliases()
+	if p.role == mesh.RoleDevice {
+		p.life.Go(func(ctx context.Context) { p.Devices.KeepSalvaging(ctx, p.config.ReviewEvery) })
+	}
 }
 
 // learnListEntry applies a change that another of the person's devices made. A nil value is a deletion.
@@ -143,7 +146,7 @@ func (p *Peer) learnListEntry(key string, value []byte) {
 		err = p.Contacts.LearnContact(id, value)
 	case following.ListEntry:
 		err = p.Following.Learn(id)
-	case aliasEntry, aliasKeyEntry:
+	case ownlist.AliasEntry, ownlist.AliasKeyEntry:
 		p.pokeAliases()
 	}
 	p.life.LogFailure("applying the list", err)

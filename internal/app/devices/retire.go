@@ -58,6 +58,7 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
+	s.planSalvage(target)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
 		return schema.Retirement{}, err
 	}
@@ -225,6 +226,10 @@ func (s *Service) RetirementProblems() (problems []string) {
 		if d.New {
 			problems = append(problems, describeNewDevice(d))
 		}
+		if id, _ := identity.ParseDeviceID(d.Device); d.Retired && s.OwesSalvage(id) {
+			problems = append(problems, "a retired device may be in spaces that this one has not heard of: go online, and if this stays, run `harborline device retire "+
+				d.Device[:input.MinIDPrefix]+" --recovery-file FILE`")
+		}
 		if d.Unreviewed > 0 {
 			problems = append(problems, "grants that a retired device made await review: run `harborline device retire "+d.Device[:input.MinIDPrefix]+"`")
 		}
@@ -246,7 +251,10 @@ func (s *Service) ConfirmRetirements(ctx context.Context, status replicate.Space
 	if status.Membership == authority.Stranger {
 		return schema.Confirmation{HeldBy: []schema.Holder{}}, !w.NoWait && s.Joining.IsLost(ctx, status.Space)
 	}
-	pending := slices.DeleteFunc(slices.Clone(status.Pending), func(r *authority.Record) bool { return r.Kind() != authority.KindRetire })
+	if status.Membership == authority.Member && s.Ledger.EnrolOwnDevices(status.Space) != nil { // It may have arrived only now.
+		return schema.Confirmation{HeldBy: []schema.Holder{}}, false
+	}
+	pending := slices.DeleteFunc(slices.Clone(s.Ledger.PendingIn(status.Space)), func(r *authority.Record) bool { return r.Kind() != authority.KindRetire })
 	if status.Membership == authority.Former && len(pending) == 0 {
 		return schema.Confirmation{HeldBy: []schema.Holder{}}, true
 	}

@@ -25,6 +25,9 @@ const (
 	ContactEntry = "contact"
 	// ShownEntry is for a community peer that has been shown the key of one of the devices.
 	ShownEntry = "shown"
+	// AliasEntry and AliasKeyEntry bring aliases to the person's other devices.
+	AliasEntry    = "alias"
+	AliasKeyEntry = "alias-key"
 )
 
 // Key returns the name of an entry.

@@ -2,8 +2,6 @@ package mesh
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -147,62 +145,5 @@ func (in *inbox) handleNotice(p parcel, fresh bool) {
 	}
 	if len(in.deferred) < maxBatchParcels { // the rest come again with the next link
 		in.deferred[t] = p
-	}
-}
-
-// Recover reads the person's card, list and notices with the recovery key, for a device that none
-// of them is sealed to. It calls OnCard, OnList and OnNotice, and must not be called from them.
-func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
-	return m.readMailbox(ctx, recovery, func(parcel) bool { return true })
-}
-
-// RecoverNotices is Recover without the lists, which a stolen device may have written.
-func (m *Mesh) RecoverNotices(ctx context.Context, recovery *identity.Recovery) error {
-	return m.readMailbox(ctx, recovery, func(p parcel) bool { return p.Kind == noticeParcel })
-}
-
-func (m *Mesh) readMailbox(ctx context.Context, recovery *identity.Recovery, wanted func(parcel) bool) error {
-	if recovery.Person() != m.person() {
-		return errors.New("the recovery file belongs to another person")
-	}
-	m.awaitDirectory(ctx)
-	_, err := canvass[struct{}]{
-		peers: m.directory.view().window(m.person()),
-		width: homeCount,
-		try: func(ctx context.Context, home Seed) (struct{}, error) {
-			return struct{}{}, m.recoverFrom(ctx, home, recovery, wanted)
-		},
-	}.run(ctx, m.attempt()) // slow to hedge: a peer further down has nothing, and says so quickly
-	if err != nil {
-		return fmt.Errorf("read this person's list of spaces from their home peers: %w", err)
-	}
-	m.resident.wake.Ring()
-	return nil
-}
-
-func (m *Mesh) recoverFrom(ctx context.Context, home Seed, recovery *identity.Recovery, wanted func(parcel) bool) error {
-	l, err := m.attach(ctx, home, nil, false)
-	if err != nil {
-		return err
-	}
-	defer l.close()
-	for {
-		stop := watch(ctx, l.conn, m.attempt())
-		r, err := receive[reply](l.conn)
-		stop()
-		if err != nil {
-			return err
-		}
-		if r.Push == nil {
-			return errProtocol
-		}
-		for _, p := range r.Push.Parcels {
-			if wanted(p) {
-				m.inbox.handle(p, false, recovery)
-			}
-		}
-		if r.Push.Drained {
-			return nil
-		}
 	}
 }

@@ -155,8 +155,8 @@ func (p *profile) mergeCard(card identity.Card) bool {
 	return !bytes.Equal(before, p.card.Marshal())
 }
 
-// mergeList takes in another slot, and reports each entry that changed. Only a recovery reads what a
-// retired device wrote: a thief may have written it, but it may also be all that is left.
+// mergeList takes in another slot, and reports each entry that changed. Only a recovery takes all that a
+// retired device wrote: a thief may have written it, but it may also be all that is left. See also [Mesh.Salvage].
 func (p *profile) mergeList(from parcel, recovery *identity.Recovery, report func(key string, value []byte)) {
 	header, sealed, err := verifyList(from.Person, from.Body)
 	if err != nil || header.chain.IsConfined() {
@@ -168,11 +168,7 @@ func (p *profile) mergeList(from parcel, recovery *identity.Recovery, report fun
 	} else if !p.mesh.Card().Retired(header.chain) {
 		list, _ = openList(sealed, p.mesh.config.Device, from.Person)
 	}
-	for _, key := range slices.Sorted(maps.Keys(list)) {
-		if e := list[key]; p.adopt(key, e) && report != nil {
-			report(key, e.visible())
-		}
-	}
+	p.adoptAll(list, report)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -200,6 +196,22 @@ func (e listEntry) visible() []byte {
 		return nil
 	}
 	return append([]byte{}, e.Value...)
+}
+
+func (p *profile) adoptAll(list entries, report func(key string, value []byte)) {
+	for _, key := range slices.Sorted(maps.Keys(list)) {
+		if e := list[key]; p.adopt(key, e) && report != nil {
+			report(key, e.visible())
+		}
+	}
+}
+
+// republish has the list sent again, for entries that no live device's slot has.
+func (p *profile) republish() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.state.Published = 0
+	p.changed()
 }
 
 // adopt takes an entry if it is newer, and reports whether the key's value changed.
@@ -304,6 +316,17 @@ func (m *Mesh) set(key string, e listEntry, send bool) error {
 // Delete takes a key out of the person's list, on all their devices.
 func (m *Mesh) Delete(key string) {
 	_ = m.profile.set(key, listEntry{Deleted: true}, true) // only growth can fail
+}
+
+// Get returns one value of the person's list, or nil if there is none.
+func (m *Mesh) Get(key string) []byte {
+	p := m.profile
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if e, listed := p.state.List[key]; listed {
+		return e.visible()
+	}
+	return nil
 }
 
 // List returns a copy of the person's list.

@@ -1,0 +1,112 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+
+	"harborline/internal/identity"
+)
+
+// ErrListSealed says that only the recovery key opens a list that a lost device wrote.
+var ErrListSealed = errors.New("the lost device's list is not sealed to this device")
+
+// Recover reads the person's card, list and notices with the recovery key, for a device that none
+// of them is sealed to. It calls OnCard, OnList and OnNotice, and must not be called from them.
+func (m *Mesh) Recover(ctx context.Context, recovery *identity.Recovery) error {
+	return m.recoverSome(ctx, recovery, func(parcel) bool { return true })
+}
+
+// RecoverNotices is Recover without the lists, which a stolen device may have written.
+func (m *Mesh) RecoverNotices(ctx context.Context, recovery *identity.Recovery) error {
+	return m.recoverSome(ctx, recovery, func(p parcel) bool { return p.Kind == noticeParcel })
+}
+
+func (m *Mesh) recoverSome(ctx context.Context, recovery *identity.Recovery, wanted func(parcel) bool) error {
+	if recovery.Person() != m.person() {
+		return errors.New("the recovery file belongs to another person")
+	}
+	return m.readMailbox(ctx, homeWindow, func(p parcel) {
+		if wanted(p) {
+			m.inbox.handle(p, false, recovery)
+		}
+	})
+}
+
+// Salvage takes the wanted entries from the lists of a retired device, and of those that it linked. A thief may have
+// written those, so they change and delete nothing that is listed here. The recovery key may be nil.
+// It calls OnList, and must not be called from it.
+func (m *Mesh) Salvage(ctx context.Context, lost identity.DeviceID, recovery *identity.Recovery, wanted func(key string) bool) error {
+	var key opener = m.config.Device
+	if recovery != nil {
+		key = recovery
+	}
+	var sealed atomic.Bool
+	err := m.readMailbox(ctx, homeCount, func(p parcel) { // Any other peer would answer that there is nothing.
+		if p.Kind != listParcel {
+			return
+		}
+		header, b, err := verifyList(m.person(), p.Body)
+		if err != nil || header.chain.IsConfined() || !header.chain.Contains(lost) {
+			return
+		}
+		list, err := openList(b, key, m.person())
+		if err != nil && recovery == nil {
+			sealed.Store(true)
+		}
+		m.inbox.handling.Lock()
+		defer m.inbox.handling.Unlock()
+		maps.DeleteFunc(list, func(key string, e listEntry) bool { return e.Deleted || !wanted(key) || m.Get(key) != nil })
+		m.profile.adoptAll(list, m.config.OnList)
+		m.profile.republish()
+	})
+	if err == nil && sealed.Load() {
+		return ErrListSealed
+	}
+	return err
+}
+
+// readMailbox passes on all that the person's home peers hold. It asks no peer that ranks below depth.
+func (m *Mesh) readMailbox(ctx context.Context, depth int, take func(parcel)) error {
+	m.awaitDirectory(ctx)
+	window := m.directory.view().window(m.person())
+	_, err := canvass[struct{}]{
+		peers: window[:min(len(window), depth)],
+		width: homeCount,
+		try: func(ctx context.Context, home Seed) (struct{}, error) {
+			return struct{}{}, m.readMailboxAt(ctx, home, take)
+		},
+	}.run(ctx, m.attempt()) // slow to hedge: a peer further down has nothing, and says so quickly
+	if err != nil {
+		return fmt.Errorf("read this person's list of spaces from their home peers: %w", err)
+	}
+	m.resident.wake.Ring()
+	return nil
+}
+
+func (m *Mesh) readMailboxAt(ctx context.Context, home Seed, take func(parcel)) error {
+	l, err := m.attach(ctx, home, nil, false)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	for {
+		stop := watch(ctx, l.conn, m.attempt())
+		r, err := receive[reply](l.conn)
+		stop()
+		if err != nil {
+			return err
+		}
+		if r.Push == nil {
+			return errProtocol
+		}
+		for _, p := range r.Push.Parcels {
+			take(p)
+		}
+		if r.Push.Drained {
+			return nil
+		}
+	}
+}
