@@ -15,7 +15,7 @@ type OffboardRequest struct {
 type Offboarded struct {
 	Person string `json:"person"`
 	Name   string `json:"name"`
-	// Spaces are those in which they had any part, by name.
+	// Spaces are those in which they had any part, by name, and then any that this device could not look at.
 	Spaces []OffboardedSpace `json:"spaces"`
 	// Unseen names the spaces with closed groups, in which they may be without this person knowing.
 	Unseen []string `json:"unseen"`

@@ -12,10 +12,16 @@ import { explain, list, personName } from './words.js';
  *   space: string, name: string, digest?: string, lost?: string[], invitees?: string[], remaining?: {why: string, cut_by?: string[]}[],
  *   names: Record<string, string>, trustee?: boolean, failure?: string, confirmation?: import('./confirmation.js').Confirmation,
  * }} Part
- * @typedef {{person: string, spaces: Part[], unseen: string[]}} Offboarded
+ * @typedef {{person: string, spaces: Part[], unseen: string[], left: boolean}} Offboarded
  */
 
 const isPending = (/** @type {Part} */ { confirmation }) => Boolean(confirmation?.hosts) && !confirmation?.confirmed;
+
+/** @param {Offboarded} report */
+function outcome({ left, spaces }) {
+  if (left) return 'Some access is left';
+  return spaces.some((part) => part.failure) ? 'Some spaces were not reached' : 'They are removed';
+}
 
 /**
  * @param {Offboarded} report
@@ -73,5 +79,5 @@ export async function offboard(who, name) {
   /** @type {Part[]} */
   const pending = done.spaces.filter(isPending);
   if (pending.length > 0) await showPending(`It is pending in ${list(pending.map((part) => part.name))}.`, () => pending.every((part) => isSettled(part.space)), describe(done, 'Losing'));
-  else await dialog({ title: done.left ? 'Some access is left' : 'They are removed', body: describe(done, 'Lost') });
+  else await dialog({ title: outcome(done), body: describe(done, 'Lost') });
 }
