@@ -108,7 +108,13 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
-	return authority.ParseSpaceID(made.Space)
+	space, err := authority.ParseSpaceID(made.Space)
+	// After a restart, the hosts would take this key's word for the space only together with the alias's other keys.
+	q.life.Poll(ctx, arrival.JoinWait, func() bool {
+		status, _ := q.node.SpaceStatus(space)
+		return status.Unsaved == 0 && len(status.Pending) == 0 && status.Freshness.State.Current()
+	})
+	return space, err
 }
 
 // checkHostsOfSource holds back a source's space whose hosts could give away whose it is.
