@@ -5,9 +5,9 @@ type FolderState string
 
 // The states of a folder.
 const (
-	// FolderInSync means that no file has failed, and every one without a problem matches its document, durably.
+	// FolderInSync means that every file that folders sync matches its document, durably, and none is missing.
 	FolderInSync FolderState = "in sync"
-	// FolderIncomplete means that all is done but for the files that have a [ProblemError].
+	// FolderIncomplete means that all is done but for some files that are held, unsent, in use or have failed. Its problems list them.
 	FolderIncomplete FolderState = "incomplete"
 	// FolderSyncing means that changes are being read or written.
 	FolderSyncing FolderState = "syncing"

@@ -20,7 +20,7 @@ func (p *Peer) openFolders() (err error) {
 		Options: p.config.Folders, Home: p.home, Logs: p.logs, Guard: p.disclosure.Guard(),
 		Holder: func(space authority.SpaceID) folder.Holder {
 			q := p.holder(space)
-			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault}
+			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault, Door: q.Door}
 		},
 		Moves: func(space authority.SpaceID) moves.Service { return p.holder(space).Documents.Moves() },
 		CheckNew: func(scope vault.Scope) error {

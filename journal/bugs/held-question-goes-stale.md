@@ -6,6 +6,6 @@
 
 **Cause.** A hold's reason was stored, and used again for as long as the file had the same bytes. An answer skipped every check.
 
-**Fix.** The question is worked out anew when the document or the readers change, and when the user answers. An answer counts only for the question that it was given to.
+**Fix.** The question is worked out anew when the document or the readers change, and when the user answers. An answer counts only for the question that it was given to, and only once the door has heard from the hosts and settled the document. So such a file cannot be allowed offline.
 
-**Tests.** `TestAHeldFilesQuestionFollowsWhatHappensMeanwhile`.
+**Tests.** `TestAHeldFilesQuestionFollowsWhatHappensMeanwhile` and `TestAHeldFileIsNotSentWithoutWordFromTheHosts`.

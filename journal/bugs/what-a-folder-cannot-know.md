@@ -39,6 +39,6 @@ The first can have the same bytes as more retouching, and the second as a new no
 
 ## Text from a file that could not be read
 
-A colleague deletes an encrypted PDF, and a text is saved. In one history the PDF had those words, and in another it had others. Without the password the device cannot tell the two apart, so it must do the same in both: [it asks](../bringing-back.md#words-that-could-not-be-read).
+A colleague replaces an encrypted PDF, or deletes one that some reader cannot open, and a text is saved. In one history the PDF had those words, and in another it had others. Without the password the device cannot tell the two apart, so it must do the same in both: [it asks](../bringing-back.md#words-that-could-not-be-read).
 That holds for the next save too, and for one a year later. So a folder either asks about every save for ever, and no longer syncs, or at some point goes by an answer that it has had.
 Wherever that point is, a paste just after it is sent. Here it is an answer for the same file, or any answer that is given over a day after the removal. Time alone never ends the question.

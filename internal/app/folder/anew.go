@@ -1,14 +1,19 @@
 package folder
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
+	"harborline/internal/app/audience"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/door"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // A file from another scope can wait for long. Meanwhile its document may be cut or erased, and readers may join. So:
@@ -16,6 +21,7 @@ import (
 //  1. Its question is worked out anew when that document or the readers change.
 //  2. So it is when the user answers, and the answer counts only if the question is still the same.
 //  3. Only an answer ends the question.
+//  4. Before an answer counts, the document is settled as for any other way to new readers.
 
 // also joins the guard's reason to another.
 const also = ". Also, "
@@ -97,4 +103,57 @@ func (f *folder) comesFromErased(u *upload) bool {
 	return u.heldOf != item.ResourceID{} && slices.ContainsFunc(u.from, func(from vault.Scope) bool {
 		return from.ID != authority.ScopeID{} && f.Holder(from.Space).Node.Eraser.WasErased(from.Space, from.ID, u.heldOf)
 	})
+}
+
+// passDoor applies rule 4 to the held files under some roots. It fails if that brings news which the user has not been shown. Any goroutine may call it.
+func (f *folder) passDoor(ctx context.Context, roots set[key]) error {
+	shown := map[*record]string{}
+	f.index.anyHold(func(r *record) bool {
+		if r.hasNewReaders() && r.Hold.Of != (item.ResourceID{}) && within(roots, f.Naming.key(r.Name)) {
+			shown[r] = ""
+		}
+		return false
+	})
+	state := func(r *record) (_ string, isHere bool) {
+		now, err := f.Holder(r.From.Space).Vault.Stat(r.From, r.Hold.Of, item.ID{})
+		return fmt.Sprint(now.Heads, f.gainFrom(audience.Target{}, r.From)), !errors.Is(err, vault.ErrNotFound)
+	}
+	for r := range shown {
+		var isHere bool
+		if shown[r], isHere = state(r); !isHere { // It is erased, or its scope is lost. Nothing more can be heard of it.
+			delete(shown, r)
+		}
+	}
+	ctx = door.Begin(ctx, 0)
+	for r, before := range shown {
+		if err := f.Holder(f.scope.Space).Door.Hear(ctx, f.scope); err != nil {
+			return err
+		}
+		// Any other refusal is of a document that has ended or is in dispute. The file is the user's own all the same.
+		if _, err := f.Holder(r.From.Space).Door.Settle(ctx, vault.Doc{Scope: r.From, Resource: r.Hold.Of}); door.IsUnheard(err) || schema.CodeOf(err) == schema.CodeUnavailable {
+			return err
+		} else if now, _ := state(r); now != before {
+			return door.ErrChanged(r.Name)
+		}
+	}
+	return ctx.Err()
+}
+
+// gainFrom returns the IDs of those who could newly read a file from some scopes, in order.
+func (f *folder) gainFrom(over audience.Target, from ...vault.Scope) (readers []string) {
+	for _, scope := range from {
+		for _, person := range f.Guard.GainOver(vault.Doc{Scope: scope}, f.scope, over).People {
+			readers = append(readers, person.String())
+		}
+	}
+	slices.Sort(readers)
+	return slices.Compact(readers)
+}
+
+// subjectOf returns what a question is about. One document may give several reasons, and which is shown depends on the order of the checks.
+func subjectOf(q *revival.Question) []byte {
+	if q.Resource == (item.ResourceID{}) || q.Reason == revival.MayBeErased {
+		return []byte(q.Reason)
+	}
+	return q.Resource[:]
 }

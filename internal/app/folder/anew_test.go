@@ -100,3 +100,12 @@ func TestAnEmptyFileGivesNoDirectorysNameAway(t *testing.T) {
 	ann.awaitHolds(holds{"Robin/todo": client.HoldReaders, "Kim/todo": client.HoldReaders})
 	ann.wantDocuments("plain/list")
 }
+
+func TestAHeldFileIsNotSentWithoutWordFromTheHosts(t *testing.T) {
+	n, ann, _, _ := withHeld(t)
+	n.host.Stop()
+	if _, err := ann.AllowFile(t.Context(), ann.path("story.md")); client.CodeOf(err) != client.CodeUnavailable {
+		t.Fatalf("got %v", err)
+	}
+	ann.awaitHolds(holds{"story.md": client.HoldReaders})
+}

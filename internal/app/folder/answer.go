@@ -20,6 +20,17 @@ const (
 
 // Allow sends the held files at or under a path, and returns how many there were.
 func (m *Manager) Allow(ctx context.Context, path string) (int, error) {
+	location, err := locate(path)
+	if err != nil {
+		return 0, err
+	}
+	for _, f := range m.siblings() {
+		if name, inside := nameIn(f.location, location); inside {
+			if err := f.passDoor(ctx, set[key]{f.Naming.key(name): {}}); err != nil {
+				return 0, err
+			}
+		}
+	}
 	return m.answer(ctx, path, (*folder).allow)
 }
 

@@ -112,7 +112,7 @@ func (f *folder) judge(batch []*upload) {
 		if guarded, isHeld := errors.AsType[heldError](u.err); u.asked != nil && isHeld { // One answer settles both.
 			u.err = heldError{
 				from: guarded.from, reason: guarded.reason + also + u.asked.Reason, quoting: guarded.reason + also + u.asked.String(),
-				terms: sumOf(guarded.terms[:], []byte(u.asked.Reason)),
+				terms: sumOf(guarded.terms[:], subjectOf(u.asked)),
 			}
 		} else if u.asked != nil && u.err == nil {
 			why := heldError{reason: u.asked.Reason, quoting: u.asked.String(), undoes: true}
@@ -161,14 +161,7 @@ func (f *folder) ask(guard audience.Guard, u *upload, in dir, base string) error
 	case len(from) == 0:
 		return heldError{reason: refusal.Message}
 	}
-	var readers []string
-	for _, scope := range from {
-		for _, person := range guard.GainOver(vault.Doc{Scope: scope}, f.scope, u.target()).People {
-			readers = append(readers, person.String())
-		}
-	}
-	slices.Sort(readers)
-	return heldError{from: from[0], reason: refusal.Message, terms: sumOf(fmt.Append(nil, slices.Compact(readers)))}
+	return heldError{from: from[0], reason: refusal.Message, terms: sumOf(fmt.Append(nil, f.gainFrom(u.target(), from...)))}
 }
 
 func (f *folder) hold(u *upload, why heldError) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"harborline/client"
 	"harborline/internal/app/folder"
 )
 
@@ -44,4 +45,25 @@ func TestAFileDoesNotGoBackWhileARestoredStoreCatchesUp(t *testing.T) {
 	ann.Start()
 	ann.save(files{"b": "later"})
 	settle(files{"a": "the second", "b": "later"}, ann, bob)
+}
+
+func TestRestoringTheIndexOverwritesNoUnsentCut(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": draft, "notes.md": "Notes."})
+	index, backup := filepath.Join(ann.Config.Home, folder.IndexDir), filepath.Join(t.TempDir(), "index")
+	ann.Stop()
+	check(t, os.CopyFS(backup, os.DirFS(index)))
+	ann.Start()
+	want := files{"story.md": draft + "Ask Robin.\n", "notes.md": "Notes. More."}
+	ann.save(want)
+	settle(want, ann, bob)
+	ann.Stop()
+	want = files{"story.md": draft, "notes.md": "Notes. More. Yet more."}
+	ann.save(story(draft))
+	bob.Write("news:notes.md", want["notes.md"], client.Saved)
+	check(t, os.RemoveAll(index))
+	check(t, os.Rename(backup, index))
+	ann.Start()
+	ann.awaitProblem(client.ProblemHeld, "story.md")
+	ann.allow("story.md")
+	settle(want, ann, bob)
 }

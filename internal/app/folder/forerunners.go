@@ -30,6 +30,8 @@ type forerunner struct {
 	taken bool
 	// cleared is set if the folder no longer asks because of words that could not be read in them.
 	cleared bool
+	// inPlainSight reports whether its one file has been deleted, and all its scope's readers can still open that.
+	inPlainSight func() bool
 }
 
 // forerunnerOf returns nil for a document that can raise no question: the user's own change is all that could be undone.
@@ -42,6 +44,7 @@ func (f *folder) forerunnerOf(r *record, in vault.Scope) *forerunner {
 			return nil
 		}
 	}
+	d.inPlainSight = sync.OnceValue(d.isInPlainSight)
 	answers := f.index.outlinesOf(r.Resource)
 	d.unanswered, d.cleared = r.Outlines.after(answers), answers.Cleared >= r.Outlines.Unread
 	return d
@@ -91,7 +94,7 @@ func (f *folder) traceOutlines(batch []*upload) {
 	unread := slices.DeleteFunc(slices.Clone(under(revival.Unread.Key())), func(d *forerunner) bool { return !d.taken })
 	await.Range(len(read), workers, func(i int) {
 		if read[i].shape.MayHaveWords() {
-			read[i].unread = unread
+			read[i].unread = slices.DeleteFunc(slices.Clone(unread), func(d *forerunner) bool { return f.tellsNothingOf(read[i], d) })
 		}
 		read[i].tooMany = !read[i].pickForerunners(before[i], under, maxComparisons/len(batch))
 		read[i].err = cmp.Or(read[i].err, f.ctx.Err())

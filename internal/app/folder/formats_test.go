@@ -42,9 +42,10 @@ func exportsOf(name, text string) files {
 // holdsAfter has Bob replace a file, or with "" delete it. Ann then restarts, and saves some stale files and some innocent ones.
 func holdsAfter(t *testing.T, old, next string, stale, innocent files) {
 	t.Helper()
-	_, ann, bob := pair(t, files{"evidence": old})
+	n, ann, bob := pair(t, files{"evidence": old})
 	want, held := files{}, holds{}
 	if next == "" {
+		n.admitWithoutHistory()
 		bob.remove("evidence")
 	} else {
 		want["evidence"] = next

@@ -182,9 +182,15 @@ func (d *desk) awaitProblem(kind client.ProblemKind, prefix string) {
 	})
 }
 
+// isAtRest reports whether a folder has nothing more to do, and no file has failed.
+func isAtRest(f client.Folder) bool {
+	return f.State == client.FolderInSync ||
+		f.State == client.FolderIncomplete && !slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return p.Kind == client.ProblemError })
+}
+
 func (d *desk) awaitUnsaved(n int) {
 	d.t.Helper()
-	d.awaitFolder("local versions", func(f client.Folder) bool { return f.State == client.FolderInSync && f.Unsaved == n })
+	d.awaitFolder("local versions", func(f client.Folder) bool { return isAtRest(f) && f.Unsaved == n })
 }
 
 func (d *desk) awaitFiles(want files) {
@@ -248,7 +254,7 @@ func (d *desk) resources() map[string]string {
 	return found
 }
 
-// converge waits until the folders are at rest and alike, and ok accepts their files.
+// converge waits until the folders are at rest and alike, and ok accepts their files. One that is alone may keep files back.
 func converge(ok func(files) bool, desks ...*desk) (agreed files) {
 	desks[0].t.Helper()
 	testnet.Eventually(desks[0].t, "the folders to agree", func() error {
@@ -260,7 +266,7 @@ func converge(ok func(files) bool, desks ...*desk) (agreed files) {
 			} else if i == 0 {
 				agreed = got
 			}
-			if status.State != client.FolderInSync || status.Unsaved > 0 || !maps.Equal(got, agreed) || !ok(got) {
+			if !isAtRest(status) || status.Unsaved > 0 || !maps.Equal(got, agreed) || !ok(got) || len(desks) > 1 && status.State != client.FolderInSync {
 				return fmt.Errorf("%s has %.60q, the first %.60q: %+v", d.Self.Name, got, agreed, status)
 			}
 		}
@@ -321,7 +327,7 @@ func (n *newsroom) apart(edits map[*desk]func(*desk)) {
 		d.Start()
 	}
 	for d := range edits {
-		d.awaitState(client.FolderInSync)
+		d.awaitFolder("it to come to rest", isAtRest)
 		d.Stop()
 	}
 	n.host.Start()

@@ -193,7 +193,9 @@ func (x *index) doubt(r *record) {
 
 func (x *index) doubtAll() {
 	for _, r := range x.all(tracked) {
-		x.doubt(r)
+		doubted := *r
+		doubted.Doubted, doubted.Outdated = true, true
+		x.put(doubted)
 	}
 	for _, r := range x.all(leaving) {
 		x.forget(r)

@@ -1,6 +1,7 @@
 package folder_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/folder"
+	"harborline/internal/content/vault"
 	"harborline/tools/testnet"
 )
 
@@ -50,7 +52,7 @@ func (d *desk) awaitLeaving(names ...string) {
 		for _, p := range f.Problems {
 			waiting = append(waiting, p.Path)
 		}
-		return f.State == client.FolderInSync && slices.Equal(waiting, names) && len(d.resources()) == f.Files+len(names)
+		return isAtRest(f) && slices.Equal(waiting, names) && len(d.resources()) == f.Files+len(names)
 	})
 }
 
@@ -124,6 +126,7 @@ func TestANewFileUnderADraggedFilesNameIsANewDocument(t *testing.T) {
 			ann.awaitLeaving("story.md")
 			if ann.save(files{"story.md": text}); text == storyText {
 				ann.awaitProblem(client.ProblemHeld, "story.md")
+				ann.Running.Door.Hear = func(context.Context, vault.Scope) error { return nil } // as if the host had stopped just after the answer
 				must(ann.AllowFile(t.Context(), ann.path("story.md")))
 			}
 			ann.awaitUnsaved(1)
@@ -184,7 +187,7 @@ func TestADraggedFileThatIsHeldKeepsItsDocument(t *testing.T) {
 			narrow.drag("tip.md", ann)
 			for _, restart := range []bool{true, false} {
 				ann.awaitHolds(holds{"tip.md": client.HoldReaders})
-				narrow.awaitFolder("the document to stay", func(f client.Folder) bool { return f.State == client.FolderInSync && len(f.Problems) == 1 })
+				narrow.awaitFolder("the document to stay", func(f client.Folder) bool { return isAtRest(f) && len(f.Problems) == 1 })
 				if ann.AwaitText("news/second:tip.md", tip["tip.md"]); restart {
 					ann.restart()
 				}

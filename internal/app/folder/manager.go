@@ -14,6 +14,7 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/door"
 	"harborline/internal/app/home"
 	"harborline/internal/app/moves"
 	"harborline/internal/authority"
@@ -75,6 +76,7 @@ type Holder struct {
 	Device identity.DeviceID
 	Node   *replicate.Node
 	Vault  *vault.Vault
+	Door   *door.Door
 }
 
 func (f *folder) device() identity.DeviceID { return f.Holder(f.scope.Space).Device }

@@ -91,7 +91,7 @@ func (f *folder) push() error {
 	}
 	each(f.disk, batch, false, f.take)
 	for _, u := range batch {
-		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed || u.was.Sending != sum{}) {
+		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed || u.was.Outdated || u.was.Sending != sum{}) {
 			u.change.differs, u.err = true, errLater
 		}
 	}

@@ -20,13 +20,13 @@ type holds map[string]client.HoldKind
 func (d *desk) awaitHolds(want holds) {
 	d.t.Helper()
 	d.awaitFolder(fmt.Sprint("it to hold ", want), func(f client.Folder) bool {
-		got := holds{}
+		got, waits := holds{}, false
 		for _, p := range f.Problems {
 			if p.Kind == client.ProblemHeld {
-				got[p.Path] = p.Hold
+				got[p.Path], waits = p.Hold, waits || p.Hold != client.HoldSent
 			}
 		}
-		return f.State == client.FolderInSync && maps.Equal(got, want)
+		return isAtRest(f) && (!waits || f.State == client.FolderIncomplete) && maps.Equal(got, want)
 	})
 }
 

@@ -3,6 +3,7 @@ package folder
 import (
 	"io"
 	"slices"
+	"time"
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/sync/item"
@@ -28,6 +29,7 @@ func (f *folder) recognise(u *upload) {
 		} else if was.Sum != u.sum {
 			u.undoes = f.goesBack(u)
 		}
+	case was.Outdated && f.wentBackUnrecorded(u):
 	case was.Sum == u.sum:
 		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {
 			u.resource, u.version = was.Resource, was.Version
@@ -45,6 +47,23 @@ func (f *folder) recognise(u *upload) {
 			u.undoes = f.goesBack(u)
 		}
 	}
+}
+
+// wentBackUnrecorded reports whether a file has an earlier version's bytes, and was written after that version.
+// It may be a cut that was never sent, so it becomes an edit of the current one, about which the user is asked.
+func (f *folder) wentBackUnrecorded(u *upload) bool {
+	doc := f.catalog.docs[u.was.Resource]
+	if doc == nil || u.stamp.Modified == u.was.Stamp.Modified || f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
+		return false
+	}
+	version := f.findVersion(doc.resource, item.ID{}, u.snapshot, maxOldVersions)
+	if earlier, err := f.vault().Stat(f.scope, doc.resource, version); err != nil || version == (item.ID{}) || time.Unix(0, u.stamp.Modified).Sub(earlier.Time) < time.Millisecond {
+		return false
+	}
+	current := *u.was
+	current.Version, current.Sum, current.Saved = doc.version, sum{}, false
+	u.was, u.asked = &current, &revival.Question{Reason: revival.GoesBack, Resource: doc.resource}
+	return true
 }
 
 func (f *folder) isCurrent(u *upload) bool {

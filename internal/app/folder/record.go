@@ -67,6 +67,8 @@ type record struct {
 	Unread uint64 `cbor:"33,keyasint,omitzero"`
 	// Dropped is a version that a save took someone else's new words out of, until the user has answered for that.
 	Dropped item.ID `cbor:"34,keyasint,omitzero"`
+	// Outdated means that the index has been put back, so the file may have been other versions since.
+	Outdated bool `cbor:"35,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }

@@ -75,6 +75,7 @@ func (f *folder) endRestore() (bool, error) {
 		if r := f.index.at(k); r != nil {
 			doubted := *r
 			doubted.Doubted, doubted.Behind = true, r.Generation > f.restore.generation || c.stamp.Modified < r.Stamp.Modified
+			doubted.Outdated = false
 			f.index.put(doubted)
 		}
 	}

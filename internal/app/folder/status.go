@@ -23,7 +23,10 @@ var urgency = []schema.ProblemKind{
 	schema.ProblemConflict, schema.ProblemClash, schema.ProblemRestored, schema.ProblemWithdrawn, schema.ProblemSkipped,
 }
 
-func isFailure(p schema.FolderProblem) bool { return p.Kind == schema.ProblemError }
+// isOutOfStep reports whether a problem leaves a file unlike its document.
+func isOutOfStep(p schema.FolderProblem) bool {
+	return p.Kind == schema.ProblemError || p.Kind == schema.ProblemUnsent || p.Kind == schema.ProblemInUse || p.Kind == schema.ProblemHeld && p.Hold != schema.HoldSent
+}
 
 func (f *folder) describe(state schema.FolderState) *schema.Folder {
 	return &schema.Folder{Dir: f.location, Scope: f.scope.ID.String(), State: state, Problems: []schema.FolderProblem{}}
@@ -56,7 +59,7 @@ func (f *folder) publish(failure error) {
 		r.documents()
 		if status.State == schema.FolderInSync && (status.Pending > 0 || f.more || !f.caughtUp || f.restore != nil) {
 			status.State = schema.FolderSyncing
-		} else if status.State == schema.FolderInSync && slices.ContainsFunc(status.Problems, isFailure) {
+		} else if status.State == schema.FolderInSync && (len(f.stuck) > 0 || slices.ContainsFunc(status.Problems, isOutOfStep)) {
 			status.State = schema.FolderIncomplete
 		}
 		slices.SortFunc(status.Problems, func(a, b schema.FolderProblem) int {

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/authority"
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 )
 
 // Any text may have been copied out of a file whose words could not all be read:
@@ -12,6 +16,7 @@ import (
 //  1. Once someone else has replaced or deleted such a file, a save that adds words to any file is held.
 //  2. An answer covers that file's later saves, until another such file goes.
 //  3. The first answer that comes over a day later ends the question for the whole folder.
+//  4. A file that was only deleted does not count while every reader of the save can still open it, unless the save has its name.
 
 // unreadIsOld reports whether the day is over, or never began.
 func (o outlines) unreadIsOld() bool { return time.Since(time.Unix(0, o.Unread)) > nameFor }
@@ -45,4 +50,21 @@ func (f *folder) answerUnread(u *upload) {
 			f.index.put(record{Kind: outlined, Resource: d.Resource, Outlines: &answers})
 		}
 	}
+}
+
+// tellsNothingOf applies rule 4.
+func (f *folder) tellsNothingOf(u *upload, d *forerunner) bool {
+	return d.inPlainSight() && stem(u.name) != stem(d.now.Path) && !f.Guard.GainOver(vault.Doc{Scope: d.Scope}, f.scope, u.target()).Any()
+}
+
+func (d *forerunner) isInPlainSight() (open bool) {
+	history := d.there.Node.Reader.History(d.Scope.Space, d.Resource)
+	if d.unread != nil || d.erased || !d.now.Deleted || d.now.Action == document.MovedAway || len(history) != 2 || history[0].AfterGap || history[1].AfterGap {
+		return false
+	}
+	start := []authority.RecordID{authority.RecordID(d.Scope.Space)}
+	_ = d.there.Node.Graph(d.Scope.Space, func(g *authority.Graph) { // Of an unknown space nothing is shown.
+		open = !slices.ContainsFunc(g.Readers(d.Scope.ID), func(reader identity.Chain) bool { return !g.MayOpen(reader.Device(), d.Scope.ID, start, true) })
+	})
+	return open
 }

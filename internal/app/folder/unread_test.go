@@ -9,6 +9,7 @@ import (
 	"harborline/client"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/folder"
+	"harborline/tools/testnet"
 )
 
 const oldWordFile = "\xd0\xcf\x11\xe0\x00" + wholeReport
@@ -39,7 +40,8 @@ func TestTextIsHeldAfterAFileHasGoneWhoseWordsCouldNotBeRead(t *testing.T) {
 
 func TestAnUnreadFileCostsEachTextOneAnswerAndNoneAfterADay(t *testing.T) {
 	want := files{"notes.md": "Ships wait. Gulls cry."}
-	_, ann, bob := pair(t, files{"notes.md": want["notes.md"], "evidence.doc": oldWordFile, "more.doc": oldWordFile + "More.", "mine.doc": oldWordFile + "Mine."})
+	n, ann, bob := pair(t, files{"notes.md": want["notes.md"], "evidence.doc": oldWordFile, "more.doc": oldWordFile + "More.", "mine.doc": oldWordFile + "Mine."})
+	n.admitWithoutHistory()
 	saves := func(name, text string, asked bool) {
 		t.Helper()
 		want[name] = text
@@ -73,4 +75,24 @@ func TestAnUnreadFileCostsEachTextOneAnswerAndNoneAfterADay(t *testing.T) {
 	delete(want, "more.doc")
 	settle(want, ann, bob)
 	saves("monday.md", "Visit the crane. Ask Robin Example.", true)
+}
+
+// admitWithoutHistory gives the space a reader who cannot open what has been deleted.
+func (n *newsroom) admitWithoutHistory() {
+	cat := testnet.Device(n.t, "Cat", n.host)
+	must(n.ann.Grant(n.t.Context(), client.GrantRequest{Who: cat.Self.Card, Scope: "news", Level: client.Read, NoHistory: true}))
+}
+
+func TestADeletedFileThatEveryReaderCanOpenStopsNoWork(t *testing.T) {
+	n, ann, bob := pair(t, files{"story.md": draft, "evidence.doc": oldWordFile})
+	bob.remove("evidence.doc")
+	settle(story(draft), ann, bob)
+	want := files{"story.md": draft + denial, "plan.md": "Call the union."}
+	ann.save(want)
+	settle(want, ann, bob)
+	ann.save(files{"evidence.txt": wholeReport})
+	ann.awaitHolds(holds{"evidence.txt": client.HoldUndoing})
+	n.admitWithoutHistory()
+	ann.save(files{"tides.md": "The tide is low."})
+	ann.awaitHolds(holds{"evidence.txt": client.HoldUndoing, "tides.md": client.HoldUndoing})
 }

@@ -15,7 +15,7 @@ import { count, explain, place } from './words.js';
  */
 
 /** @type {Record<string, string>} */
-const states = { 'in sync': 'Up to date', incomplete: 'Some files could not be synced', syncing: 'Syncing', paused: 'Paused', removed: 'Your access has ended. Any files left are your own unsent work' };
+const states = { 'in sync': 'Up to date', incomplete: 'Some files are not synced', syncing: 'Syncing', paused: 'Paused', removed: 'Your access has ended. Any files left are your own unsent work' };
 
 settingsTabs.push({
   key: 'folders',
