@@ -34,7 +34,7 @@ Of these, only the chosen ones were built.
 | An unproven host with an intact store | Compares content with the others, and serves under a lease that others gave it | Treating it as wiped. It would believe records as it does a first copy, and gain no safety |
 | A clean stop | [Parting](#a-planned-stop), where one of three hosts is away | Counting it as a crash, as at first. One planned restart then stopped the space |
 
-A lone host can still lose a cut that no admin's device has, such as a writer's removal of her own invitee. Waiting for every member would close that, and would seldom end.
+A lone host that is rolled back with no trace can still lose a cut that no admin's device has, such as a writer's removal of her own invitee. Waiting for every member would close that, and would seldom end.
 
 ## The machine's memory
 

@@ -9,22 +9,28 @@ import (
 	"harborline/tools/crashfs"
 )
 
-// The old disk has a request for other hosts, and not the roster that met it. The two hosts that left have since been wiped.
+// The old disk has a request for other hosts, and not the roster that met it. The hosts that left have since been wiped.
 func TestARestoredHostAndWipedFormerHostsElectNoRivalRoster(t *testing.T) {
-	for name, copyOf := range map[string]func(*crashfs.Mem) *crashfs.Mem{
-		"a backup":   (*crashfs.Mem).Copy,
-		"a snapshot": (*crashfs.Mem).Snapshot,
+	for name, c := range map[string]struct {
+		hosts  int
+		copyOf func(*crashfs.Mem) *crashfs.Mem
+	}{
+		"a backup":                 {3, (*crashfs.Mem).Copy},
+		"a snapshot":               {3, (*crashfs.Mem).Snapshot},
+		"a snapshot of one of two": {2, (*crashfs.Mem).Snapshot},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, n := newBureau(t, 3)
+			w, n := newBureau(t, c.hosts)
 			restored, former := n.hosts[0], n.hosts[1:]
 			for _, p := range former {
 				p.crash()
 			}
 			w.must(n.remove(n.owner, former[0], n.root))
 			w.run(5 * time.Second)
-			old := copyOf(restored.disk)
-			w.must(n.remove(n.owner, former[1], n.root))
+			old := c.copyOf(restored.disk)
+			for _, p := range former[1:] {
+				w.must(n.remove(n.owner, p, n.root))
+			}
 			for _, p := range n.spare {
 				w.must(n.grant(n.owner, p, n.root, authority.Hold))
 			}
@@ -74,4 +80,37 @@ func TestHostsThatWereAllRestoredElectOnceTheyHaveHeardTheOwner(t *testing.T) {
 	w.net.heal()
 	n.awaitHosts(n.hosts[:2]...)
 	n.converge(time.Minute)
+}
+
+func TestARestoredOnlyHostWaitsForAWriterWhoMayHaveRemovedHerInvitee(t *testing.T) {
+	w, n := newBureau(t, 1)
+	host, writer, invitee := n.hosts[0], w.person("writer"), w.person("invitee")
+	_, err := n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		_, records, err := g.GrantCard(n.owner.device, writer.device.Card(), authority.Terms{Scope: n.root, Level: authority.Write, CanShare: true})
+		return records, err
+	})
+	w.must(err)
+	n.invite(n.owner, writer)
+	w.run(20 * time.Second)
+	w.must(n.grant(writer, invitee, n.root, authority.Read))
+	w.run(20 * time.Second)
+	backup := host.disk.Copy()
+	for _, p := range []*peer{n.owner, n.ada, n.ben, n.cam, invitee} {
+		p.switchOff()
+	}
+	w.must(n.remove(writer, invitee, n.root))
+	w.within(5*time.Second, "it is confirmed", func() bool { return len(n.status(writer).Pending) == 0 })
+	writer.switchOff()
+	w.run(pastLease)
+	host.replaceDisk(backup)
+	n.owner.start()
+	invitee.start()
+	w.run(pastLease)
+	n.withholds(n.owner, invitee)
+	for _, p := range []*peer{writer, n.ada, n.ben, n.cam} {
+		p.start()
+	}
+	w.run(20 * time.Second)
+	n.delivers(n.owner, writer)
+	n.withholds(n.owner, invitee)
 }

@@ -99,3 +99,10 @@ func (g *Graph) Moot(id RecordID) bool {
 func (g *Graph) Admins() []identity.DeviceID {
 	return deviceIDs(g.enrolments, func(e *enrolment) bool { return !e.dead && g.personLevel(e.person, g.space.Root(), liveOnly) == Admin })
 }
+
+// Sharers returns the live devices of all who may let others in, and so remove them, in order.
+func (g *Graph) Sharers() []identity.DeviceID {
+	return deviceIDs(g.enrolments, func(e *enrolment) bool {
+		return e.member() && (e.person.owner() || slices.ContainsFunc(e.person.grants, func(x *grant) bool { return x.live() && (x.level == Admin || x.record.CanShare()) }))
+	})
+}

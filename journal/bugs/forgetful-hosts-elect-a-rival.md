@@ -18,11 +18,11 @@ In a directed simulation it was cut off with a writer and a reader, and the real
 
 Only one host in service lost its disk. The [proof](../proof.md) allows for this case, and waits for the admins' devices if most stores are new or restored. The election did not.
 
-**Fix.** A host starts no election if none in reach is proven and most have new or restored stores. It waits for its proof, which brings the real roster from the admins' devices.
+**Fix.** A host starts no election if none in reach is proven and any has a new or restored store. The first fix asked for most, and a tester, a model, then forked two hosts with one snapshot on the real programs. It waits for its proof, which brings the real roster from the admins' devices.
 Such hosts give no lease meanwhile in any case. One that has given its word still calls, since it proves no fellow until the election ends.
 
 **Tests.** `TestARestoredHostAndWipedFormerHostsElectNoRivalRoster` showed the fork and the leak before the fix, with a backup and with a snapshot.
 Its first drafts passed without the fix, because both elections chose the same list. `TestHostsThatWereAllRestoredElectOnceTheyHaveHeardTheOwner` shows that the wait ends.
 
-**What is left,** by reading. The fork can still happen if half of the old hosts are put back from snapshots, which leave no trace, and the rest are wiped. With two hosts that takes one snapshot.
+**What is left,** by reading. The fork can still happen if all of the old hosts are put back from snapshots, which leave no trace.
 So it can if a disk was copied during the election itself, or an operator releases one of the hosts. Nothing heals a fork by itself.

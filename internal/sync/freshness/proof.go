@@ -46,7 +46,7 @@ func (c *Copy) prove(s Situation) {
 	// This host may have given its word in the same election, and forgotten it. And one that waits must know if it has proven anyone.
 	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing | protocol.Waiting) })
 	for _, p := range s.Peers {
-		if p.Progress >= Agreed && (p.Role >= Admin || s.Voters.Has(p.ID)) {
+		if p.Progress >= Agreed && (p.Role >= Admin || s.Voters.Has(p.ID) || slices.Contains(s.Admins, p.ID)) {
 			if pr.heard == nil {
 				pr.heard = map[identity.DeviceID]protocol.Standing{}
 			}
@@ -92,10 +92,13 @@ func (c *Copy) Awaited(s Situation) (a Awaited) {
 	return a
 }
 
-// hostsSuffice reports whether the hosts together still have every confirmed cut. They may not if this one could confirm
-// by itself, or if most of their stores are new or were put back, and all leases have ended.
+// hostsSuffice reports whether the hosts together still have every confirmed cut. They may not if this one could confirm by itself.
+// Nor may they, once all leases have ended, if most of their stores are new or were put back. With no witness
+// among them one such store is too many, since another may have been rolled back with no trace.
 func (c *Copy) hostsSuffice(s Situation) bool {
-	return !s.alone() && (s.Voters.Prevails(c.intact(s)) || c.leaseLasts(s))
+	intact := c.intact(s)
+	witness := slices.ContainsFunc(s.Voters.All(), func(id identity.DeviceID) bool { return c.proof.heard[id]&protocol.Witness != 0 })
+	return !s.alone() && (len(without(s.Voters.All(), intact)) == 0 || witness && s.Voters.Prevails(intact) || c.leaseLasts(s))
 }
 
 // intact returns the peers, of this one and those that it has heard, whose stores are not new, damaged or known to have been put back.

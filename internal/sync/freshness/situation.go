@@ -32,6 +32,7 @@ type Situation struct {
 	// Others counts the other live devices that hold what is asked about, up to two.
 	Others int
 	// Admins are the live devices of the space's owners and admins. Only a host that is no witness needs them.
+	// For a lone host that is known to have lost its store, they take in everyone else who can remove a member.
 	Admins []identity.DeviceID
 	// Standby is the one among them that may be the trustees' standby, or zero. Only the other owner can tell.
 	Standby identity.DeviceID

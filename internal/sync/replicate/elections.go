@@ -183,7 +183,7 @@ func (el *elections) callIfDue() {
 	if !el.current.Enough(len(inReach), len(proven)) || slices.Equal(wanted, s.graph.Roster().Hosts) && !el.current.Choosing() || s.n.disk.err != nil {
 		return
 	}
-	if len(proven) == 0 && !el.current.Choosing() && el.mostHaveForgotten(inReach) {
+	if len(proven) == 0 && !el.current.Choosing() && el.anyHasForgotten(inReach) {
 		return // They may have chosen long ago. A proof brings that roster from the admins' devices.
 	}
 	turn := el.turnAmong(inReach)
@@ -196,16 +196,15 @@ func (el *elections) callIfDue() {
 	}
 }
 
-// mostHaveForgotten reports whether most of some hosts in reach have stores that are new or were put back.
-func (el *elections) mostHaveForgotten(hosts []identity.DeviceID) bool {
+// anyHasForgotten reports whether one of some hosts in reach has a store that is new or was put back.
+func (el *elections) anyHasForgotten(hosts []identity.DeviceID) bool {
 	s := el.space
-	forgetful := slices.DeleteFunc(slices.Clone(hosts), func(id identity.DeviceID) bool {
+	return slices.ContainsFunc(hosts, func(id identity.DeviceID) bool {
 		if id == s.n.self {
-			return s.fresh.Phase() != freshness.Unproven
+			return s.fresh.Phase() == freshness.Unproven
 		}
-		return el.channelTo(id).theirs&protocol.Intact != 0
+		return el.channelTo(id).theirs&protocol.Intact == 0
 	})
-	return 2*len(forgetful) > len(hosts)
 }
 
 // found has an owner's device sign the roster of a space that had no hosts.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
@@ -33,6 +34,9 @@ func (sg *standing) situation(sc *scope) freshness.Situation {
 		}
 		if s.host && !s.fresh.Proven() {
 			st.Admins, st.Standby = s.graph.Admins(), s.graph.PossibleStandby()
+			if st.Voters.Len() == 1 && s.fresh.Phase() == freshness.Unproven && (sg.hostedBefore || s.pending.knewHosts) {
+				st.Admins = slices.Compact(codec.SortIDs(append(st.Admins, s.graph.Sharers()...)))
+			}
 		}
 	}
 	if !s.witnessed && !s.host && s.elections.awaitsSeat() { // It starts as a host, and is filled like one.

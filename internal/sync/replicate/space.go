@@ -103,6 +103,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s.standing.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s
 	s.unchecked.space = s
 	s.council.space, s.elections.space = s, s
+	s.standing.hostedBefore = n.cfg.Hosted != nil && n.cfg.Hosted(id)
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s
 	s.routes.space, s.steering.space, s.relay.space = s, s, s
 	s.loader.space, s.room.space, s.rations.space, s.parked.space, s.asking.space, s.arrivals.space, s.recounts.space = s, s, s, s, s, s, s

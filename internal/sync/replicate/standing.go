@@ -28,6 +28,8 @@ type standing struct {
 	lostUntil time.Time
 	// unshared is set while a space that was made here has met no other peer, so that no cut can have been confirmed.
 	unshared bool
+	// hostedBefore is set if the home listed the space before this process had it.
+	hostedBefore bool
 }
 
 // outlook is all that others see of a copy's freshness.
