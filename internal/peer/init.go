@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"os"
 	"path/filepath"
 
 	"harborline/internal/app/home"
@@ -73,6 +74,9 @@ func Init(dir string, opts InitOptions) (Initialized, error) {
 	}
 	if err := home.Create(dir, contents); err != nil {
 		return Initialized{}, err
+	}
+	if opts.Community { // A backup leaves it out, so even one from before the first start shows as a restore.
+		return made, os.MkdirAll(StoreDir(dir), 0o700)
 	}
 	return made, nil
 }

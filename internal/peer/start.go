@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -160,6 +161,7 @@ func (p *Peer) openStore() (err error) {
 	if scratch, ok := fs.(*scratchfs.FS); ok {
 		p.closers = append(p.closers, scratch.Close)
 	}
+	_, gone := os.Stat(StoreDir(p.home.Dir()))
 	p.openSearchIndex()
 	if err := p.openHandouts(); err != nil {
 		return err
@@ -172,7 +174,7 @@ func (p *Peer) openStore() (err error) {
 		return err
 	}
 	p.closers = append(p.closers, p.store.Close)
-	p.life.LogFailure("noting a restore", operator.NoteRestored(p.home.Settings, p.store.Recovery()))
+	p.life.LogFailure("noting a restore", operator.NoteRestored(p.home.Settings, p.store.Recovery(), gone != nil))
 	var old *archive.Archive
 	if _, leavesNoTrace := fs.(*scratchfs.FS); archive.Available && !leavesNoTrace && !p.Self.IsAlias { // an archive is a file of its own
 		old = archive.New(StoreDir(p.home.Dir()), p.home.Key())

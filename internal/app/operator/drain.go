@@ -72,6 +72,10 @@ func (d *Drain) Progress(ctx context.Context) schema.Drain {
 		lost[space] = true
 	}
 	for _, status := range d.Node.Status() {
+		if d.Node.Eraser.Destroyed(status.Space) { // Nothing is left to move, and there may be no owner left to dismiss this peer.
+			delete(lost, status.Space)
+			continue
+		}
 		holds, stuck := status.HandingOver || status.Needed, schema.StuckSpace{Space: status.Space.String()}
 		var next *recruitment
 		_ = d.Node.Graph(status.Space, func(g *authority.Graph) { // A space without its records stays among the lost.

@@ -37,10 +37,10 @@ func NoteHosted(settings *home.File[home.Settings], node *replicate.Node) error 
 	})
 }
 
-// NoteRestored follows the opening of the store. Only a peer that has run before remembers where it listened.
-func NoteRestored(settings *home.File[home.Settings], found store.Recovery) error {
+// NoteRestored follows the opening of the store. Only a peer that has run before remembers where it listened, and a new home has the store's directory.
+func NoteRestored(settings *home.File[home.Settings], found store.Recovery, dirWasGone bool) error {
 	old := settings.Get()
-	if lost := found.Restored || found.Created && old.Listen != ""; !old.Community || old.Restored || !lost {
+	if lost := found.Restored || found.Created && (old.Listen != "" || dirWasGone); !old.Community || old.Restored || !lost {
 		return nil
 	}
 	return settings.Update(func(s home.Settings) (home.Settings, error) {
