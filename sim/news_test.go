@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func (p *peer) checkNamed(to *peer, m protocol.Message, frame []byte) {
 			continue
 		}
 		for _, at := range g.Missing(g.Removal(to.id)) {
-			if id := g.At(at).ID(); bytes.Contains(frame, id[:]) && (!saysVoid || !g.IsVoid(id) || !to.everHeld[id]) { // It may learn that one of its own copy is void.
+			if id := g.At(at).ID(); bytes.Contains(frame, id[:]) && (!saysVoid || !g.IsVoid(id) || !to.everHeld[id] && !slices.Contains(p.sentTo[to], id)) { // It may learn that one of its own copy is void.
 				p.w.t.Fatalf("at %v, %s named to %s, in a %s, the record %.6s from after its removal", p.w.now.Sub(epoch), p, to, describe(m), id)
 			}
 		}
@@ -57,4 +58,9 @@ func TestAWriteStaysLocalWhileItsRemovedAuthorHandsItOver(t *testing.T) {
 	if state := late.state(); state != replicate.Local {
 		t.Errorf("the write is %v, want local", state)
 	}
+}
+
+// In this schedule a host finds a record void just after it has sent it, as part of the past of a device's removal.
+func TestARemovedDeviceIsToldThatARecordOnItsWayIsVoid(t *testing.T) {
+	runSchedule(t, 1200850, "with a removed signer", func(t *testing.T) { playLate(t, 1200850) })
 }

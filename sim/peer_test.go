@@ -105,6 +105,8 @@ type peer struct {
 	stored map[item.ID]store.Ref
 	// everHeld has its records, over all its lives.
 	everHeld map[authority.RecordID]bool
+	// sentTo has the records that this process has sent each former member, which may still be on their way.
+	sentTo map[*peer][]authority.RecordID
 	// listed has the items that it holds, or has held, without their blobs.
 	// reliedOn has what it wrote or gave a receipt for, over all its lives on one disk.
 	reliedOn map[item.ID]bool
@@ -172,7 +174,7 @@ func (p *peer) start() {
 	p.boots = append(p.boots, boot{w.now, p.skew})
 	p.graphs, p.stored, p.durable = map[authority.SpaceID]*authority.Graph{}, map[item.ID]store.Ref{}, 0
 	p.listed, p.successors = map[item.ID]bool{}, map[*peer]bool{}
-	p.destroyed = map[item.ID]authority.ScopeID{}
+	p.destroyed, p.sentTo = map[item.ID]authority.ScopeID{}, map[*peer][]authority.RecordID{}
 	p.tickAt, p.committing, p.paused = time.Time{}, false, false
 	p.compared, p.past.run, p.past.witness = map[identity.DeviceID]time.Time{}, 0, false
 	p.past.watches = map[*peer]*clockWatch{}
@@ -514,6 +516,9 @@ func (p *peer) checkRecord(to *peer, raw []byte) {
 	g := p.graphs[r.Space()]
 	if g.Membership(to.id) != authority.Member && !g.Covers(g.Removal(to.id), r.ID()) && !p.handsOverTo(to, g) {
 		p.w.t.Fatalf("%s sent %s a record from after its removal", p.name, to.name)
+	}
+	if g.Membership(to.id) == authority.Former {
+		p.sentTo[to] = append(p.sentTo[to], r.ID())
 	}
 }
 
