@@ -212,6 +212,7 @@ func (el *elections) found() {
 	s := el.space
 	if el.asked && len(s.graph.Roster().Hosts) == 0 && s.graph.IsOwner(s.n.self) {
 		el.enact(s.graph.FoundRoster(s.n.cfg.Device))
+		s.standing.sharedAt = s.n.now
 		s.pending.trust() // With no host before these, no cut can have been confirmed that this device lacks.
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
 
@@ -19,17 +20,31 @@ func (n *Node) Part() {
 	}
 }
 
-// AwaitExcused waits until the hosts in reach have all that [Node.Part] left with them, or the context ends.
+// AwaitExcused waits until the hosts in reach have all that [Node.Part] left with them, and a new space's hosts have their proof, or the context ends.
 func (n *Node) AwaitExcused(ctx context.Context) {
 	owes := func(c *channel) bool {
 		return c.space.standing.told.toHosts&protocol.Parting != 0 && c.host && c.link.well() && c.theirs&(protocol.Witness|protocol.Excusing) == protocol.Witness
 	}
 	_ = n.wait(ctx, func() (*broadcast, error) { // A host that is not excused proves itself as after a crash.
-		if slices.ContainsFunc(n.order, func(s *space) bool { return slices.ContainsFunc(s.channels, owes) }) {
+		if slices.ContainsFunc(n.order, func(s *space) bool { return slices.ContainsFunc(s.channels, owes) || s.standing.provesNewHosts() }) {
 			return &n.stepped, nil
 		}
 		return nil, nil
 	})
+}
+
+// provesNewHosts reports whether a space's first hosts are in reach, and have yet to get its maker's word that it is new.
+// Once they have the records, that word ends with this process, and they would wait for every admin's device.
+func (sg *standing) provesNewHosts() bool {
+	s := sg.space
+	if !sg.unshared && s.n.now.Sub(sg.sharedAt) >= freshness.Patience || s.host || s.graph == nil || len(s.graph.Hosts()) == 0 {
+		return false
+	}
+	unproven := func(c *channel) bool {
+		return c.host && c.link.well() && c.theirs&(protocol.Witness|protocol.Declined) == 0
+	}
+	sg.stepAt = earlier(sg.stepAt, s.wakeIn(reportEvery))
+	return s.routes.hopeful || s.n.reached(s.routes.at) || slices.ContainsFunc(s.channels, unproven)
 }
 
 // answerWhileWaiting is the renewal that a host gives while it waits for one that has parted.

@@ -28,6 +28,8 @@ type standing struct {
 	lostUntil time.Time
 	// unshared is set while a space that was made here has met no other peer, so that no cut can have been confirmed.
 	unshared bool
+	// sharedAt is when that ended, or when this device gave the space its first hosts.
+	sharedAt time.Time
 	// hostedBefore is set if the home listed the space before this process had it.
 	hostedBefore bool
 }
@@ -194,6 +196,7 @@ func (sg *standing) make() {
 func (sg *standing) share() {
 	if s := sg.space; sg.unshared {
 		s.fresh.Vouch(s.n.now)
+		sg.sharedAt = s.n.now
 		sg.setUnshared(false)
 		s.n.disk.wantSync()
 	}
