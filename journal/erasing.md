@@ -173,3 +173,13 @@ Each peer used to work out for ever, from what it held, whether an order was har
 
 A host that carries an order out, is cut off before it can say so, and is then replaced, may still hand in its report after the others have all refused.
 The report wins, because a confirmed erasure whose hosts have all been replaced looks the same. So "refused" also waits for each host that was dismissed after the order was made, even for ever.
+
+## One request, one outcome
+
+The orders of one request were judged one by one, so a refusal could come after the comments or the latest versions had gone.
+
+| Option | Why not, or why |
+|---|---|
+| Sign the rest once the first is confirmed | The rest stays in sight meanwhile, and is never erased if the device is lost |
+| Later orders name the first | A writer could sign one long afterwards, past a colleague's work |
+| The last order names the others (chosen) | It binds them when it is signed, and a crash before that destroys nothing. For another space, the signer passes on the word |

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/tools/slow"
 )
 
 // More versions than one erasure can list take several, and their signer may be gone after the first.
-func TestAnErasureThatStopsHalfWayLeavesTheRestReadable(t *testing.T) {
+func TestAnErasureThatStopsHalfWayDestroysNothing(t *testing.T) {
 	slow.Test(t)
 	d := newDesk(t, 1)
 	y := d.newStory(d.ann, 800)
@@ -38,7 +39,7 @@ func TestAnErasureThatStopsHalfWayLeavesTheRestReadable(t *testing.T) {
 	d.ann.settle()
 	d.w.run(5 * time.Second)
 	left := slices.DeleteFunc(writes, func(wr *write) bool { return !d.bert.has(d.id, wr.entry.Version) })
-	if len(left) != len(doomed)-item.MaxTargets {
+	if len(left) != len(doomed) {
 		t.Fatalf("the first erasure left %d versions", len(left))
 	}
 	for _, wr := range append(left, kept) {
@@ -56,4 +57,37 @@ func TestAnErasureThatStopsHalfWayLeavesTheRestReadable(t *testing.T) {
 		t.Errorf("after both, %d versions are left", len(history))
 	}
 	d.w.must(kept.readBy(d.bert))
+}
+
+func TestALongErasureIsRefusedAsAWhole(t *testing.T) {
+	slow.Test(t)
+	d := newDesk(t, 1)
+	y := d.newStory(d.ann, 800)
+	first := y.last
+	d.converge(5 * time.Second)
+	d.w.net.split(d.ann)
+	d.w.within(5*time.Second, "Bert's edit is saved", d.edited(d.bert, first).isSaved)
+	for i := range item.MaxTargets + 4 {
+		text := slices.Clone(y.last.content)
+		text[len(text)-3-i%8] = byte('a' + i%26)
+		y.save(text)
+		d.w.run(time.Millisecond)
+	}
+	x := d.erase(d.ann, first, true)
+	d.w.net.heal()
+	d.w.within(time.Minute, "it is refused", func() bool { return x.progress().Refused })
+	d.converge(2 * time.Minute)
+	d.mustKeep(first, y.last)
+}
+
+func TestAnErasureWhoseLeaderIsNeverSignedIsGivenUp(t *testing.T) {
+	d := newDesk(t, 3)
+	story := d.story(d.ann, 2000)
+	d.converge(5 * time.Second)
+	orders, err := d.ann.vault.EraseJointly(t.Context(), vault.Doc{Scope: story.entry.Scope, Resource: story.entry.Resource}, nil, item.Joint{Led: true})
+	d.w.must(err)
+	d.ann.settle()
+	x := &erasure{by: d.ann, of: story, items: orders}
+	d.w.within(5*time.Minute, "it is refused", func() bool { return x.progress().Refused })
+	d.mustKeep(story)
 }

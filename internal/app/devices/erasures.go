@@ -49,12 +49,7 @@ func (s *Service) RepeatErasures(ctx context.Context) error {
 	if err != nil || len(owed.Get()) == 0 {
 		return err
 	}
-	for id, in := range owed.Get() {
-		if failure := s.Vault.RepeatErasure(in, id); !errors.Is(failure, vault.ErrNotFound) && !errors.Is(failure, vault.ErrForbidden) {
-			err = errors.Join(err, failure)
-		}
-	}
-	if err = errors.Join(err, s.Node.Sync(ctx)); err != nil {
+	if err := errors.Join(s.Vault.RepeatErasures(owed.Get()), s.Node.Sync(ctx)); err != nil {
 		return err
 	}
 	return owed.Edit(func(list map[item.ID]vault.Scope) error {

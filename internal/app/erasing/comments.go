@@ -20,11 +20,10 @@ func (j *job) mayEraseMargin(at locate.Document) error {
 }
 
 func (j *job) eraseMargin(at locate.Document) error {
-	erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, vault.MarginOf(at.Scope, at.Resource))
-	if errors.Is(err, vault.ErrNotFound) {
-		return nil
+	if err := j.order(vault.Doc{Scope: at.Scope, Resource: vault.MarginOf(at.Scope, at.Resource)}, nil); !errors.Is(err, vault.ErrNotFound) {
+		return err
 	}
-	return j.note(at.Scope, erasures, err)
+	return nil
 }
 
 // EraseComment destroys a reply, or a comment with its replies, and waits until that is confirmed.

@@ -57,10 +57,15 @@ type job struct {
 	dryRun bool
 	out    schema.Erased
 	made   []made
+	// leader is the document whose erasure decides about the others, if any does, and led are those that wait for it to be signed.
+	leader vault.Doc
+	led    []made
 	// takedowns are of the public copies that this device cannot withdraw itself.
 	takedowns []*schema.Takedown
 	// moves is loaded by movedInto.
 	moves map[item.ResourceID][]vault.Entry
+	// unfinished are the moves into the document whose copies had not been saved.
+	unfinished []moves.Move
 	// followed are the withheld originals that have been seen to. Writers can make the moves go round.
 	followed []vault.Doc
 }
@@ -82,6 +87,26 @@ func (j *job) note(in vault.Scope, erasures []item.ID, err error) error {
 		j.made = append(j.made, made{in, id})
 	}
 	return err
+}
+
+// order erases some versions of a document, or with none all of it. Nothing of a request is destroyed unless its leader is.
+func (j *job) order(doc vault.Doc, versions []item.ID) error {
+	joint := item.Joint{Led: j.leader != vault.Doc{} && doc != j.leader}
+	if doc == j.leader {
+		for _, x := range j.led {
+			joint.Leads = append(joint.Leads, x.id)
+		}
+	}
+	erasures, err := j.Vault.EraseJointly(j.ctx, doc, versions, joint)
+	switch {
+	case err != nil || len(erasures) == 0:
+		return err
+	case joint.Led:
+		j.led = append(j.led, made{doc.Scope, erasures[len(erasures)-1]})
+		return nil
+	}
+	j.made, j.led, j.leader = append(j.made, j.led...), nil, vault.Doc{}
+	return j.note(doc.Scope, erasures, nil)
 }
 
 func (j *job) stays(format string, args ...any) {
@@ -192,12 +217,16 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	if commented && !whole {
 		j.stays("what people wrote in their comments")
 	}
+	if at.Scope != publication.ScopeOf(at.Scope.Space) {
+		j.leader = at.Doc()
+	}
 	// The public copy goes first, so that a crash cannot leave it up.
 	err := j.erasePublic(at, only, whole)
 	if err == nil {
 		err = j.eraseConflictCopies(at, history)
 	}
 	if err == nil && whole && !j.dryRun {
+		j.unfinished = slices.DeleteFunc(j.Moves.Into(at.Resource), func(m moves.Move) bool { return j.Vault.Trail(m.From).Last() != m.From })
 		err = j.Moves.EndInto(j.ctx, at.Resource)
 	}
 	if err == nil && whole {
@@ -214,11 +243,10 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
 	}
-	erasures, err := j.Vault.EraseVersions(j.ctx, at.Scope, at.Resource, only)
-	return j.note(at.Scope, erasures, err)
+	return j.order(at.Doc(), only)
 }
 
-// destroy erases a document and its comments. Those go first: afterwards nothing could name them.
+// destroy erases a document and its comments. Those are ordered first: afterwards nothing could name them.
 func (j *job) destroy(at locate.Document) error {
 	if j.dryRun {
 		return nil
@@ -226,8 +254,7 @@ func (j *job) destroy(at locate.Document) error {
 		return err
 	}
 	leftovers.AcknowledgeRestored(j.Vault, at.Doc())
-	erasures, err := j.Vault.EraseDocument(j.ctx, at.Scope, at.Resource)
-	return j.note(at.Scope, erasures, err)
+	return j.order(at.Doc(), nil)
 }
 
 // eraseConflictCopies erases those that show one of some versions, and tells of the others that were made of them.

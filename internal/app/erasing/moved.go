@@ -6,6 +6,7 @@ import (
 
 	"harborline/internal/app/leftovers"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
@@ -33,7 +34,7 @@ func (j *job) movedInto(resource item.ResourceID) []vault.Entry {
 	return earlier
 }
 
-// eraseEarlier erases a document wherever it was before its moves, or says where it stays. The earliest goes first, so that after a crash the rest still leads here.
+// eraseEarlier erases a document wherever it was before its moves, or says where it stays.
 func (j *job) eraseEarlier(at locate.Document) error {
 	earlier := j.movedInto(at.Resource)
 	delete(j.moves, at.Resource) // Writers can make the moves go round.
@@ -159,6 +160,10 @@ func (j *job) noteOtherMoves(was, erased locate.Document) error {
 
 // eraseOld erases the original of a moved document.
 func (j *job) eraseOld(was, moved locate.Document) error {
+	if slices.ContainsFunc(j.unfinished, func(m moves.Move) bool { return m.From == was.Doc() }) { // To colleagues, this is still the document.
+		defer func(leader vault.Doc, led []made) { j.leader, j.led = leader, led }(j.leader, j.led)
+		j.leader, j.led = was.Doc(), nil
+	}
 	if err := j.noteOtherMoves(was, moved); err != nil {
 		return err
 	} else if err := j.eraseEarlier(was); err != nil {
@@ -223,6 +228,5 @@ func (j *job) eraseEditsAfterMove(old vault.Doc) error {
 	case j.dryRun:
 		return nil
 	}
-	erasures, err := j.Vault.EraseVersions(j.ctx, old.Scope, old.Resource, edits)
-	return j.note(old.Scope, erasures, err)
+	return j.order(old, edits)
 }

@@ -33,7 +33,7 @@ func (s *Service) confirm(ctx context.Context, erasures []made, w schema.Waiting
 	case out.Refused:
 		outcome := "nothing was erased"
 		if slices.ContainsFunc(erasures, func(x made) bool { return !s.progress(ctx, x).Refused }) {
-			outcome = "not all of it was erased, though its comments, its copies or some versions may be gone"
+			outcome = "not all of it was erased"
 		}
 		return out, schema.Errorf(schema.CodeConflict, "%s: a colleague's work on it, or the end of your right to erase, had reached the hosts first", outcome).
 			WithHint("ask an admin to erase it")

@@ -26,11 +26,19 @@ func (v *Vault) EraseScope(in Scope) (item.ID, error) {
 // EraseDocument destroys a document with its history, and returns the erasures that do it.
 // An admin's also destroys versions that have yet to arrive.
 func (v *Vault) EraseDocument(ctx context.Context, in Scope, resource item.ResourceID) ([]item.ID, error) {
+	return v.EraseJointly(ctx, Doc{in, resource}, nil, item.Joint{})
+}
+
+// EraseJointly erases some versions of a document, or with none all of it, as one part of a request. The last erasure stands for that part.
+func (v *Vault) EraseJointly(ctx context.Context, doc Doc, versions []item.ID, joint item.Joint) ([]item.ID, error) {
+	in, resource := doc.Scope, doc.Resource
 	return v.erasing(ctx, in, resource, func(x *eraser) error {
-		if x.s.isAdmin(v.me) {
+		if x.joint = joint; len(versions) > 0 {
+			return x.eraseVersions(ctx, item.Listed, versions)
+		} else if x.s.isAdmin(v.me) {
 			v.spareReplacements(Doc{in, resource})
 			x.s.noteIfApart(resource)
-			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce}, nil)
+			return x.order(item.Order{Extent: item.WholeDocument, Nonce: x.nonce, Joint: joint}, nil)
 		}
 		if err := x.check(revisionIDs(x.history)); err != nil {
 			return err
@@ -87,23 +95,6 @@ func (v *Vault) ErasureItem(in Scope, erasure item.ID) (*item.Item, error) {
 	return s.item(item.Erasure, erasure)
 }
 
-// RepeatErasure signs the order of an erasure with this device's key, unless that has signed it.
-func (v *Vault) RepeatErasure(in Scope, erasure item.ID) error {
-	s, err := v.scope(in)
-	if err != nil {
-		return err
-	}
-	it, err := s.item(item.Erasure, erasure)
-	if err != nil || it.Author == v.me {
-		return err
-	}
-	order, err := item.ParseOrder(it.Sealed)
-	if err == nil {
-		_, err = s.publishOrder(order, slices.Clone(it.Needs))
-	}
-	return err
-}
-
 func revisionIDs(history []replicate.Revision) (list []item.ID) {
 	for _, r := range history {
 		list = append(list, r.ID)
@@ -120,6 +111,8 @@ type eraser struct {
 	// unread are those of them that could not be read to their end.
 	unread []unreadVersion
 	made   []item.ID
+	// joint is for the last of those.
+	joint item.Joint
 	// optional is set for upkeep that can be left undone, and so must leave room for other erasures.
 	optional bool
 }
@@ -321,7 +314,7 @@ func (x *eraser) outline(extent item.Extent, targets []item.ID) (item.Order, err
 
 // erase salvages what is in use of some items, and orders them destroyed, in as many erasures as that takes.
 // What only the doomed versions use is not copied, so no erasure spares one of them. The latest go
-// first, so that those which are left if the work stops half-way build on nothing that is gone.
+// first, so that those which are left if a thinning stops half-way build on nothing that is gone.
 func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 	age := make(map[item.ID]int, len(x.history)) // from 1, for the latest
 	for i, r := range x.history {
@@ -369,6 +362,11 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 		order.Spared = slices.DeleteFunc(order.Spared, func(id item.ID) bool { return age[id] == 0 || doomed[id] })
 		if len(versions) == len(x.history) { // Otherwise the versions that stay may rest on the word for a doomed one, which is ordered by now.
 			spared = nil
+		}
+		if extent == item.Listed && n < len(targets) {
+			order.Led = true
+		} else if extent == item.Listed {
+			order.Joint = item.Joint{Led: x.joint.Led, Rest: x.made, Leads: x.joint.Leads}
 		}
 		if err := x.order(order, codec.SortIDs(spared)); err != nil {
 			return err

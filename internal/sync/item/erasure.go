@@ -46,7 +46,20 @@ type Order struct {
 	Final bool
 	// Guessed, with Missing, says that a target's true parents are only known to be among those given, or their ancestors.
 	Guessed bool
+	Joint
 }
+
+// Joint ties together the erasures of one request, so that a refusal destroys nothing. The last to be signed is their leader.
+type Joint struct {
+	// Led says that the order counts only once a leader that names it is in force.
+	Led bool
+	// Rest are the led orders for the same document. They are judged with this one, as if it listed their targets.
+	Rest []ID
+	// Leads are the led orders for other resources, in any scope. Each is still judged by itself.
+	Leads []ID
+}
+
+func (j Joint) isZero() bool { return !j.Led && len(j.Rest)+len(j.Leads) == 0 }
 
 // Target is all that stays of an erased item: enough to place the versions that build on it.
 type Target struct {
@@ -63,8 +76,8 @@ const hasKept = 0x80
 // heritable is added to the extent of an order that is so.
 const heritable = 0x40
 
-// final and guessed are added likewise.
-const final, guessed = 0x20, 0x10
+// final, guessed and joint are added likewise.
+const final, guessed, joint = 0x20, 0x10, 0x08
 
 // Encode returns the sealed part of an Erasure. A run of saves costs 34 bytes for each.
 func (o *Order) Encode() []byte {
@@ -77,6 +90,13 @@ func (o *Order) Encode() []byte {
 	}
 	if o.Guessed {
 		b[0] |= guessed
+	}
+	if !o.isZero() {
+		var led byte
+		if b[0] |= joint; o.Led {
+			led = 1
+		}
+		b = flat.AppendKeys(flat.AppendKeys(append(b, led), o.Rest), o.Leads)
 	}
 	if len(o.Kept) > 0 {
 		b[0] |= hasKept
@@ -100,7 +120,13 @@ func ParseOrder(sealed []byte) (Order, error) {
 	r := flat.NewReader(sealed)
 	o := Order{Extent: Extent(r.Uint8()), Nonce: r.Key(), Spared: flat.Keys[ID](&r)}
 	o.Heritable, o.Final, o.Guessed = o.Extent&heritable != 0, o.Extent&final != 0, o.Extent&guessed != 0
-	o.Extent &^= heritable | final | guessed
+	if o.Extent&joint != 0 {
+		led := r.Uint8()
+		if o.Joint = (Joint{Led: led == 1, Rest: flat.Keys[ID](&r), Leads: flat.Keys[ID](&r)}); led > 1 || o.isZero() {
+			return Order{}, errBadOrder
+		}
+	}
+	o.Extent &^= heritable | final | guessed | joint
 	if o.Extent&hasKept != 0 {
 		if o.Extent, o.Kept = o.Extent&^hasKept, flat.Keys[ID](&r); len(o.Kept) == 0 || o.Extent != Listed && o.Extent != Thinned {
 			return Order{}, errBadOrder

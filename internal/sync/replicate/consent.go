@@ -25,7 +25,11 @@ func (s *space) judges() bool { return s.host || s.hostless() && s.graph.IsOwner
 func byOwner(report *entry) bool { return report.scope.s.graph.IsOwner(report.signer.device) }
 
 func (o *order) agreedBy(device identity.DeviceID) bool {
-	return device == o.entry.signer.device || slices.Contains(o.entry.scope.erasures.consents[o.entry.id], device)
+	return device == o.entry.signer.device || o.hasConsentOf(device)
+}
+
+func (o *order) hasConsentOf(device identity.DeviceID) bool {
+	return slices.Contains(o.entry.scope.erasures.consents[o.entry.id], device)
 }
 
 // agreedByOwners reports whether all the owners' devices agree to an order that this node finds backed.

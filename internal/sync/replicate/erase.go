@@ -21,7 +21,11 @@ var (
 )
 
 // Eraser answers the questions that erasing raises. An erasure itself is an item, and is published like any other.
-type Eraser struct{ node *Node }
+type Eraser struct {
+	node *Node
+	// leaders are the orders that lead others, in all spaces.
+	leaders map[ledOrder]*order
+}
 
 // Outline returns an order for some of a document's items. It spares the versions that build on
 // them now and those in doubt, so the caller looks at what those need afterwards.

@@ -22,7 +22,8 @@ import (
 //
 // Two majorities overlap, so under rule 2 an erasure that comes after its signer's cut was confirmed
 // does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved,
-// or while it is being filled and cannot tell. Rules 2 and 3 do not apply to one that has met with a refusal.
+// or while it is being filled and cannot tell. Rules 2 and 3 do not apply to one that has met with a refusal,
+// or that waits for another of its request, as joint.go says.
 //
 // The signer and every host that carried an erasure out can be removed before the rest hear of it. Nobody
 // may then adopt it, so a device that has carried it out lets it lapse when a host offers it a target:
@@ -115,6 +116,7 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		}
 		put(&x.orders, e.id, o)
 		x.open = append(x.open, o)
+		o.noteLed()
 		o.survey()
 		o.gather()
 		for _, c := range sc.s.channels {
@@ -223,12 +225,17 @@ func (o *order) harm() (worst harm) {
 	}
 	s, d, admin := o.entry.scope.s, o.doc, o.byAdmin()
 	targets, first := make(map[item.ID]bool, len(o.Targets)), afterAll
-	for _, t := range o.Targets {
-		if e := d.inMemory(t.ID); e != nil {
-			if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
-				return overreach
+	fellows, _ := o.fellows()
+	var spared []item.ID
+	for _, fellow := range fellows {
+		spared = append(spared, fellow.Spared...)
+		for _, t := range fellow.Targets {
+			if e := d.inMemory(t.ID); e != nil {
+				if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
+					return overreach
+				}
+				targets[t.ID], first = true, first.or(e)
 			}
-			targets[t.ID], first = true, first.or(e)
 		}
 	}
 	for _, e := range d.versions {
@@ -236,7 +243,7 @@ func (o *order) harm() (worst harm) {
 		case !first.precedes(e) || targets[e.id]:
 		case !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device):
 			return overreach
-		case d.doubts.whole[e.id] == 0 && !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] }):
+		case d.doubts.whole[e.id] == 0 && !slices.Contains(spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] }):
 			worst = mendable
 		}
 	}
@@ -259,12 +266,15 @@ func (o *order) inForce() bool {
 	if o.reportedBy(byLiveHost) { // 1
 		return true
 	}
+	if head := o.head(); head != o && head.stage >= enacted {
+		return true
+	}
 	adopted := o.reportedBy(byLiveAdmin)
 	if !adopted && !o.signerLive() {
 		return false
 	}
 	begun := adopted || o.reportedBy(byHostEver)
-	if !begun && o.opposed() {
+	if !begun && (o.opposed() || !o.released() || len(o.Rest) > 0 && !o.arrived()) {
 		return false
 	}
 	voters := s.pending.voters()
@@ -293,7 +303,7 @@ func (o *order) passedOver() bool {
 	s := o.entry.scope.s
 	onItsWay := func(e *entry) bool { return !e.saved() }
 	switch {
-	case len(o.Targets) == 0:
+	case len(o.Targets) == 0 || !o.released():
 	case s.n.reached(o.decidedBy):
 		return true
 	case s.hostless():
@@ -328,17 +338,20 @@ func (o *order) advance() {
 		o.doc.announce(SalvageWanted, nil)
 	}
 	if o.stage < enacted && o.Extent != item.Missing {
-		switch wanted := (o.entry.own() || o.hidesForOwners()) && !o.opposed() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver(); {
+		switch wanted := (o.entry.own() || o.hidesForOwners()) && !o.opposed() && o.signerLive() && (o.byAdmin() || o.harmless()) && !o.passedOver() && !o.abandoned(); {
 		case o.inForce():
 			if o.mark(tagEnacted) {
 				o.take(enacted)
 				o.condemn()
+				o.advanceLed()
 			}
 		case wanted && o.stage < hidden:
 			o.take(hidden)
 			o.condemn()
+			o.advanceLed()
 		case !wanted && o.stage == hidden:
 			o.withdraw()
+			o.advanceLed()
 		}
 	}
 	if s.due(o.graceUntil) {
@@ -603,6 +616,7 @@ func (sc *scope) tickErasures() {
 	sc.advanceErasures()
 	sc.answerOwed(item.Refusal, (*order).owesRefusal)
 	sc.answerOwed(item.Consent, (*order).owesConsent)
+	sc.answerOwed(item.Consent, (*order).owesRelease)
 	var done []item.ID
 	for _, o := range x.open {
 		if o.stage == destroyed && o.owesReport() {

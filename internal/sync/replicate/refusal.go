@@ -37,6 +37,9 @@ func (o *order) dormant() bool {
 
 // refused reports whether no host will ever carry the order out.
 func (o *order) refused() bool {
+	if leader := o.leader(); leader != nil && leader.refused() {
+		return o.dormant()
+	}
 	silent := func(host identity.DeviceID) bool { return !o.refusedBy(host) }
 	return o.opposed() && o.dormant() && !slices.ContainsFunc(o.judges(), silent)
 }
@@ -58,7 +61,7 @@ func (o *order) judges() []identity.DeviceID {
 
 func (o *order) owesRefusal() bool {
 	s := o.entry.scope.s
-	return o.Extent != item.Thinned && o.Extent != item.Missing && !o.refusedBy(s.n.self) && (o.entry.own() || s.judges() && o.opposed()) && o.dormant()
+	return o.Extent != item.Thinned && o.Extent != item.Missing && !o.refusedBy(s.n.self) && (o.entry.own() || s.judges() && o.opposed()) && o.dormant() && !o.awaitsLeader()
 }
 
 // answerOwed signs the refusals or the consents that this node owes. Their orders stay open, so a failure is tried again.

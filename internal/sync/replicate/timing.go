@@ -203,6 +203,8 @@ const (
 	spentEnvelopesStay = 30 * time.Second
 	// missingAfter is how long a current host must have lacked a bare item before a device forgets it.
 	missingAfter = 20 * time.Second
+	// leaderWithin is how long one request may take to sign its erasures.
+	leaderWithin = time.Minute
 	// writersSalvageWithin is how long a peer waits for a salvage of just what a version needs, before it copies all.
 	writersSalvageWithin = 5 * time.Second
 	// mergeGrace is how long a device keeps thinned saves that it has built on unseen, to merge its work exactly.
