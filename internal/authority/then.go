@@ -34,7 +34,7 @@ func (g *Graph) HadLevel(id identity.DeviceID, on ScopeID, want Level, heads []R
 	return false
 }
 
-// EverAdministered reports whether a device would be an admin of a scope if there were no cuts.
-func (g *Graph) EverAdministered(id identity.DeviceID, on ScopeID) bool {
-	return g.deviceLevel(id, on, ignoringCuts) == Admin
+// EverWrote reports whether a device could write in a scope if there were no cuts.
+func (g *Graph) EverWrote(id identity.DeviceID, on ScopeID) bool {
+	return g.deviceLevel(id, on, ignoringCuts) >= Write
 }

@@ -52,9 +52,8 @@ const (
 	maxListedSaves = 256
 	// maxMovesFollowed bounds the search for where a document is now.
 	maxMovesFollowed = 16
-	// The notes that count from one device in one scope, in bytes.
-	maxNoteBytes      = 64 << 10
-	maxAdminNoteBytes = 4 << 20
+	// maxNoteBytes bounds the notes that count in one scope from a device that could never write there.
+	maxNoteBytes = 64 << 10
 	// maxReportedBlobs bounds Entry.Blobs.
 	maxReportedBlobs = 16 << 10
 	// maxWorkers bounds the goroutines of one import, listing or fan-out.

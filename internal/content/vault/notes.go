@@ -88,15 +88,15 @@ func (s *scope) noteAdded(it *item.Item) {
 	}
 }
 
-// fits reports whether an author has room for a note, and what it would add.
+// fits reports whether an author has room for a note, and what it would add. A writer always has, since deleting and withdrawing
+// take notes. Only the store's allowance bounds those, which grows with the space.
 func (s *scope) fits(author identity.DeviceID, note seal.Note) (grown int, ok bool) {
 	grown = noteOverhead + len(note.Topic) + len(note.Value)
 	if old, had := s.notes.topics[note.Topic][author]; had {
 		grown = len(note.Value) - len(old.value)
 	}
-	total := s.notes.byAuthor[author] + grown
-	if ok = total <= maxNoteBytes; !ok && total <= maxAdminNoteBytes { // An admin's notes still count once they have left.
-		_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { ok = g.EverAdministered(author, s.ID) })
+	if ok = s.notes.byAuthor[author]+grown <= maxNoteBytes; !ok { // A writer's notes still count once they have left.
+		_ = s.v.node.Graph(s.Space, func(g *authority.Graph) { ok = g.EverWrote(author, s.ID) })
 	}
 	return grown, ok
 }
@@ -231,7 +231,7 @@ func (s *scope) setNote(topic string, value []byte) (item.ID, error) {
 	case had && bytes.Equal(old.value, value):
 		return old.id, nil
 	case !room:
-		return item.ID{}, fmt.Errorf("this device's notes in the scope are over their limit of %d KiB, or %d for an admin", maxNoteBytes>>10, maxAdminNoteBytes>>10)
+		return item.ID{}, fmt.Errorf("this device's notes in the scope are over their limit of %d KiB", maxNoteBytes>>10)
 	case had:
 		note.Time = max(note.Time, old.time+1) // even if the clock went back
 	}
