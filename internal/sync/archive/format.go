@@ -11,8 +11,8 @@ import (
 	"harborline/internal/sync/store"
 )
 
-// format changes with any encoding here. A file with another is made again.
-const format = 2
+// format changes with any encoding here, and with what may be archived. A file with another is made again.
+const format = 3
 
 // Every page has been authenticated by the time that it is decoded, so the decoders check nothing.
 type decoder []byte

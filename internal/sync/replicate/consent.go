@@ -3,6 +3,7 @@ package replicate
 import (
 	"slices"
 
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
@@ -46,8 +47,23 @@ func (o *order) hidesForOwners() bool {
 	return sc.s.hostless() && slices.ContainsFunc(sc.ownersDevices(), o.agreedBy)
 }
 
+// agreedInTime reports whether an owner's device has agreed, and so had whoever ended the signer's right. A removal that was
+// made without knowing of the order stops it, since the order may have been signed afterwards.
+func (o *order) agreedInTime() bool {
+	sc, signer := o.entry.scope, o.entry.signer
+	if !sc.s.hostless() || !slices.ContainsFunc(sc.ownersDevices(), o.hasConsentOf) {
+		return false
+	}
+	cuts := sc.s.graph.CutsEnding(signer.device, sc.id, authority.Write, signer.grants)
+	return len(cuts) > 0 && !slices.ContainsFunc(cuts, func(id authority.RecordID) bool { return !o.agreedBy(sc.s.graph.Record(id).Signer()) })
+}
+
+// owesConsent is also true of another admin's device once the order hides there, so that a removal by that admin does not undo it.
 func (o *order) owesConsent() bool {
-	s := o.entry.scope.s
-	return !s.host && s.judges() && o.stage < enacted && o.Extent != item.Thinned && o.Extent != item.Missing &&
-		!o.agreedBy(s.n.self) && o.backed() && !o.opposed()
+	sc := o.entry.scope
+	s := sc.s
+	if s.host || !s.hostless() || o.stage >= enacted || o.Extent == item.Thinned || o.Extent == item.Missing || o.agreedBy(s.n.self) {
+		return false
+	}
+	return (s.judges() || o.stage == hidden && s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin) && o.backed() && !o.opposed()
 }

@@ -21,7 +21,7 @@ import (
 //  3. the space has no hosts, it is backed, and the owners' devices agree, as consent.go says.
 //
 // Two majorities overlap, so under rule 2 an erasure that comes after its signer's cut was confirmed
-// does nothing, whenever it was signed. Nor does a host go first with one that could harm what it has saved,
+// does nothing, whenever it was signed. Nor does a host go first with a writer's that could harm what it has saved,
 // or while it is being filled and cannot tell. Rules 2 and 3 do not apply to one that has met with a refusal,
 // or that waits for another of its request, as joint.go says.
 //
@@ -36,7 +36,7 @@ const (
 	// proposed has no effect.
 	proposed stage = iota
 	// linking destroys nothing, but lets versions be placed without those of its targets that are absent.
-	// It is for an order that some peer may have acted on, and for one about items that are missing.
+	// It is for an order that some peer may have acted on, even by hiding, and for one about items that are missing.
 	linking
 	// hidden is this device's own, before it is in force. Its targets are out of sight, and can come back.
 	hidden
@@ -163,9 +163,9 @@ func (o *order) reaches(author identity.DeviceID) bool {
 	return s.graph.SamePerson(author, o.entry.signer.device) || o.byAdmin()
 }
 
-// signerLive reports whether the order's signer still has the right that it used.
+// signerLive reports whether the order's signer still has the right that it used, or has no more need of it.
 func (o *order) signerLive() bool {
-	return (o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) || o.rightInherited()) && o.reaches(o.entry.signer.device)
+	return (o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) || o.rightInherited() || o.agreedInTime()) && o.reaches(o.entry.signer.device)
 }
 
 // rightInherited reports whether the signer has had that right all along, under new terms. No heir makes an owner.
@@ -238,12 +238,25 @@ func (o *order) harm() (worst harm) {
 			}
 		}
 	}
+	seenTo := func(id item.ID) bool { return d.doubts.whole[id] != 0 || slices.Contains(spared, id) }
+	// What was done for a version also serves those that build on it, even once another order has taken that version.
+	passed := map[item.ID]bool{}
+	exposes := func(source item.ID) bool {
+		for todo := []item.ID{source}; len(todo) > 0; todo = todo[1:] {
+			if id := todo[0]; targets[id] {
+				return true
+			} else if !passed[id] && d.isGhost(id) && !seenTo(id) {
+				passed[id], todo = true, append(todo, d.ghost(id).parents...)
+			}
+		}
+		return false
+	}
 	for _, e := range d.versions {
 		switch {
 		case !first.precedes(e) || targets[e.id]:
 		case !admin && !s.graph.SamePerson(e.signer.device, o.entry.signer.device):
 			return overreach
-		case d.doubts.whole[e.id] == 0 && !slices.Contains(spared, e.id) && slices.ContainsFunc(d.sourcesOf(e), func(id item.ID) bool { return targets[id] }):
+		case !seenTo(e.id) && slices.ContainsFunc(slices.Concat(d.parentsOf(e), d.needs[e.id]), exposes):
 			worst = mendable
 		}
 	}
@@ -252,6 +265,13 @@ func (o *order) harm() (worst harm) {
 
 // harmless reports whether the order would leave every other version here readable.
 func (o *order) harmless() bool { return o.harm() == noHarm }
+
+// mayGoFirst reports whether harm lets a host be the first. An admin's erasure waits only so long for a salvage, since its signer
+// may never return. The host then keeps the blobs that a version in doubt may need, as remnant.go says.
+func (o *order) mayGoFirst() bool {
+	harm := o.harm()
+	return harm == noHarm || harm == mendable && o.Extent == item.Listed && o.byAdmin() && o.entry.scope.s.n.now.Sub(o.came) >= writersSalvageWithin
+}
 
 // salvaged reports whether the blobs that must outlive the order's targets are here.
 func (o *order) salvaged() bool {
@@ -290,7 +310,7 @@ func (o *order) inForce() bool {
 			heard = append(heard, c.link.peer)
 		}
 	}
-	return voters.Majority(heard) && o.salvaged() && (begun || (len(o.Targets) == 0 || s.filled()) && o.harmless()) // 2
+	return voters.Majority(heard) && o.salvaged() && (begun || (len(o.Targets) == 0 || s.filled()) && o.mayGoFirst()) // 2
 }
 
 // filled reports whether this host has fetched what the others can give it.
@@ -324,6 +344,12 @@ func (sc *scope) withdrawHidden() {
 	}
 }
 
+// holdsUpItem reports whether an item waits for one of the order's targets. Its signer hides those, and may have the only copy.
+func (o *order) holdsUpItem() bool {
+	parked := &o.entry.scope.s.parked
+	return !o.entry.own() && slices.ContainsFunc(o.Targets, func(t item.Target) bool { return parked.waitsLongFor(t.ID) }) && o.signerLive() && !o.opposed()
+}
+
 // advance takes an order as far as it can go without writing an item.
 func (o *order) advance() {
 	s := o.entry.scope.s
@@ -333,7 +359,7 @@ func (o *order) advance() {
 	if o.stage < enacted && s.host && !o.overreached && !o.byAdmin() {
 		o.overreached = o.Extent == item.Listed && o.harm() == overreach
 	}
-	if o.stage == proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && o.reportedBy(byHostEver) && !o.inForce()) && o.mark(tagLinking) {
+	if o.stage == proposed && (o.Extent == item.Missing || len(o.Targets) > 0 && (o.reportedBy(byHostEver) || o.holdsUpItem()) && !o.inForce()) && o.mark(tagLinking) {
 		o.take(linking)
 		o.doc.announce(SalvageWanted, nil)
 	}

@@ -84,14 +84,20 @@ func (d *document) unspared(version item.ID, named []item.ID, kind func(*order) 
 	})
 }
 
+func (o *order) isFinal() bool { return o.Final && o.stage != linking }
+
+// crossed reports whether an item is a version that has crossed a final erasure. Such a one stays in memory, where unseen finds it.
+func (d *document) crossed(e *entry) bool {
+	return e.kind == item.Version && d.haunted() && d.unspared(e.id, slices.Concat(d.signedParents[e.id], d.needs[e.id]), (*order).isFinal)
+}
+
 // unseen returns the supported versions that have crossed a final erasure.
 func (d *document) unseen() (versions []item.ID) {
-	isFinal := func(o *order) bool { return o.Final && o.stage != linking }
-	if !slices.ContainsFunc(d.orders, isFinal) {
+	if !slices.ContainsFunc(d.orders, (*order).isFinal) {
 		return nil
 	}
 	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(d.signedParents)), maps.Keys(d.needs)) {
-		if e := d.scope.s.items[id]; e != nil && e.kind == item.Version && e.supported && d.unspared(id, slices.Concat(d.parentsOf(e), d.needs[id]), isFinal) {
+		if e := d.scope.s.items[id]; e != nil && e.supported && d.crossed(e) {
 			versions = append(versions, id)
 		}
 	}

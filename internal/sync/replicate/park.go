@@ -44,6 +44,8 @@ type parkedItem struct {
 	listed bool
 	// live is set if a hint or another copy has shown it to be a new write.
 	live bool
+	// long is set once what it needs has been asked for, and has not come.
+	long bool
 }
 
 func (p *parking) add(c *channel, m *protocol.Item, missing []item.ID) {
@@ -101,6 +103,12 @@ func (p *parking) arrived(id item.ID) {
 			p.compareWithHosts(dropped.scope)
 		}
 	}
+}
+
+// waitsLongFor reports whether the lack of an item has kept another waiting for longer than an answer should take.
+func (p *parking) waitsLongFor(id item.ID) bool {
+	_, inVain := p.givenUp[id]
+	return inVain || slices.ContainsFunc(p.waitingFor[id], func(pi *parkedItem) bool { return pi.long })
 }
 
 // isStuck reports whether a document has a version that waited in vain, and has not come since.
@@ -194,6 +202,11 @@ func (p *parking) tick() {
 			pi.from.compare.book(s.byScope[it.Scope].main, wait)
 		default:
 			s.wakeIn(retryEvery) // It may become overdue.
+			if x := &s.byScope[it.Scope].erasures; !pi.long && pi.until.Sub(s.n.now) <= parkFor-retryEvery {
+				if pi.long = true; len(x.open) > 0 { // One of them may say where it belongs.
+					x.retry.start(s, 0)
+				}
+			}
 		}
 	}
 	p.list = slices.DeleteFunc(p.list, func(pi *parkedItem) bool { return pi.gone })

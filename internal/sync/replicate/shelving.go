@@ -80,7 +80,7 @@ func (c *choice) group(e *entry) []*entry {
 // withParts returns a version after its parts that are in memory.
 func (c *choice) withParts(e *entry) []*entry {
 	d := e.doc
-	if !e.builtOn || e.early && len(d.needs[e.id]) > 0 || slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.archived && !c.chosen[parent] }) {
+	if !e.builtOn || d.crossed(e) || e.early && len(d.needs[e.id]) > 0 || slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.archived && !c.chosen[parent] }) {
 		return nil
 	}
 	list, listed := []*entry{e}, map[*entry]bool{}
