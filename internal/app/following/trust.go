@@ -13,8 +13,9 @@ import (
 //
 //  1. A version that most of the link's own hosts offer is certain, and replaces whatever was taken from fewer.
 //  2. Failing that, a text needs most of the hosts that offer any, and a withdrawal needs one.
+//  3. An unsigned withdrawal needs most of the link's own hosts, and its serial counts for nothing.
 //
-// Hosts that a search has found have no say in the first rule, since any peer can claim to be one.
+// Hosts that a search has found have no say in rules 1 and 3, since any peer can claim to be one.
 
 // trust is what a follower goes by in choosing among the offers of one document.
 type trust struct {
@@ -40,12 +41,21 @@ func (t trust) floor() document.Serial { return t.Serial - t.Lead }
 
 // certain applies rule 1 to the offers of one version. A link's only host overrules nobody, since it may have been replaced.
 func (t trust) certain(same []offer) bool {
+	return len(t.Named) > 1 && t.byMostNamed(same) && same[0].edition.Serial >= t.floor()
+}
+
+func (t trust) byMostNamed(same []offer) bool {
 	named := slices.DeleteFunc(slices.Clone(same), func(o offer) bool { return !slices.Contains(t.Named, o.host) })
-	return len(named) > 1 && 2*len(named) > len(t.Named) && same[0].edition.Serial >= t.floor()
+	return 2*len(named) > len(t.Named)
 }
 
 // agreed picks from offers, the newest first, those of the version to take.
 func (t trust) agreed(offers []offer) (picked []offer) {
+	signed := slices.DeleteFunc(slices.Clone(offers), func(o offer) bool { return o.edition.Unsigned })
+	if unsigned := slices.DeleteFunc(slices.Clone(offers), func(o offer) bool { return !o.edition.Unsigned }); t.byMostNamed(unsigned) { // 3
+		return unsigned
+	}
+	offers = signed
 	for _, o := range offers {
 		same := slices.DeleteFunc(slices.Clone(offers), func(other offer) bool { return other.edition.Digest != o.edition.Digest })
 		if t.certain(same) { // 1
@@ -60,7 +70,9 @@ func (t trust) agreed(offers []offer) (picked []offer) {
 // after returns the trust that follows from taking an agreed version, or false if that is too old.
 func (t trust) after(same []offer) (trust, bool) {
 	serial := same[0].edition.Serial
-	if t.certain(same) {
+	if same[0].edition.Unsigned {
+		return t, true
+	} else if t.certain(same) {
 		return trust{t.Named, serial, 0}, true
 	}
 	return trust{t.Named, serial, serial - t.floor()}, serial >= t.Serial

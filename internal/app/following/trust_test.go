@@ -72,3 +72,21 @@ func TestMostOfALinksHostsOverruleWhatARemovedAdminSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnsignedWithdrawalNeedsMostOfALinksHosts(t *testing.T) {
+	before := trust{Named: []identity.DeviceID{{1}, {2}, {3}}, Serial: 1}
+	from := func(hosts ...byte) (offers []offer) {
+		for _, host := range hosts {
+			o := version(9, true)
+			o.host, o.edition.Unsigned = identity.DeviceID{host}, true
+			offers = append(offers, o)
+		}
+		return offers
+	}
+	if len(before.agreed(from(1, 4, 5))) > 0 {
+		t.Error("one named host and two strangers suffice")
+	}
+	if after, ok := before.after(before.agreed(from(1, 2))); !ok || !after.equal(before) {
+		t.Errorf("two named hosts leave %+v, %t", after, ok)
+	}
+}

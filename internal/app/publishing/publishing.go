@@ -27,6 +27,7 @@ import (
 	"harborline/internal/app/trails"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/content/document"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -287,6 +288,9 @@ func (s *Service) placeCopies(from locate.Document, public vault.Scope, name str
 		named, _ := s.Vault.Lookup(public, cmp.Or(req.As, copies[0].Path)) // of copies with one name, the one that keeps it goes first
 		old = copies[max(0, slices.IndexFunc(copies, func(c vault.Entry) bool { return c.Resource == named.Resource }))]
 	}
+	if old.Path == document.NoName {
+		old.Path = ""
+	}
 	name, err := s.publicName(old, name, req)
 	if err != nil {
 		return nil, err
@@ -309,6 +313,7 @@ func onTopOf(public vault.Entry, name string) vault.Write {
 // placeCopy finds the place for a name, given the document's own copy or else the zero entry.
 func (s *Service) placeCopy(old vault.Entry, public vault.Scope, name string, req schema.PublishRequest) (vault.Write, error) {
 	known := old.Version != item.ID{}
+	known = known && (!old.Deleted || !s.Vault.LacksKeyOf(old))
 	taken, err := s.Vault.Lookup(public, name)
 	if errors.Is(err, vault.ErrNotFound) && req.Replace && !known { // a withdrawn document's link can be taken over too
 		taken, err = s.Vault.LookupAny(public, name)

@@ -2,7 +2,9 @@ package vault
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -217,7 +219,39 @@ func (s *scope) publicKey(parent *version, seed [32]byte, heads []authority.Reco
 			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: an admin who can already sign this public document must come online to pass on its key", ErrNoKey)
+	return nil, errCannotSign
+}
+
+var errCannotSign = fmt.Errorf("%w: an admin who can already sign this public document must come online to pass on its key; or withdraw it, and publish it again at a new link", ErrNoKey)
+
+// LacksKeyOf reports whether this device can only withdraw a public document.
+func (v *Vault) LacksKeyOf(public Entry) bool {
+	s, err := v.scope(public.Scope)
+	if err != nil {
+		return false
+	}
+	ver, err := s.version(public.Resource, public.Version)
+	if err == nil {
+		_, err = s.publicKey(ver, [32]byte{}, nil)
+	}
+	return errors.Is(err, errCannotSign)
+}
+
+func (e *edit) sign(ver *version) []byte {
+	p := document.Publication{Manifest: ver.Manifest, Serial: ver.serial, Provisional: e.isProvisional()}
+	if e.publicKey == nil {
+		return e.base.keyName.Unsigned(p)
+	}
+	return e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), p)
+}
+
+// WithdrawName withdraws a public document, even once more, by a version that does not have its name.
+func (v *Vault) WithdrawName(ctx context.Context, public Doc) (Entry, error) {
+	return v.overAllHeads(ctx, public.Scope, public.Resource, func(e *edit) (document.Written, error) {
+		e.followAll()
+		e.meta.Deleted, e.meta.Path = true, document.NoName
+		return document.Written{Content: e.base.Emptied()}, nil
+	})
 }
 
 // PublicID returns the ID that a new public document would get from a [Write.Seed], while the space keeps its publishing secret.

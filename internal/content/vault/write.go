@@ -341,6 +341,8 @@ func (e *edit) describe(w Write) (err error) {
 	}
 	if e.publicKey, err = e.s.publicKey(e.base, e.nonce, e.heads); err == nil {
 		e.nonce, e.signing = e.publicKey.Nonce(), w.Signing
+	} else if errors.Is(err, errCannotSign) { // A withdrawal needs no key, and publish refuses anything else.
+		return nil
 	}
 	return err
 }
@@ -367,6 +369,9 @@ func (e *edit) part(batch document.Batch) (item.ID, error) {
 }
 
 func (e *edit) publish(kind item.Kind, batch document.Batch, seal func(*item.Body) error) (*item.Item, error) {
+	if e.s.public && e.publicKey == nil && !e.meta.Deleted {
+		return nil, errCannotSign
+	}
 	err := e.ctx.Err()
 	if err == nil && e.bulk {
 		err = e.s.v.node.Throttle(e.ctx)
@@ -403,7 +408,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 		body.Parents = e.parents
 		if e.s.public {
 			ver.serial = e.serial()
-			body.Sealed = e.publicKey.Sign(item.AnchorOf(e.s.Space, e.s.ID), document.Publication{Manifest: ver.Manifest, Serial: ver.serial, Provisional: e.isProvisional()})
+			body.Sealed = e.sign(ver)
 			return nil
 		}
 		body.Merged = len(e.parents) > 1 && (e.meta.Action == document.Joined || e.meta.Action == document.Conflicted)
