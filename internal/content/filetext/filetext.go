@@ -163,6 +163,10 @@ type extraction struct {
 	missed bool
 	// wanted, if set, collects the pictures.
 	wanted *pictures
+	// toShow is set if someone will read the words, and not search them. They then have marks, and styles are those of the office file being read.
+	toShow bool
+	marks  []mark
+	styles styles
 }
 
 func (e *extraction) result() Text {

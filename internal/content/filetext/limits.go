@@ -15,6 +15,10 @@ const (
 	maxNesting  = 8
 	// maxCells bounds the cells, spans or parts of a [View].
 	maxCells = 1 << 20
+	// maxProseColumns bounds the columns that one cell of a text's table spans, and sampleRows the rows that tell a file's separator.
+	maxProseColumns, sampleRows = 64, 1000
+	// maxPageDepth bounds the open elements of a web page whose formatting is followed.
+	maxPageDepth = 1000
 	// maxPartName is where the name of a part that was not read is cut off, in bytes.
 	maxPartName = 200
 

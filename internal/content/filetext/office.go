@@ -44,12 +44,24 @@ func (e *extraction) readOffice(archive *zip.Reader, roles map[string]string) er
 		return gapError(Password)
 	}
 	role := func(part *zip.File) string { return roles[strings.ToLower(part.Name)] }
+	paragraphs := (*extraction).readParagraphs
+	if e.toShow {
+		paragraphs = func(e *extraction, part []byte) error { return cmp.Or(e.readStyles(part), e.showProse(part)) }
+		for _, part := range parts {
+			if part.Name == "styles.xml" || part.Name == "word/styles.xml" || role(part) == "styles" {
+				e.zipped("", part, asXML((*extraction).readStyles))
+			}
+		}
+	}
 	for i, wanted := range wordyParts {
 		for _, part := range parts {
 			if wanted.MatchString(part.Name) || slices.Contains(wordyRoles[i], role(part)) && !strings.HasPrefix(part.Name, "xl/comments") { // Those come with their sheets.
-				e.zipped("", part, asXML((*extraction).readParagraphs))
+				e.zipped("", part, asXML(paragraphs))
 			}
 		}
+	}
+	if e.toShow {
+		e.note("", e.write("\n\n"))
 	}
 	for _, part := range parts {
 		switch {
@@ -110,6 +122,9 @@ func (e *extraction) listsEncryption(part *zip.File) (lists bool) {
 	return lists
 }
 
+// struckOut comes before the words that tracked changes took out.
+const struckOut = "Struck out: "
+
 // readParagraphs reads one XML part. The formats use the same names for little, but none of them for different things.
 func (e *extraction) readParagraphs(part []byte) error {
 	decoder := newDecoder(part)
@@ -151,7 +166,7 @@ func (e *extraction) readParagraphs(part []byte) error {
 		}
 		switch ended := errors.Is(err, io.EOF); {
 		case ended && strings.TrimSpace(struck.String()) != "":
-			return e.write("Struck out: " + struck.String() + "\n\n")
+			return e.write(struckOut + struck.String() + "\n\n")
 		case ended:
 			return nil
 		case err != nil:
@@ -166,7 +181,11 @@ func (e *extraction) openWorkbook(file []byte) (*excelize.File, error) {
 		return nil, gapError(TooLarge)
 	}
 	// With the two limits equal, nothing goes to a temporary file.
-	return excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: room, UnzipXMLSizeLimit: room})
+	book, err := excelize.OpenReader(bytes.NewReader(file), excelize.Options{UnzipSizeLimit: room, UnzipXMLSizeLimit: room})
+	if err == nil {
+		e.note("", spellOutYears(book))
+	}
+	return book, err
 }
 
 // readWorkbook reads every sheet's cells as they are shown, and its comments.

@@ -4,9 +4,11 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/html/charset"
@@ -66,4 +68,26 @@ func newDecoder(part []byte) *xml.Decoder {
 		return charset.NewReaderLabel(label, text)
 	}
 	return decoder
+}
+
+// eachToken reads an XML part to its end.
+func eachToken(part []byte, visit func(*xml.Decoder, xml.Token) error) error {
+	for decoder := newDecoder(part); ; {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = visit(decoder, token)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func attribute(element xml.StartElement, name string) string {
+	if i := slices.IndexFunc(element.Attr, func(a xml.Attr) bool { return a.Name.Local == name }); i >= 0 {
+		return element.Attr[i].Value
+	}
+	return ""
 }

@@ -124,3 +124,23 @@ func TestWordsAgainstFilesOfRealPrograms(t *testing.T) {
 		t.Errorf("drawing a locked file: %v", err)
 	}
 }
+
+func TestViewsAgainstFilesOfLibreOffice(t *testing.T) {
+	dir := t.TempDir()
+	const page = "<html><body><p>It is <s>not</s> 10<sup>2</sup> tons.</p><table><tr><td>7</td><td></td><td>8</td></tr></table>"
+	if err := os.WriteFile(filepath.Join(dir, "fee.html"), []byte(page), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for extension, filter := range map[string]string{"docx": "MS Word 2007 XML", "odt": "writer8", "rtf": "Rich Text Format"} {
+		convert := exec.CommandContext(t.Context(), "soffice", "-env:UserInstallation=file://"+filepath.Join(dir, "profile"), "--headless", "--convert-to", extension+":"+filter, "fee.html")
+		convert.Dir = dir
+		out, failure := convert.CombinedOutput()
+		file, err := os.ReadFile(filepath.Join(dir, "fee."+extension))
+		if err != nil {
+			t.Fatal(err, failure, string(out))
+		}
+		if got := seen(t, "fee."+extension, string(file)); !strings.Contains(got, "It is {del not} 10² tons.") || !strings.Contains(got, "7 |  | 8") {
+			t.Errorf("%s is shown as %q", extension, got)
+		}
+	}
+}

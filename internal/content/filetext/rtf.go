@@ -31,25 +31,33 @@ var (
 // rtf is the state of reading a file in Rich Text Format.
 type rtf struct {
 	rtfGroup
-	outer []rtfGroup
+	outer  []rtfGroup
+	toShow bool
 	// page is the file's code page, and pages has those of its fonts.
 	page  int
 	pages map[int]int
-	text  []uint16
+	runs  []rtfRun
 	// raw are bytes that have yet to be decoded, and skip how many of the next only stand in for a \u.
 	raw  []byte
 	skip int
 	gap  error
 }
 
+// rtfRun is text in UTF-16, with one pen.
+type rtfRun struct {
+	pen  pen
+	text []uint16
+}
+
 // rtfGroup is what holds until a closing brace.
 type rtfGroup struct {
 	hidden, starred, aside bool
+	pen                    pen
 	font, standIns         int
 }
 
 func (e *extraction) readRTF(file []byte) error {
-	r := rtf{rtfGroup: rtfGroup{standIns: 1}, page: 1252, pages: map[int]int{}}
+	r := rtf{rtfGroup: rtfGroup{standIns: 1}, toShow: e.toShow, page: 1252, pages: map[int]int{}}
 	for len(file) > 0 {
 		size := 1
 		switch file[0] {
@@ -66,7 +74,7 @@ func (e *extraction) readRTF(file []byte) error {
 			}
 		case '\\':
 			m := rtfControl.FindStringSubmatch(string(file[:min(len(file), 48)]))
-			number, _ := strconv.Atoi(m[2]) // Most words have none.
+			number, _ := strconv.Atoi(cmp.Or(m[2], "1")) // With none, a word switches something on.
 			if size = len(m[0]); m[1] == "bin" {
 				size += min(max(number, 0), len(file)-size)
 			} else if one, _ := hex.DecodeString(m[3]); len(one) > 0 {
@@ -82,7 +90,17 @@ func (e *extraction) readRTF(file []byte) error {
 	if r.write(""); len(r.outer) > 0 {
 		r.gap = gapError(Damaged)
 	}
-	e.note("", e.write(string(utf16.Decode(r.text))))
+	var struck strings.Builder
+	for _, run := range r.runs {
+		if text := string(utf16.Decode(run.text)); run.pen.change == "del" && !e.toShow {
+			struck.WriteString(text + " ")
+		} else {
+			e.note("", e.put(run.pen, text))
+		}
+	}
+	if struck.Len() > 0 {
+		e.note("", e.write("\n\n"+struckOut+struck.String()))
+	}
 	return r.gap
 }
 
@@ -103,15 +121,30 @@ func (r *rtf) write(sign string) {
 		} else {
 			r.gap = gapError(Encoding)
 		}
-		sign, r.raw = string(r.raw)+sign, nil
+		r.emit(r.pen, utf16.Encode([]rune(string(r.raw)))...)
+		r.raw = nil
 	}
-	if !r.hidden {
-		r.text = append(r.text, utf16.Encode([]rune(sign))...)
+	level := r.pen
+	level.rise = 0
+	r.emit(level, utf16.Encode([]rune(sign))...)
+}
+
+func (r *rtf) emit(with pen, text ...uint16) {
+	switch last := len(r.runs) - 1; {
+	case r.hidden || len(text) == 0:
+	case last >= 0 && r.runs[last].pen == with:
+		r.runs[last].text = append(r.runs[last].text, text...)
+	default:
+		r.runs = append(r.runs, rtfRun{with, text})
 	}
 }
 
 func (r *rtf) control(word string, number int) {
-	r.write(rtfSigns[word])
+	if r.toShow && (word == "cell" || word == "nestcell") {
+		r.write(cellBar)
+	} else {
+		r.write(rtfSigns[word])
+	}
 	wordy := slices.Contains(rtfWordy, word)
 	r.hidden = r.hidden || r.starred && !wordy || slices.Contains(rtfWordless, word)
 	switch r.starred, r.aside = word == "*", r.aside || wordy; word {
@@ -124,9 +157,26 @@ func (r *rtf) control(word string, number int) {
 	case "uc":
 		r.standIns = number
 	case "u":
-		if r.skip = r.standIns; !r.hidden {
-			r.text = append(r.text, uint16(number))
+		r.skip = r.standIns
+		r.emit(r.pen, uint16(number))
+	case "plain":
+		r.pen = pen{}
+	case "deleted", "revised":
+		if kind := map[string]string{"deleted": "del", "revised": "ins"}[word]; number != 0 && r.pen.change != "del" {
+			r.pen.change = kind
+		} else if number == 0 && r.pen.change == kind {
+			r.pen.change = ""
 		}
+	case "strike", "striked":
+		r.pen.struck = number != 0
+	case "v":
+		r.pen.hidden = number != 0
+	case "super", "up":
+		r.pen.rise = number
+	case "sub", "dn":
+		r.pen.rise = -number
+	case "nosupersub":
+		r.pen.rise = 0
 	case "objdata":
 		r.gap = gapError(UnknownType)
 	}

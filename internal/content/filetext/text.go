@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -22,18 +23,64 @@ func (e *extraction) readText(file []byte) error {
 // inlineTags can stand inside a word.
 var inlineTags = strings.Fields("a abbr b code em font i ins mark s small span strong sub sup u wbr")
 
+// pagePens are the open elements of a web page, after one that stands for the page.
+type pagePens []pagePen
+
+type pagePen struct {
+	tag string
+	pen pen
+}
+
+var (
+	emptyTags = strings.Fields("area base br col embed hr img input link meta source track wbr")
+	// unclosedTags end where the next of their kind begins.
+	unclosedTags = strings.Fields("p li td th")
+	struckStyle  = regexp.MustCompile(`(?i)text-decoration[\w-]*:[^;]*line-through`)
+	raisedStyle  = regexp.MustCompile(`vertical-align:\s*(su[bp])`)
+)
+
+func (open pagePens) after(tag html.Token) pagePens {
+	if tag.Type == html.EndTagToken {
+		for i, element := range slices.Backward(open) {
+			if element.tag == tag.Data {
+				return open[:max(i, 1)]
+			}
+		}
+	}
+	if tag.Type != html.StartTagToken || slices.Contains(emptyTags, tag.Data) || len(open) > maxPageDepth {
+		return open
+	}
+	if open[len(open)-1].tag == tag.Data && slices.Contains(unclosedTags, tag.Data) {
+		open = open[:len(open)-1]
+	}
+	p := open[len(open)-1].pen
+	p.struck, p.rise = p.struck || slices.Contains([]string{"s", "strike", "del"}, tag.Data), cmp.Or(riseOf(tag.Data), p.rise)
+	for _, a := range tag.Attr {
+		if a.Key != "style" {
+			continue
+		}
+		if m := raisedStyle.FindStringSubmatch(a.Val); m != nil {
+			p.rise = riseOf(m[1])
+		}
+		p.struck = p.struck || struckStyle.MatchString(a.Val)
+	}
+	return append(open, pagePen{tag.Data, p})
+}
+
 func (e *extraction) readPage(file []byte) error {
 	text, gap := decode(file)
 	page, hidden := html.NewTokenizer(strings.NewReader(text)), false
 	var err error
+	open := pagePens{{}}
 	for err == nil && page.Next() != html.ErrorToken { // From memory, the only error is the end.
 		switch token := page.Token(); {
 		case token.Type == html.TextToken && !hidden:
-			err = e.write(token.Data)
+			err = e.put(open[len(open)-1].pen, token.Data)
 		case token.Type == html.StartTagToken || token.Type == html.EndTagToken || token.Type == html.SelfClosingTagToken:
 			if token.Type == html.SelfClosingTagToken { // In XHTML, <title/> holds nothing.
 				page.NextIsNotRawText()
 			}
+			open = open.after(token)
 			hidden = token.Type == html.StartTagToken && (token.Data == "script" || token.Data == "style")
 			if !slices.Contains(inlineTags, token.Data) {
 				err = e.write("\n")

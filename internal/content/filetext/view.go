@@ -1,7 +1,6 @@
 package filetext
 
 import (
-	"archive/zip"
 	"bufio"
 	"bytes"
 	"cmp"
@@ -46,7 +45,7 @@ type View struct {
 	Gap Gap `json:"gap"`
 }
 
-// Span is a stretch of text. If it is a tracked change, Kind is "ins" or "del", and By says whose.
+// Span is a stretch of text. If it is a tracked change, Kind is "ins" or "del", and By says whose. Text that is only struck through has no By.
 type Span struct {
 	Text string `json:"text"`
 	Kind string `json:"kind,omitempty"`
@@ -86,10 +85,8 @@ func init() {
 		if err == nil {
 			err = v.show(v.taken.readable(file))
 		}
-		if v.note("", err); v.words.Len() > 0 {
-			v.Spans = append(v.Spans, Span{Text: v.words.String()})
-		}
-		v.Gap = v.gap
+		v.note("", err)
+		v.Spans, v.Gap = v.spans(), v.gap
 		return v.View
 	}))
 	unpackJob = sandbox.NewJob("unpack", limits, atPlace(func(_ *viewing, file []byte, err error) any {
@@ -104,7 +101,7 @@ func atPlace(answer func(v *viewing, file []byte, err error) any) func([]byte, i
 	return func(input []byte, out io.Writer) error {
 		var p Place
 		err := cbor.Unmarshal(input, &p)
-		v := &viewing{View: View{Layout: AsText}, name: strings.ToLower(p.Name), sought: strings.TrimSpace(string(wordindex.NewLine(p.Seek)))}
+		v := &viewing{extraction: extraction{toShow: true}, View: View{Layout: AsText}, name: strings.ToLower(p.Name), sought: strings.TrimSpace(string(wordindex.NewLine(p.Seek)))}
 		for ; err == nil && len(p.Trail) > 0; p.Trail = p.Trail[1:] {
 			p.File, err = v.take(p.File, p.Trail[0])
 		}
@@ -148,7 +145,7 @@ type viewing struct {
 	taken member
 	// sought is empty once it has been found.
 	sought string
-	// cells and shown count the cells or spans so far, and their bytes.
+	// cells and shown count the cells or parts so far, and their bytes.
 	cells, shown int
 }
 
@@ -188,7 +185,7 @@ func (v *viewing) show(file []byte) error {
 	case kind != plainText && kind != wideText:
 		return v.read(file)
 	case extension == ".csv" || extension == ".tsv":
-		return v.showSeparated(file)
+		return v.showSeparated(file, extension == ".tsv")
 	}
 	text, gap := decode(file)
 	return cmp.Or(v.write(text), gap)
@@ -227,16 +224,14 @@ func (v *viewing) showZIP(file []byte) error {
 		content, _ := v.unpack(member{open: func() (io.Reader, error) { return z.Open(name) }}) // Without it, the words alone are shown.
 		return content
 	}
-	switch body := part("word/document.xml"); {
+	switch {
 	case !z.office:
 		return v.list(AsArchive, file)
 	case z.workbook:
 		return v.showWorkbook(file)
 	case bytes.HasSuffix(part("mimetype"), []byte(".spreadsheet")) && !slices.ContainsFunc(z.File, v.listsEncryption):
+		v.note("", v.readStyles(part("styles.xml")))
 		return v.showOpenSheets(part("content.xml"))
-	case trackedChange.Match(body):
-		v.note("", v.showTracked(body))
-		z.File = slices.DeleteFunc(z.File, func(other *zip.File) bool { return other.Name == "word/document.xml" })
 	}
 	return v.readOffice(z.Reader, z.roles)
 }

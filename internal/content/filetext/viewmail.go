@@ -37,9 +37,9 @@ func (v *viewing) showMessage(file []byte) error {
 		content = m.readable(content)
 		text, gap := decode(content)
 		if m.contentType == "text/html" {
-			var page extraction
+			page := extraction{toShow: true}
 			gap = page.readPage(content)
-			text = blankLines.ReplaceAllString(page.words.String(), "\n\n")
+			text = blankLines.ReplaceAllString(page.spelt(), "\n\n")
 		}
 		if words := strings.Fields(text); !slices.ContainsFunc(bodies, func(other []string) bool { return slices.Equal(words, other) }) {
 			bodies = append(bodies, words)

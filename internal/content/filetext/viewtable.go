@@ -2,13 +2,13 @@ package filetext
 
 import (
 	"cmp"
-	"encoding/csv"
 	"encoding/xml"
-	"errors"
-	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/xuri/excelize/v2"
 )
 
 // Sheet is a table, with its cells as they are shown.
@@ -39,11 +39,15 @@ func (v *viewing) showWorkbook(file []byte) error {
 		return err
 	}
 	defer book.Close()
+	anyPens := hasPens(book)
 	for _, name := range book.GetSheetList() {
 		v.addSheet(name)
 		rows, err := book.Rows(name)
-		for err == nil && rows.Next() {
+		for row := 1; err == nil && rows.Next(); row++ {
 			cells, failure := rows.Columns()
+			for i := 0; anyPens && failure == nil && i < len(cells); i++ {
+				cells[i], failure = penned(book, name, i+1, row, cells[i])
+			}
 			err = cmp.Or(failure, v.addRow(cells))
 		}
 		if err == nil {
@@ -54,22 +58,6 @@ func (v *viewing) showWorkbook(file []byte) error {
 	return nil
 }
 
-// showSeparated takes for the separator whichever of the usual three the first line has most of.
-func (v *viewing) showSeparated(file []byte) error {
-	text, gap := decode(file)
-	first, _, _ := strings.Cut(text, "\n")
-	table := csv.NewReader(strings.NewReader(text))
-	table.FieldsPerRecord, table.LazyQuotes = -1, true
-	table.Comma = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return strings.Count(first, string(a)) - strings.Count(first, string(b)) })
-	for v.addSheet(""); ; {
-		if cells, err := table.Read(); errors.Is(err, io.EOF) {
-			return gap
-		} else if err = cmp.Or(err, v.addRow(cells)); err != nil {
-			return err
-		}
-	}
-}
-
 // showOpenSheets reads an OpenDocument spreadsheet. That spells out the blank cells up to the edge of each sheet, so blanks are added only before something else.
 func (v *viewing) showOpenSheets(content []byte) error {
 	var row []string
@@ -78,7 +66,9 @@ func (v *viewing) showOpenSheets(content []byte) error {
 		n, _ := strconv.Atoi(attribute(element, "number-"+what+"-repeated")) // Most are not.
 		return min(max(n, 1), maxCells)
 	}
-	return eachToken(content, func(decoder *xml.Decoder, token xml.Token) (err error) {
+	var comments [][]string
+	v.note("", v.readStyles(content))
+	err := eachToken(content, func(decoder *xml.Decoder, token xml.Token) (err error) {
 		start, _ := token.(xml.StartElement)
 		switch end, _ := token.(xml.EndElement); {
 		case start.Name.Local == "table":
@@ -87,14 +77,13 @@ func (v *viewing) showOpenSheets(content []byte) error {
 		case start.Name.Local == "table-row":
 			row, blankCells, repeats = nil, 0, repeated(start, "rows")
 		case strings.HasSuffix(start.Name.Local, "table-cell"):
-			var cell struct {
-				Markup []byte `xml:",innerxml"`
+			var text, comment string
+			if text, comment, err = v.openCell(decoder, start); comment != "" && len(v.Sheets) > 0 {
+				sheet := v.Sheets[len(v.Sheets)-1]
+				name, _ := excelize.CoordinatesToCellName(len(row)+blankCells+1, len(sheet.Rows)+blankRows+1) // One beyond any sheet has none.
+				comments = append(comments, []string{sheet.Name, name, comment})
 			}
-			var words extraction
-			if err = decoder.DecodeElement(&cell, &start); err == nil {
-				err = words.readParagraphs(cell.Markup)
-			}
-			if text, n := strings.TrimSpace(words.words.String()), repeated(start, "columns"); text == "" {
+			if n := repeated(start, "columns"); text == "" {
 				blankCells += n
 			} else if len(row)+blankCells > maxCells {
 				return gapError(TooLarge)
@@ -113,4 +102,31 @@ func (v *viewing) showOpenSheets(content []byte) error {
 		}
 		return err
 	})
+	if comments != nil {
+		v.addSheet("Comments on cells")
+	}
+	for _, comment := range comments {
+		err = cmp.Or(err, v.addRow(comment))
+	}
+	return err
+}
+
+var openComment = regexp.MustCompile(`(?s)<(?:\w+:)?annotation(?:\s[^>]*)?>(.*)</(?:\w+:)?annotation>`)
+
+// openCell reads a cell of an OpenDocument sheet. A date that is shown without its century is given whole.
+func (v *viewing) openCell(decoder *xml.Decoder, start xml.StartElement) (text, comment string, _ error) {
+	var cell struct {
+		Markup []byte `xml:",innerxml"`
+	}
+	err := decoder.DecodeElement(&cell, &start)
+	value, aside := extraction{toShow: true, styles: v.styles}, extraction{toShow: true, styles: v.styles}
+	if found := openComment.FindSubmatch(cell.Markup); found != nil {
+		cell.Markup, err = openComment.ReplaceAll(cell.Markup, nil), cmp.Or(err, aside.showProse(found[1]))
+	}
+	err = cmp.Or(err, value.showProseWith(v.styles.apply(pen{}, start, 0), cell.Markup))
+	text, date := strings.TrimSpace(value.spelt()), attribute(start, "date-value")
+	if year, _, _ := strings.Cut(date, "-"); !strings.Contains(text, year) {
+		text = date
+	}
+	return text, aside.spelt(), err
 }

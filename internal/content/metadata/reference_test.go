@@ -251,3 +251,25 @@ func TestPDFsAgainstPoppler(t *testing.T) {
 		t.Errorf("found %q", found)
 	}
 }
+
+func TestHiddenNamesAgainstLibreOffice(t *testing.T) {
+	b := newBench(t)
+	for place, markup := range map[string]string{
+		"nowhere": "<b>" + secret + `</b> <img src="plain.jpg">`,
+		"black":   `<span style="color:#222222;background:#000000">` + secret + "</span>",
+		"red":     `<span style="color:#ff0000;background:#ff0000">` + secret + "</span>",
+		"link":    `<a href="sip:` + secret + `@example.org">a clerk</a>`,
+	} {
+		b.write(place+".html", "<html><body><h1>The port</h1><p>It came from "+markup)
+		for _, format := range []string{"docx:MS Word 2007 XML", "odt:writer8", plainPDF} {
+			file := b.read(b.office(place+".html", format))
+			asked := clean(t, file).Left
+			if format == plainPDF {
+				asked = append(asked, unseenIn([]byte(file))...)
+			}
+			if strings.Contains(fmt.Sprint(asked), secret) == (place == "nowhere") || place == "nowhere" && format == plainPDF && len(asked) > 0 {
+				t.Errorf("hidden %s in %.4s: asked about %q", place, format, asked)
+			}
+		}
+	}
+}

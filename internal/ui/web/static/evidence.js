@@ -54,7 +54,7 @@ export function prose(spans, words) {
     if (last && last.kind === span.kind && last.by === span.by) last.text += span.text;
     else runs.push({ ...span });
   }
-  const authors = [...new Set(runs.filter((run) => run.kind).map((run) => run.by || 'someone'))];
+  const authors = [...new Set(runs.flatMap((run) => run.by || []))];
   return runs.length > 0 && [
     authors.length > 0 && banner('note', ['It has tracked changes by ', authors.map((by, i) => [i > 0 && '; ', named(by)]), '.']),
     h('article.prose.plain-text', { dir: 'auto' }, runs.map(({ text, kind, by }) => (kind ? h(kind === 'del' ? 'del' : 'ins', { title: by }, marked(text, words)) : marked(text, words))))];
