@@ -13,4 +13,4 @@
 
 Cleaned copies have the same bytes as before. Test: `TestANameIsAskedAboutWhereverAFileHidesIt`.
 
-Of 46 Word, Excel and OpenDocument files, most made from LibreOffice's templates, the same 16 pass with no question before and after. No slides or SVG files were measured.
+Of 46 Word, Excel and OpenDocument files, most made from LibreOffice's templates, the same 16 pass with no question before and after. Of 24 presentations, 17 passed before and 15 do now: two are asked about for the colour of a placeholder on a master. No SVG files were measured.

@@ -31,3 +31,4 @@ Each string that the copy keeps is classed as a code or as wording. Wording must
 
 Of 35 ordinary PDFs from Chromium, LibreOffice's templates and Debian's manuals, 28 passed with no question before, and 25 do now.
 Two of the new questions are about a bookmark with a sheet's name, one about links, and one about a line that runs off the page. One false alarm went.
+Of 12 presentations as PDF, 11 passed before and 10 do now.
