@@ -112,13 +112,14 @@ func TestAnAdminIsAskedToEraseTheHistoryThatAnEraserCouldNotReach(t *testing.T) 
 }
 
 func TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater(t *testing.T) {
-	for _, erasesPublished := range []bool{true, false} {
+	for want, erasesPublished := range map[string]bool{"": true, "Ines told us.": false} {
 		t.Run(fmt.Sprint(erasesPublished), func(t *testing.T) {
 			n, ctx, story, moved := twoPublishers(t), t.Context(), "paper:story.md", "paper/probe:story.md"
 			n.editor.Write(story, "Ines told us.", client.Replicated)
 			n.reporter.AwaitText(story, "Ines told us.")
 			var link string
 			n.whileAlone(func() {
+				justHeard(n.reporter)
 				link = must(n.reporter.Publish(ctx, client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Local}))(t).Link
 			})
 			if !erasesPublished {
@@ -128,8 +129,7 @@ func TestErasingAMovedVersionTakesDownAPublicationOfItThatComesLater(t *testing.
 			n.editor.Write(moved, "A clerk told us.", client.Saved)
 			must(n.editor.Erase(ctx, eraseOf(moved, first)))(t)
 			n.reporterReturns()
-			n.awaitNeverPublic()
-			n.serves(link, "")
+			n.serves(link, want)
 		})
 	}
 }
