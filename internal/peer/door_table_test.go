@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"harborline/client"
 	"harborline/internal/net/wire"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
 	"harborline/tools/testnet"
 )
@@ -186,6 +188,11 @@ func (n *leaving) reachesIntern(word string) (found bool) {
 			})
 		}
 		in, reader := must(n.intern.Running.Names.Scope(scope))(n.T), &n.intern.Running.Hosting.Node.Reader
+		until(n.T, "the intern to have every version", func() bool { // A copy is bulk traffic, which a later write overtakes.
+			return !slices.ContainsFunc(n.editor.Running.Hosting.Node.Reader.Documents(in.Space, in.ID), func(doc replicate.Document) bool {
+				return slices.ContainsFunc(doc.Heads, func(head item.ID) bool { return !reader.Holds(in.Space, head) })
+			})
+		})
 		for _, doc := range reader.Documents(in.Space, in.ID) {
 			for _, version := range reader.History(in.Space, doc.Resource) {
 				text, _ := n.intern.ReadAll(ctx, client.Doc{Scope: scope, Resource: doc.Resource.String()}, version.ID.String())
