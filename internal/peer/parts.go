@@ -272,7 +272,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Comments = comments.Service{
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names, Finder: p.finder, Progress: p.Progress, Disclosure: p.disclosure,
-		GuestGroups: p.Guests.GroupsOf, Put: p.Documents.Put,
+		GuestGroups: p.Guests.GroupsOf, Put: p.Documents.PutEdit,
 	}
 	*p.inbox = inbox.Service{
 		Device: p.device, Mesh: p.mesh, Node: p.node, Vault: p.vault,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -45,6 +47,22 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 			err = s.revive(ctx, saved)
 		}
 		return saved, err
+	})
+}
+
+// PutEdit is Put for a change to one passage of opts.Base. It goes ahead if a colleague has typed on meanwhile.
+func (s *Service) PutEdit(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
+	opts.Fork = true
+	return s.write(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
+		passed, err := s.Disclosure.Pass(ctx, in, doc, content, opts.Consent)
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		if status, _ := s.Node.SpaceStatus(in.Space); status.State != replicate.Offline { // The write has found the space.
+			w.Edits = typing.Edit(time.Now())
+		}
+		w.Action = document.Saved
+		return s.Vault.Put(ctx, in, w, passed.Content)
 	})
 }
 

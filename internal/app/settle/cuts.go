@@ -162,8 +162,9 @@ func (j *joiner) clash(joined, base, next *draft, done []item.ID) (replaced bool
 	} else if replaced = theirs.beats(ours); replaced {
 		ours, loser = theirs, *joined
 	}
-	if joined.adopt(&ours.draft); ours.words == 0 {
-		return replaced, nil
+	err := j.blankWithoutBase(&ours.draft, &loser)
+	if joined.adopt(&ours.draft); ours.words == 0 || err != nil {
+		return replaced, err
 	}
 	return replaced, j.blank(joined, base, &loser)
 }

@@ -27,7 +27,7 @@ func (s Settler) JoinDue(ctx context.Context, doc vault.Doc) error {
 	switch writes := s.mayWrite(s.Device, in); {
 	case err != nil || shown.Deleted:
 		return err
-	case joins && !writes:
+	case joins && (!writes || s.AwaitsHolderOfBase(in, resource, heads)):
 		return ErrJoinDue
 	case joins:
 		return s.Join(ctx, in, resource, heads)

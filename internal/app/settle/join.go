@@ -134,7 +134,7 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 	case kept || err != nil:
 		return nil, err
 	case j.overrules(done, []item.ID{next.Version}):
-		return []*draft{next}, nil
+		return []*draft{next}, j.blankWithoutBase(joined, next)
 	}
 	joined.adopt(&before)
 	if replaced, err := j.clash(joined, base, next, done); replaced || err != nil {
@@ -230,7 +230,7 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	}
 	bases := codec.SortIDs(j.history.Bases(done, []item.ID{next}))
 	// A wrong base could undo a change. None at all gives a conflict copy.
-	none := &draft{Entry: vault.Entry{Deleted: true}}
+	none := noBase()
 	switch lost, _ := j.lostBase(done, []item.ID{next}); {
 	case lost, slices.Contains(j.crossed(), next):
 		return none, nil
@@ -251,6 +251,8 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 	}
 	return base, err
 }
+
+func noBase() *draft { return &draft{Entry: vault.Entry{Deleted: true}} }
 
 // take adds next's changes to joined (rules 1 and 2), and reports whether it could add them all.
 // If it cannot, it adds none to the text, or with partly those that conflict with nothing.

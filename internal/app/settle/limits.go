@@ -18,6 +18,8 @@ const (
 	turn = time.Second
 	// typingPause is how long typed versions are left to the editors that are open, which join them exactly.
 	typingPause = 5 * time.Second
+	// holderPatience is how much longer heads are left to the device that still has their thinned base.
+	holderPatience = 15 * time.Second
 	// lookEvery is how often waiting documents are looked at.
 	lookEvery = 250 * time.Millisecond
 	// retryAfter is how long a document waits after a failure.

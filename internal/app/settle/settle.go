@@ -62,6 +62,9 @@ func (s Settler) Delay(in vault.Scope, resource item.ResourceID, heads []item.ID
 			place = i
 		}
 	}
+	if s.AwaitsHolderOfBase(in, resource, heads) {
+		delay += holderPatience
+	}
 	switch {
 	case place == 0:
 		return delay

@@ -11,7 +11,6 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
-	"harborline/internal/content/merge/confined"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
@@ -31,14 +30,15 @@ const (
 // Settle joins the heads by their texts if an editor may not join them, and then reads the
 // document again. It leaves alone what an editor cannot open.
 func (s *Story) Settle(ctx context.Context) (*Story, error) {
-	if _, err := s.textOf(s.version(s.Current.Version)); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle || s.othersToSettle() {
+	if _, err := s.textOf(s.version(s.Current.Version)); err != nil || s.movedAway() || s.judge(s.heads()) != toSettle || s.othersToSettle() ||
+		s.settler.AwaitsHolderOfBase(s.Current.Scope, s.Current.Resource, s.Current.Heads) {
 		return s, nil
 	}
 	in, resource := s.Current.Scope, s.Current.Resource
 	var err error
 	if slices.ContainsFunc(s.heads(), s.isBeingTyped) || s.crossesShare() {
 		// A conflict would clash with their next save, and that one with the next. It waits for a pause.
-		if s.meetAcrossShare(ctx) {
+		if s.meetAcrossShare(ctx) || anyPair(s.heads(), s.strays) {
 			return s, nil
 		}
 		texts := s.settler
@@ -59,9 +59,9 @@ func (s *Story) crossedErasure(head *version) bool {
 	return slices.Contains(s.Current.Crossed, head.ID)
 }
 
-// isBeingTyped reports whether an editor on another device has just saved a head.
+// isBeingTyped reports whether an editor has just saved a head.
 func (s *Story) isBeingTyped(head *version) bool {
-	return s.open(head) == nil && head.record != nil && head.entry.Author != s.settler.Device && s.now.Sub(head.entry.Written) < typingPause
+	return s.open(head) == nil && head.record != nil && s.now.Sub(head.entry.Written) < typingPause
 }
 
 // crossesShare reports whether a head was passed on to or from a guest, and the heads are still changing.
@@ -164,6 +164,7 @@ func (s *Story) heads() []*version {
 //  3. A revision made apart, or a plain version, is settled, which checks each sentence.
 //  4. But not if that would make a conflict of 1 or 2, while the revision itself clashes with nothing.
 //  5. Someone who restores a version while others type is together with them. Settling would let the next keystroke undo it.
+//  6. Whatever was typed apart is settled if combining it could put words in another paragraph, or bring cut ones back.
 func (s *Story) judge(heads []*version) verdict {
 	if len(heads) == 1 {
 		return join
@@ -183,7 +184,9 @@ func (s *Story) judge(heads []*version) verdict {
 		}
 	}
 	switch {
-	case unseen && !s.anyClash(heads): // 3, 4
+	case unseen && !anyPair(heads, s.clash): // 3, 4
+		return toSettle
+	case anyPair(heads, s.strays), anyPair(heads, s.revives): // 6
 		return toSettle
 	case overlap: // 2
 		return joinAndTell
@@ -211,6 +214,8 @@ func (s *Story) lastNotable(side, other *version) (revision, notable *version, e
 		case v.entry.Deleted || v.entry.Action == document.Joined:
 		case v.entry.Action == document.Restored && s.age(v.entry.Written) <= othersApart: // 5
 			notable = cmp.Or(notable, v)
+		case s.isFreshEdit(v) && !s.hasEdit(other, side): // If both accepted a suggestion, it may be the same one.
+			notable = cmp.Or(notable, v)
 		case r == nil && !s.keepsText(v), r != nil && (r.Revises || v.AfterGap) && s.madeApart(v): // What is gone may have revised.
 			revision = v
 			return ancestry.Stop
@@ -224,9 +229,11 @@ func (s *Story) lastNotable(side, other *version) (revision, notable *version, e
 
 // madeApart reports whether a typed version, which some head lacks, was made out of sight of that head's author.
 // A link that has died in silence shows only in the version's age.
-func (s *Story) madeApart(v *version) bool {
-	age := s.age(time.UnixMilli(v.record.Since))
-	return v.record.Alone || age > othersApart || age > ownApart && v.entry.Author == s.settler.Device
+func (s *Story) madeApart(v *version) bool { return v.record.Alone || s.isOld(v, v.record.Since) }
+
+func (s *Story) isOld(v *version, since int64) bool {
+	age := s.age(time.UnixMilli(since))
+	return age > othersApart || age > ownApart && v.entry.Author == s.settler.Device
 }
 
 func (s *Story) age(edit time.Time) time.Duration { return s.now.Sub(edit) - s.slack }
@@ -240,32 +247,6 @@ func (s *Story) keepsText(v *version) bool {
 	before, errBefore := s.textOf(parents[0])
 	after, errAfter := s.textOf(v)
 	return errBefore == nil && errAfter == nil && bytes.Equal(before, after)
-}
-
-// clash reports whether two versions' texts conflict, or cannot be compared.
-func (s *Story) clash(a, b *version) bool {
-	if s.settler.HasLostBase(s.Current.Scope, s.Current.Resource, s.history, a.ID, b.ID) {
-		return true
-	}
-	var texts [3][]byte
-	for i, v := range []*version{s.latestShared(a, b), a, b} {
-		var err error
-		if v == nil {
-			return true
-		} else if texts[i], err = s.textOf(v); err != nil {
-			return true
-		}
-	}
-	return confined.Clash(context.Background(), s.Current.Path, texts[0], texts[1], texts[2])
-}
-
-func (s *Story) anyClash(heads []*version) bool {
-	for i, head := range heads {
-		if slices.ContainsFunc(heads[:i], func(other *version) bool { return s.clash(head, other) }) {
-			return true
-		}
-	}
-	return false
 }
 
 // namerFirst puts first the head whose path and mode a join should have: one that changed them, if any did.

@@ -57,13 +57,15 @@ func Passed(settler settle.Settler, of vault.Doc, id item.ID, earlier []item.ID)
 // no revision made offline, and whether any of it came through a share.
 func (s *Story) mannerOf(tip *version, others []*version) (all manner, typed, passed bool) {
 	s.walk([]*version{tip}, others, func(v *version) ancestry.Next {
-		var m manner
+		m, isEdit := s.editOf(v)
 		switch {
 		case s.open(v) != nil || v.entry.Deleted || v.AfterGap:
 			typed = false
 		case v.entry.Action == document.Mirrored:
 			m, typed = parseManner(v.entry.Edits)
 			passed = true
+		case isEdit:
+			typed = true
 		case v.record != nil && v.record.Revises:
 			m.Revised, m.Adds, typed = v.record.Since, true, !v.record.Alone
 		default:

@@ -50,6 +50,18 @@ func (d desk) catchUp(held client.Typed) client.Typed {
 	return must(d.Typed(d.t.Context(), client.TypedRequest{Doc: d.doc, Base: held.Base, Origin: held.Origin}))(d.t)
 }
 
+// afterPause is catchUp once the typing has paused for long enough that a clash is settled.
+func (d desk) afterPause(held client.Typed) (got client.Typed) {
+	d.t.Helper()
+	testnet.Eventually(d.t, "a conflict", func() error {
+		if got = d.catchUp(held); len(got.Conflicts) == 0 {
+			return fmt.Errorf("it reads %q", d.text())
+		}
+		return nil
+	})
+	return got
+}
+
 func (d desk) open() client.Typed { return d.catchUp(client.Typed{}) }
 
 // saveOf is a save whose update is a label, since the peer does not interpret it.
@@ -248,11 +260,15 @@ func TestWhatAnEditorMayJoin(t *testing.T) {
 			} else {
 				d.save(start, c.a, c.how...)
 			}
-			got := d.catchUp(d.save(start, c.b, together))
+			conflict, catchUp := c.heads == 1 && c.text == "", d.catchUp
+			if conflict {
+				catchUp = d.afterPause
+			}
+			got := catchUp(d.save(start, c.b, together))
 			if len(got.Base) != c.heads || got.Overlap != c.overlap || got.Reset {
 				t.Fatalf("the editor is led to %d versions, with overlap %v and reset %v", len(got.Base), got.Overlap, got.Reset)
 			}
-			switch conflict := c.heads == 1 && c.text == ""; {
+			switch {
 			case conflict != (len(got.Conflicts) == 1):
 				t.Errorf("the conflicts are %+v", got.Conflicts)
 			case conflict:
@@ -278,7 +294,7 @@ func TestARevisionMadeOfflineIsApartHoweverRecent(t *testing.T) {
 	d.save(start, "It cost 40 million.", together, revising)
 	d.host.Stop()
 	d.AwaitStatus("offline", func(s client.Status) bool { return s.Spaces[0].State == client.Offline })
-	if got := d.catchUp(d.save(start, "It cost 4 billion.", together, revising)); len(got.Conflicts) != 1 {
+	if got := d.afterPause(d.save(start, "It cost 4 billion.", together, revising)); len(got.Conflicts) != 1 {
 		t.Errorf("there is no conflict, and it reads %q", d.text())
 	}
 }

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/aymanbagabas/go-udiff/lcs"
 )
@@ -160,4 +161,24 @@ func anchors(a, b []string) []pin {
 		}
 	}
 	return pins
+}
+
+// Borders reports whether one side added or removed a line end in or right next to lines that the other changed.
+// Typing that is combined letter by letter can then end up in the other's paragraph.
+func Borders(base, a, b string) bool {
+	old := lines(base)
+	all := bothChanges(old, lines(a), lines(b))
+	breaks := func(c sided) bool {
+		return strings.Count(join(old[c.start:c.end]), "\n") != strings.Count(join(c.with), "\n")
+	}
+	for i, first := range all {
+		for _, second := range all[i+1:] {
+			if slices.ContainsFunc(old[min(first.end, second.start):second.start], func(line string) bool { return !isGap(line) }) {
+				break
+			} else if first.side != second.side && (breaks(first) || breaks(second)) {
+				return true
+			}
+		}
+	}
+	return false
 }

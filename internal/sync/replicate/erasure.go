@@ -416,7 +416,7 @@ func (o *order) take(to stage) {
 		o.doc.doubts.reconsider()
 		o.doc.addGhosts(o)
 	}
-	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && slices.ContainsFunc(o.doc.doubted(), (*entry).own) {
+	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && o.takesBaseOfOwnWork() {
 		// It could merge while the hosts were deciding, and the two waits together must leave time to converge.
 		o.graceUntil = sc.s.wakeIn(max(mergeGrace-o.took.Sub(o.came), mergeGrace/3))
 	}

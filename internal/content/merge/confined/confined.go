@@ -34,6 +34,8 @@ type merged struct {
 	Clean bool
 	// Whole is set if the texts do not merge, but Text has all of both.
 	Whole bool
+	// Borders is [merge.Borders].
+	Borders bool
 }
 
 // Go's strings need not be UTF-8, and here they must come back exactly.
@@ -85,6 +87,7 @@ func init() {
 			out.Text = merge.Favouring(in.Name, in.Base, in.A, in.B)
 			out.Whole = merge.OnlyAdded(in.Name, in.Base, in.A, out.Text, in.B)
 		}
+		out.Borders = merge.Borders(string(in.Base), string(in.A), string(in.B))
 		return out
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
@@ -103,7 +106,7 @@ func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (te
 	if err != nil {
 		return a, false, ctx.Err()
 	}
-	verdicts.Add(keyOf(name, base, a, b), !out.Clean)
+	verdicts.Add(keyOf(name, base, a, b), Verdict{!out.Clean, out.Borders})
 	if clean = out.Clean || out.Whole; !clean && !partly {
 		return nil, false, nil
 	}
@@ -120,7 +123,7 @@ func Without(ctx context.Context, name string, base, cutter, text []byte) ([]byt
 }
 
 // verdicts has whether texts clash, and none of the texts. While people type on after a fork, each save asks that several times.
-var verdicts, _ = lru.New[[sha256.Size]byte, bool](maxVerdicts)
+var verdicts, _ = lru.New[[sha256.Size]byte, Verdict](maxVerdicts)
 
 // keyOf is the same whichever side comes first, as the verdict is.
 func keyOf(name string, base, a, b []byte) [sha256.Size]byte {
@@ -130,17 +133,24 @@ func keyOf(name string, base, a, b []byte) [sha256.Size]byte {
 	return sha256.Sum256(texts{Name: name, Base: base, A: a, B: b}.encode())
 }
 
-// Clash reports whether [merge.Files] fails.
-func Clash(ctx context.Context, name string, base, a, b []byte) bool {
+// Verdict says how two edits of a text bear on each other.
+type Verdict struct {
+	// Clash is set if [merge.Files] fails, and Borders is [merge.Borders].
+	Clash, Borders bool
+}
+
+// Judge compares two edits. Failing all else, they clash.
+func Judge(ctx context.Context, name string, base, a, b []byte) Verdict {
 	key := keyOf(name, base, a, b)
-	if clash, known := verdicts.Get(key); known {
-		return clash
+	if verdict, known := verdicts.Get(key); known {
+		return verdict
 	}
 	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b})
+	verdict := Verdict{err != nil || !out.Clean, err != nil || out.Borders}
 	if err == nil {
-		verdicts.Add(key, !out.Clean)
+		verdicts.Add(key, verdict)
 	}
-	return err != nil || !out.Clean
+	return verdict
 }
 
 // Diff is [merge.Diff]. The edits always turn before into after: failing all else, one replaces the whole.

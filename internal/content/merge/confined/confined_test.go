@@ -29,7 +29,7 @@ func TestTheAnswersAreThoseOfPackageMerge(t *testing.T) {
 			t.Errorf("merging %q gives %q, %v, %v", other, text, clean, err)
 		}
 		for range 2 { // the second is remembered
-			if Clash(t.Context(), name, old, a, b) == merges {
+			if Judge(t.Context(), name, old, a, b).Clash == merges {
 				t.Errorf("%q: Clash disagrees with Files", other)
 			}
 		}

@@ -12,6 +12,6 @@ const (
 	maxMemory = 2 << 30
 	// maxAnswer leaves room for an edit at every other byte of the largest text.
 	maxAnswer = 16 * merge.MaxText
-	// maxVerdicts is how many answers of [Clash] are remembered.
+	// maxVerdicts is how many answers of [Judge] are remembered.
 	maxVerdicts = 1024
 )

@@ -16,6 +16,8 @@ import { baseName, docHref } from './words.js';
  * @typedef {(passage: Passage, wording: string) => boolean} Reword changes a passage, if it is still there
  */
 
+const blank = '[...]';
+
 /**
  * Keeps a banner in el for each conflict, until its copy is deleted. Returns the function to call when the draft has changed.
  * @param {HTMLElement} el
@@ -32,7 +34,7 @@ export function conflictBanners(el, signal, draft, reword) {
     load: async () => (await Promise.all(all().map(async (conflict) => ({ ...conflict, copy: await call('document', ref(conflict.copy)).catch((error) => (error.erased ? { deleted: true } : Promise.reject(error))) })))).filter(({ copy }) => !copy.deleted),
     failed: () => {}, // the editor reports for itself
     draw: (/** @type {Conflict[]} */ open) => fill(el, open.map((conflict) => banner('warn',
-      'Two people made changes while apart that do not merge. One wording is here, and the other is in a copy. Words that either took out show as [...].',
+      'Two people made changes while apart that do not merge. One wording is here, and the other is in a copy. Check for [...], and for words that either took out.',
       button('Compare wordings', () => decide(draft, conflict, reword))))),
   });
   return () => known !== (known = draft.conflicts.size) && reload();
@@ -109,6 +111,23 @@ async function decide(draft, { kept, other, copy }, reword) {
       form.querySelector('a')?.addEventListener('click', close);
       listen(closed, (/** @type {object} */ event) => aboutErasure(event) && openChoices(draft, kept, other).catch(close));
     },
-    submit: () => choosing.then(() => settled(draft.doc)).then(() => call('delete', ref(copy))),
+    submit: async () => {
+      await choosing;
+      await settled(draft.doc);
+      return (await leavesBlanks(draft.text)) && call('delete', ref(copy));
+    },
   });
+}
+
+/**
+ * Reports whether a text has no blanks, or the user wants to keep them.
+ * @param {string} text
+ */
+async function leavesBlanks(text) {
+  const lines = text.split('\n').filter((line) => line.includes(blank));
+  return lines.length === 0 || Boolean(await dialog({
+    title: `The text still has ${blank}`,
+    body: [h('p', 'It may stand for words that someone took out.'), lines.map((line) => h('blockquote', { dir: 'auto' }, line))],
+    action: 'Finish anyway',
+  }));
 }

@@ -231,7 +231,13 @@ export class Draft extends EventTarget {
     this.#erasures = erasures;
     const replica = reset || !this.replica ? this.#newReplica() : this.replica;
     const differ = (/** @type {string} */ text, /** @type {string} */ version) => call('changes', { ...ref(doc), text, version });
-    const shown = await replica.takeIn(steps, differ, String(base) === doc.version ? sum : undefined);
+    // A clash may have put the start of the user's sentence in a copy. The rest is saved on the old base, and goes there too.
+    const clashed = conflicts.some(({ copy }) => !this.conflicts.has(copy.resource)) && !doc.deleted;
+    const shown = await replica.takeIn(steps, differ, String(base) === doc.version ? sum : undefined, clashed);
+    if (!shown) {
+      this.#later(0);
+      return {};
+    }
     this.doc = doc;
     for (const conflict of conflicts) this.conflicts.set(conflict.copy.resource, conflict);
     if (base_gone && this.unsent) {

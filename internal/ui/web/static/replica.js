@@ -10,6 +10,7 @@ import { Y, fromBase64, toBase64, toHexString } from './libraries.js';
  */
 
 const phrasePause = 1500; // typing with no longer pause than this is undone as one
+const longCut = 20; // a colleague who deletes this many characters at once is not correcting a slip
 const applyPatience = 3000;
 const fromPeer = Symbol('from the peer');
 
@@ -39,6 +40,20 @@ function recorded(doc, change) {
   change();
   doc.off('update', keep);
   return update;
+}
+
+/**
+ * Runs some transactions, and returns the most characters that one of them deleted.
+ * @param {Y.Doc} doc
+ * @param {() => void} change
+ */
+function longestCut(doc, change) {
+  let longest = 0;
+  const measure = (/** @type {Y.YTextEvent} */ { delta }) => (longest = Math.max(longest, delta.reduce((sum, part) => sum + (part.delete ?? 0), 0)));
+  textOf(doc).observe(measure);
+  change();
+  textOf(doc).unobserve(measure);
+  return longest;
 }
 
 /** @type {(doc: Y.Doc, changes: Change[]) => void} */
@@ -162,13 +177,18 @@ export class Replica {
    * @param {Step[]} steps
    * @param {Differ} differ
    * @param {string} [required]
+   * @param {boolean} [atRest] takes nothing in, and returns nothing, if there are pending edits by then
    */
-  async takeIn(steps, differ, required) {
+  async takeIn(steps, differ, required, atRest) {
     const next = steps.length ? copyOf(this.#stored) : this.#stored;
-    applyInTime(next, await this.#updatesOf(steps, differ));
+    const updates = await this.#updatesOf(steps, differ);
+    const cut = longestCut(next, () => applyInTime(next, updates));
     const text = textOf(next).toString();
     const sum = await sumOf(text);
     if ((required && sum !== required) || text.length !== textOf(next).length || /[\0\r]/.test(text)) throw new Broken('the edits do not match the text');
+    if (atRest && this.pending.length) return undefined;
+    // Undo would put what the user once deleted into a text that someone else has replaced.
+    if (cut >= (steps.every((step) => step.update) ? longCut : 1)) this.undoer.clear();
     if (steps.length) this.unshown.push(Y.encodeStateAsUpdate(next, Y.encodeStateVector(this.#stored)));
     this.#stored = next;
     return sum;

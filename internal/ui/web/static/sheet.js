@@ -94,8 +94,11 @@ export class Sheet {
         if (revises) this.#draft.revised();
       }
     }
+    const was = this.view.state;
     if (edits.some(isBroughtIn)) this.#steadily(() => this.view.update(transactions));
     else this.view.update(transactions);
+    const anchor = edits.some(isBroughtIn) ? movedCaret(was, this.view.state) : undefined;
+    if (anchor !== undefined) this.view.dispatch({ selection: { anchor } });
     this.#draft.caret = this.view.state.selection.main.head;
     if (undercut) this.#options.undercut();
   }
@@ -179,6 +182,20 @@ function caretAfterTyping(tr) {
   const [start, end] = [tr.changes.mapPos(was.head, -1), tr.changes.mapPos(was.head, 1)];
   const onlyInserts = start === was.head && end > start && end - start === tr.newDoc.length - tr.startState.doc.length;
   return onlyInserts && tr.newSelection.main.head <= start ? [tr, { selection: { anchor: end }, sequential: true }] : tr;
+}
+
+/**
+ * Returns where the caret belongs if its line has moved, which a merge does by deleting the line and inserting it again.
+ * @param {EditorState} was
+ * @param {EditorState} now
+ */
+function movedCaret(was, now) {
+  const { head, empty } = was.selection.main;
+  const line = was.doc.lineAt(head);
+  if (!empty || !line.text.trim() || now.doc.lineAt(now.selection.main.head).text === line.text) return undefined;
+  const places = (/** @type {EditorState} */ { doc }) => [...doc.iterLines()].flatMap((text, i) => (text === line.text ? doc.line(i + 1).from : []));
+  const found = places(now);
+  return found.length === 1 && places(was).length === 1 ? found[0] + head - line.from : undefined;
 }
 
 /**

@@ -16,14 +16,19 @@ export function toast(content, { stay = false, bad = false } = {}) {
 
 export const report = (error) => toast(explain(error), { bad: true });
 
+/** @type {HTMLElement | undefined} */
+let lastClicked;
+
 /**
  * A button whose action runs once at a time, and whose failure is shown.
  * @type {(label: unknown, action: () => unknown, more?: { style?: string, drawing?: string, [attribute: string]: unknown }) => HTMLButtonElement}
  */
 export function button(label, action, { style = '', drawing, ...attributes } = {}) {
   const el = h('button' + style, { type: 'button', ...attributes }, drawing && icon(drawing), label);
-  el.onclick = async () => {
-    if (el.ariaBusy === 'true') return;
+  el.onclick = async (/** @type {MouseEvent} */ { detail: clicks }) => {
+    // The first half of a double click may have made another button slide under the pointer.
+    if (el.ariaBusy === 'true' || (clicks > 1 && el !== lastClicked)) return;
+    lastClicked = el;
     el.ariaBusy = 'true';
     try {
       await action();

@@ -1,0 +1,73 @@
+package typing
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"harborline/internal/app/ancestry"
+	"harborline/internal/content/merge/confined"
+	"harborline/internal/content/vault"
+)
+
+// compare judges two versions by their texts. If those cannot be compared, they clash.
+func (s *Story) compare(a, b *version) confined.Verdict {
+	unknown := confined.Verdict{Clash: true}
+	if s.settler.HasLostBase(s.Current.Scope, s.Current.Resource, s.history, a.ID, b.ID) {
+		return unknown
+	}
+	var texts [3][]byte
+	for i, v := range []*version{s.latestShared(a, b), a, b} {
+		var err error
+		if v == nil {
+			return unknown
+		} else if texts[i], err = s.textOf(v); err != nil {
+			return unknown
+		}
+	}
+	return confined.Judge(context.Background(), s.Current.Path, texts[0], texts[1], texts[2])
+}
+
+func (s *Story) clash(a, b *version) bool { return s.compare(a, b).Clash }
+
+// strays reports whether two versions were typed apart, at places where one's words could land in the other's paragraph.
+func (s *Story) strays(a, b *version) bool { return s.mayBeApart(a, b) && s.compare(a, b).Borders }
+
+// revives reports whether two versions were typed apart, and one has added words that the other cut.
+func (s *Story) revives(a, b *version) bool {
+	return s.mayBeApart(a, b) && (s.addsCuts(a, b) || s.addsCuts(b, a))
+}
+
+func (s *Story) addsCuts(side, cutter *version) bool {
+	base := s.latestShared(side, cutter)
+	if base == nil {
+		return false
+	}
+	cuts, err := s.settler.CutSince(context.Background(), vault.Doc{Scope: s.Current.Scope, Resource: s.Current.Resource}, base.ID, cutter.ID)
+	before, errBefore := s.textOf(base)
+	now, errNow := s.textOf(side)
+	return err != nil || errBefore != nil || errNow != nil || cuts.In(string(now)) > cuts.In(string(before))
+}
+
+// mayBeApart reports whether either of two versions has typing that the other's author may not have seen in time.
+// It allows other devices' clocks no room, since a mistake costs only a merge of the texts.
+func (s *Story) mayBeApart(a, b *version) (apart bool) {
+	for _, sides := range [][2]*version{{a, b}, {b, a}} {
+		s.walk(sides[:1], sides[1:], func(v *version) ancestry.Next {
+			if apart = apart || s.open(v) == nil && v.record != nil && v.record.Since != 0 && (v.record.Alone || s.age(time.UnixMilli(v.record.Since)) > ownApart); apart {
+				return ancestry.Stop
+			}
+			return ancestry.Follow
+		})
+	}
+	return apart
+}
+
+func anyPair(heads []*version, are func(a, b *version) bool) bool {
+	for i, head := range heads {
+		if slices.ContainsFunc(heads[:i], func(other *version) bool { return are(head, other) }) {
+			return true
+		}
+	}
+	return false
+}
