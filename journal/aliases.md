@@ -99,7 +99,7 @@ A model's script invited a source among nine peers, and then froze those that kn
 | Prefer those peers as the link's seeds too | Dropped. Among sixteen peers a link would name the space's hosts |
 | Never try a source's host as a home | Not built. Those who write to her cannot know which peers she skips |
 
-The check is made once. Peers that leave change whom her key goes to, and a spare can become a host, with no new question.
+The question is asked once. Peers that leave change whom her key goes to, and a spare can become a host. [The status then says so](bugs/alias-kept-apart-only-at-the-start.md).
 
 ## A name is not a reason to reuse a space
 

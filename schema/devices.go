@@ -170,6 +170,8 @@ type RecoveredSpace struct {
 	Name  string `json:"name,omitempty"`
 	// Arrived is set once this device is a member and in sync.
 	Arrived bool `json:"arrived"`
+	// NeedsProxy is set for a source's space that was not fetched, since it has been used with a proxy and this device has none.
+	NeedsProxy bool `json:"needs_proxy,omitempty"`
 	// Locked is set while some keys await another reader's device.
 	Locked bool `json:"locked,omitempty"`
 }

@@ -42,6 +42,7 @@ func (p *Peer) hasEnded() bool {
 // so after a crash the alias starts, finds its space deleted, and is forgotten again.
 func (as *Aliases) forget(kept keptAlias, q *Peer) error {
 	as.everyday.ownList.Publish(ownlist.AliasEntry, kept.Person, nil)
+	as.everyday.ownList.Publish(ownlist.AliasTermsEntry, kept.Person, nil)
 	for _, key := range kept.Keys {
 		as.everyday.ownList.Publish(ownlist.AliasKeyEntry, key.Chain.Device(), nil)
 	}

@@ -53,6 +53,9 @@ func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (sch
 			as.everyday.life.LogFailure("recovering an alias", err)
 			continue
 		}
+		if spaces[i].NeedsProxy = as.lacksProxy(kept); spaces[i].NeedsProxy {
+			continue
+		}
 		recovering.Go(func() {
 			// A space that is not found is reported as not arrived.
 			found, _ := as.peerOf(kept.Person).Devices.Recover(ctx, schema.RecoveryRequest{Recovery: string(root.Marshal()), Timeout: req.Timeout})
@@ -224,7 +227,7 @@ func (as *Aliases) problems() (problems []string) {
 			}
 		}
 	}
-	problems = append(problems, as.everyday.openSourceProblems()...)
+	problems = slices.Concat(problems, as.exposures(), as.everyday.openSourceProblems())
 	slices.Sort(problems)
 	return problems
 }

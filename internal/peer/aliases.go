@@ -36,7 +36,8 @@ type cover struct {
 // device can rewrite the list, and must not undo what it takes to retire it.
 type keptAlias struct {
 	alias.Alias
-	Keys alias.Keys `json:"keys"`
+	Keys  alias.Keys  `json:"keys"`
+	Terms alias.Terms `json:"terms,omitzero"`
 	// Home names its home on this device. It says nothing, since a log may show it.
 	Home string `json:"home"`
 }
@@ -201,7 +202,7 @@ func (as *Aliases) start(kept keptAlias, device *identity.Device) (*Peer, error)
 	return Start(as.everyday.life.Ctx, Config{
 		Listen: Off, Proxy: cmp.Or(as.proxy(), Off),
 		ReviewEvery: shared.ReviewEvery,
-		Network:     shared.Network, Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
+		Network:     as.networkOf(kept.Person), Tap: shared.Tap, Audit: shared.Audit, Log: shared.Log,
 		opened: h, cover: cover{as.everyday, kept.Space},
 	})
 }
@@ -268,6 +269,13 @@ func (as *Aliases) addListed(table map[identity.PersonID]keptAlias) {
 			table[a.Person] = newKeptAlias(a, nil)
 		}
 	}
+	for person, kept := range table {
+		var terms alias.Terms
+		if codec.Unmarshal(as.everyday.mesh.Get(ownlist.Key(ownlist.AliasTermsEntry, person)), &terms) == nil {
+			kept.Terms = kept.Terms.Merge(terms)
+			table[person] = kept
+		}
+	}
 	for _, key := range keys {
 		if kept, known := table[key.Chain.Person()]; known {
 			kept.Keys = kept.Keys.With(key)
@@ -320,11 +328,14 @@ func (as *Aliases) tend(kept keptAlias) error {
 
 // keep durably stores an alias, and puts it on the person's list.
 func (as *Aliases) keep(kept keptAlias) error {
-	if old, _ := as.table.Lookup(kept.Person); len(old.Keys) != len(kept.Keys) {
+	old, _ := as.table.Lookup(kept.Person)
+	kept.Terms = kept.Terms.Merge(alias.Terms{Proxied: as.proxy() != ""})
+	if len(old.Keys) != len(kept.Keys) || !old.Terms.Equal(kept.Terms) {
 		if err := as.table.Put(kept.Person, kept); err != nil {
 			return err
 		}
 	}
+	as.everyday.ownList.Publish(ownlist.AliasTermsEntry, kept.Person, kept.Terms)
 	as.everyday.ownList.Publish(ownlist.AliasEntry, kept.Person, kept.Alias)
 	for _, key := range kept.Keys {
 		as.everyday.ownList.Publish(ownlist.AliasKeyEntry, key.Chain.Device(), key)

@@ -14,7 +14,6 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
-	"harborline/internal/app/links"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -43,7 +42,7 @@ func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ sche
 		return schema.Invitation{}, err
 	}
 	kept := newKeptAlias(made, keys)
-	kept.Space, err = as.foundSpace(ctx, kept, req)
+	kept.Space, err = as.foundSpace(ctx, &kept, req)
 
 	as.mu.Lock()
 	defer as.mu.Unlock()
@@ -85,19 +84,22 @@ func (as *Aliases) pickSeed() (best [32]byte) {
 	return best
 }
 
-// foundSpace runs a new alias for as long as it takes to make its space.
-func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.SourceRequest) (_ authority.SpaceID, err error) {
+// foundSpace runs a new alias for as long as it takes to make its space, and notes its terms.
+func (as *Aliases) foundSpace(ctx context.Context, kept *keptAlias, req schema.SourceRequest) (_ authority.SpaceID, err error) {
 	device, err := kept.Keys.Live(as.everyday.device.ID(), identity.Card{})[0].Open(as.everyday.device)
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
-	q, err := as.start(kept, device)
+	q, err := as.start(*kept, device)
 	if err != nil {
 		return authority.SpaceID{}, err
 	}
 	defer func() { err = errors.Join(err, q.Close()) }()
 	if err := q.Devices.ExtendCard(identity.Card{Devices: kept.Keys.Chains()}); err != nil {
 		return authority.SpaceID{}, err
+	}
+	if len(req.Hosts) > 0 { // One may be of another network, where the person's other devices would not look for the alias's list.
+		q.life.Poll(ctx, arrival.JoinWait, q.Self.Registered.Load)
 	}
 	made, err := q.Spaces.CreateWith(ctx, schema.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, func(hosts []identity.Card) error {
 		if req.Confirmed {
@@ -114,6 +116,7 @@ func (as *Aliases) foundSpace(ctx context.Context, kept keptAlias, req schema.So
 		status, _ := q.node.SpaceStatus(space)
 		return status.Unsaved == 0 && len(status.Pending) == 0 && status.Freshness.State.Current()
 	})
+	kept.Terms.Shared = q.hostsWithin(space, q.circle(), mesh.Fallback)
 	return space, err
 }
 
@@ -201,7 +204,6 @@ func (p *Peer) issueToSource(req schema.SourceRequest) (schema.Invitation, error
 	}
 	space := p.cover.space
 	out, err := p.Invitations.Issue(t, invitations.Invitation{Source: true, Space: space, Scope: space.Root(), Level: schema.Write}, req.QR)
-	circle := p.circle()
-	out.SharedHosts = slices.ContainsFunc(p.reach.HostsLink(space).Hosts, func(h links.Host) bool { return circle[h.Key] != mesh.Unrelated })
+	out.SharedHosts = len(p.hostsWithin(space, p.circle(), mesh.Fallback)) > 0
 	return out, err
 }

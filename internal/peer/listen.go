@@ -40,6 +40,9 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	if s.SourceProxy, other = numericProxy(orOff(c.SourceProxy, s.SourceProxy)); err != nil || other != nil {
 		return s, cmp.Or(err, other)
 	}
+	if c.SourceProxy != "" {
+		s.SourcesDirect = c.SourceProxy == Off
+	}
 	s.HTTPProxy = orOff(c.HTTPProxy, s.HTTPProxy)
 	if s.Bridge, err = applyBridge(c.Bridge, s); err != nil {
 		return s, err

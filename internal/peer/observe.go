@@ -146,7 +146,7 @@ func (p *Peer) learnListEntry(key string, value []byte) {
 		err = p.Contacts.LearnContact(id, value)
 	case following.ListEntry:
 		err = p.Following.Learn(id)
-	case ownlist.AliasEntry, ownlist.AliasKeyEntry:
+	case ownlist.AliasEntry, ownlist.AliasKeyEntry, ownlist.AliasTermsEntry:
 		p.pokeAliases()
 	}
 	p.life.LogFailure("applying the list", err)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"harborline/client"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -60,7 +62,7 @@ func TestAReporterIsAskedIfASourcesHostMayBeSentHerEverydayKey(t *testing.T) {
 	}
 	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Interactive: true, Confirmed: true}))(t)
 
-	// The question was no false alarm: with the other peers away, her key goes to one of the hosts.
+	// With the other peers away, her key goes to one of the hosts if that keeps her mail or has seen it, and otherwise to none.
 	hosts := hostKeys(t, rita, "tips")
 	rita.Stop()
 	for _, p := range peers {
@@ -69,5 +71,14 @@ func TestAReporterIsAskedIfASourcesHostMayBeSentHerEverydayKey(t *testing.T) {
 		}
 	}
 	everyday := rita.Start().Running.Hosting.Mesh
-	until(t, "the everyday key to attach to a host", func() bool { return everyday.Status().Attached })
+	homes := everyday.Homes(rita.Running.Self.Device.Person())
+	knowsHer := slices.ContainsFunc(hosts, func(host string) bool {
+		key := must(identity.ParseDeviceID(host))(t)
+		return slices.Contains(homes, key) || everyday.List()[ownlist.Key(ownlist.ShownEntry, key)] != nil
+	})
+	if knowsHer {
+		until(t, "the everyday key to attach to a host", func() bool { return everyday.Status().Attached })
+	} else {
+		until(t, "the everyday key to find no peer", func() bool { return everyday.CheckMail(time.Time{}) == mesh.MailOutOfReach })
+	}
 }

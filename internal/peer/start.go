@@ -327,7 +327,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid, config.ResealEvery = nil, p.circle, aliasListEvery
 	} else if p.role == mesh.RoleDevice {
-		config.OnShown = p.noteShown
+		config.OnShown, config.Shunned = p.noteShown, p.unawareHosts
 		config.UseBridges = settings.Proxy == "" // One that carried an alias too could tell whose it is.
 	}
 	if config.Bridge, err = p.openBridge(settings.Bridge); err != nil {

@@ -33,11 +33,13 @@ type Settings struct {
 	Proxy string `json:"proxy,omitempty"`
 	// SourceProxy is one for the connections of sources' spaces only.
 	SourceProxy string `json:"source_proxy,omitempty"`
-	Listen      string `json:"listen,omitempty"`
-	Advertise   string `json:"advertise,omitempty"`
-	Metrics     string `json:"metrics,omitempty"`
-	Gateway     string `json:"gateway,omitempty"`
-	Bridge      Bridge `json:"bridge,omitzero"`
+	// SourcesDirect is the user's word that this device may connect without one, even to a source's space that has been used with one.
+	SourcesDirect bool   `json:"sources_direct,omitempty"`
+	Listen        string `json:"listen,omitempty"`
+	Advertise     string `json:"advertise,omitempty"`
+	Metrics       string `json:"metrics,omitempty"`
+	Gateway       string `json:"gateway,omitempty"`
+	Bridge        Bridge `json:"bridge,omitzero"`
 	// HTTPProxy is a device's way to bridges.
 	HTTPProxy string `json:"http_proxy,omitempty"`
 	// ListenPicked says that the peer picked Listen itself, so that it follows the port of Advertise.

@@ -28,6 +28,8 @@ const (
 	// AliasEntry and AliasKeyEntry bring aliases to the person's other devices.
 	AliasEntry    = "alias"
 	AliasKeyEntry = "alias-key"
+	// AliasTermsEntry sorts before AliasEntry, so that no device hears of an alias without its terms.
+	AliasTermsEntry = "alias-terms"
 )
 
 // Key returns the name of an entry.

@@ -22,7 +22,7 @@ func (s *Service) LearnAddress(card identity.Card) {
 // SomeSeeds picks community peers at random, so that they say nothing of this person's spaces.
 func (s *Service) SomeSeeds() []links.Host {
 	if s.Self.IsAlias {
-		return s.SeedsOutside(s.Circle())
+		return s.seedsForSource()
 	}
 	picked := s.someBridges()
 	for _, seed := range s.SeedsOutside(nil) {
@@ -47,7 +47,39 @@ func (s *Service) someBridges() (picked []links.Host) {
 }
 
 // SeedsOutside picks community peers at random, as far from a circle as there are any.
-func (s *Service) SeedsOutside(circle mesh.Circle) (picked []links.Host) {
+func (s *Service) SeedsOutside(circle mesh.Circle) []links.Host {
+	ranked := s.rankOutside(circle)
+	return ranked[:min(len(ranked), links.MaxTicketSeeds)]
+}
+
+// leastSeeds lets a link outlast one peer.
+const leastSeeds = 2
+
+// seedsForSource is SeedsOutside without the hosts of an alias's space, unless too few others are left.
+func (s *Service) seedsForSource() []links.Host {
+	var hosts, others, hosting []links.Host
+	for _, space := range s.Node.Spaces() {
+		hosts = append(hosts, s.HostsLink(space).Hosts...)
+	}
+	for _, seed := range s.rankOutside(s.Circle()) {
+		if slices.ContainsFunc(hosts, func(h links.Host) bool { return h.Key == seed.Key }) {
+			hosting = append(hosting, seed)
+		} else {
+			others = append(others, seed)
+		}
+	}
+	picked := others[:min(len(others), links.MaxTicketSeeds)]
+	live := slices.DeleteFunc(slices.Clone(picked), func(h links.Host) bool {
+		return slices.ContainsFunc(s.Mesh.Directory(), func(e mesh.Entry) bool { return e.Key == h.Key && e.Down })
+	})
+	picked = slices.Concat(picked[:len(live)], hosting[:min(len(hosting), max(0, leastSeeds-len(live)))], picked[len(live):])
+	picked = picked[:min(len(picked), links.MaxTicketSeeds)]
+	rand.Shuffle(len(picked), func(i, j int) { picked[i], picked[j] = picked[j], picked[i] })
+	return picked
+}
+
+// rankOutside lists the community peers for SeedsOutside. Those that are down come last.
+func (s *Service) rankOutside(circle mesh.Circle) (picked []links.Host) {
 	var live, others []mesh.Seed
 	for _, entry := range s.Mesh.Directory() {
 		if seed := (mesh.Seed{Key: entry.Key, Address: entry.Address}); entry.Down {
@@ -66,7 +98,7 @@ func (s *Service) SeedsOutside(circle mesh.Circle) (picked []links.Host) {
 	maps.DeleteFunc(circle, func(_ identity.DeviceID, c mesh.Closeness) bool { return c == mesh.Fallback })
 	rand.Shuffle(len(live), func(i, j int) { live[i], live[j] = live[j], live[i] })
 	for _, seed := range append(circle.Farthest(live), circle.Farthest(others)...) {
-		if len(picked) < links.MaxTicketSeeds && links.IsDialable(seed.Address) {
+		if links.IsDialable(seed.Address) {
 			picked = append(picked, links.Host(seed))
 		}
 	}

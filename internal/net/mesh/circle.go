@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 
 	"harborline/internal/identity"
@@ -69,4 +71,32 @@ func (m *Mesh) Homes(person identity.PersonID) (keys []identity.DeviceID) {
 		keys = append(keys, home.key())
 	}
 	return keys
+}
+
+var errShunned = errors.New("that community peer hosts a source's space, and is not shown this device's key")
+
+func (m *Mesh) shunned() Circle {
+	c := Circle{}
+	if m.config.Shunned != nil {
+		for _, key := range m.config.Shunned() {
+			c[key] = Shown
+		}
+	}
+	return c
+}
+
+// passOverShunned fails for a peer that this device may not attach to. It copies that peer's
+// directory under a throwaway key, since all the others that it knows may have left.
+// A home peer cannot be passed over: those who write to this person send their mail there.
+func (m *Mesh) passOverShunned(ctx context.Context, peer Seed) error {
+	if slices.Contains(m.Homes(m.person()), peer.Key) || m.shunned()[peer.Key] == Unrelated {
+		return nil
+	}
+	c, err := m.dialAnonymous(ctx, peer)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	_, err = m.copyDirectory(ctx, m.over(c))
+	return cmp.Or(err, errShunned)
 }

@@ -38,6 +38,9 @@ type link struct {
 
 // attach connects to a home peer. The caller then reads the link or closes it.
 func (m *Mesh) attach(ctx context.Context, home Seed, have []tag, splice bool) (*link, error) {
+	if err := m.passOverShunned(ctx, home); err != nil {
+		return nil, err
+	}
 	c, err := m.dialNamed(ctx, home)
 	if err != nil {
 		return nil, err

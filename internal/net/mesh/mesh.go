@@ -85,6 +85,9 @@ type Config struct {
 	OnShown func(identity.DeviceID)
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
 	Avoid func() Circle
+	// Shunned, if set, returns community peers that should not learn this device's key. It attaches to none
+	// that is not one of its person's home peers, and proposes them as hosts last.
+	Shunned func() []identity.DeviceID
 	// MailQuota caps the bytes of all mailboxes on a community peer. The default is 256 MiB.
 	MailQuota int64
 

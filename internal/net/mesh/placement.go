@@ -83,7 +83,7 @@ func (m *Mesh) propose(ctx context.Context, owners []identity.PersonID, n int, e
 
 func (m *Mesh) askToHost(ctx context.Context, peers []Seed, owners []identity.PersonID, n int) ([]identity.Card, error) {
 	hedge := m.timing.hedge
-	if m.config.Avoid != nil { // A peer further down may know the other identity, so only a failure lets it move up.
+	if m.config.Avoid != nil || len(m.shunned()) > 0 { // A peer further down may know the other identity, so only a failure lets it move up.
 		hedge = math.MaxInt64
 	}
 	peers = peers[:min(len(peers), n+spareHosts)]
@@ -163,7 +163,7 @@ func (m *Mesh) candidates(owner identity.PersonID, salt [32]byte) []Seed {
 	if m.config.Avoid != nil {
 		return m.config.Avoid().Farthest(peers)
 	}
-	return peers
+	return m.shunned().Farthest(peers)
 }
 
 // HostCard returns the card of a community peer, with the address at which it answered.

@@ -13,11 +13,12 @@ import (
 )
 
 type recoverCmd struct {
-	File    string        `arg:"" help:"The recovery file, or - to type the secret."`
-	Peer    []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network, or an invitation from any colleague. Repeatable."`
-	Name    string        `help:"The name that colleagues see. Default: the one that you had."`
-	Listen  string        `placeholder:"ADDR" help:"As for serve."`
-	Timeout time.Duration `default:"1m" help:"Exit 3 if the spaces take longer. Running it again carries on."`
+	File        string        `arg:"" help:"The recovery file, or - to type the secret."`
+	Peer        []string      `placeholder:"CARD" sep:"none" help:"Any community peer of your network, or an invitation from any colleague. Repeatable."`
+	Name        string        `help:"The name that colleagues see. Default: the one that you had."`
+	Listen      string        `placeholder:"ADDR" help:"As for serve."`
+	SourceProxy string        `placeholder:"ADDR" help:"As for serve."`
+	Timeout     time.Duration `default:"1m" help:"Exit 3 if the spaces take longer. Running it again carries on."`
 	protectFlags
 }
 
@@ -37,10 +38,13 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		})
 		return err
 	}
-	if isRunning(ctx, c) {
-		err = ask()
-	} else {
+	switch {
+	case !isRunning(ctx, c):
 		err = r.withNewPeer(ctx, e, file, peers, ask)
+	case r.SourceProxy != "":
+		err = usage("stop it, and run this again", "--source-proxy cannot be given to a peer that is running")
+	default:
+		err = ask()
 	}
 	if err != nil {
 		return err
@@ -68,7 +72,7 @@ func (r recoverCmd) withNewPeer(ctx context.Context, e *env, file string, peers 
 	if err != nil {
 		return err
 	}
-	config := peer.Config{Listen: r.Listen, Peers: peers}
+	config := peer.Config{Listen: r.Listen, SourceProxy: r.SourceProxy, Peers: peers}
 	if config.Home, err = e.homeDir(); err != nil {
 		return err
 	}
@@ -104,6 +108,7 @@ func describeRecovery(e *env, found client.Recovered) {
 	e.say("This is a device of %s, with %s and %s.", cmp.Or(found.Name, short(found.Person)), count(len(found.Spaces), "space"), count(found.Contacts, "contact"))
 	for _, s := range found.Spaces {
 		e.say("  %s: %s", cmp.Or(s.Name, short(s.Space)), cmp.Or(
+			when(s.NeedsProxy, "a source's space that needs a proxy: run this again with --source-proxy ADDR, or off"),
 			when(!s.Arrived, "not here yet"), when(s.Locked, "opens when a colleague's device is next online"), "recovered"))
 	}
 	if len(found.Spaces)+len(found.Others) == 0 {

@@ -119,13 +119,14 @@ export async function findSpaces({ recovery: code, way_in: address = '' } = {}) 
     },
   });
   if (!found) return;
-  /** @type {{spaces: {name?: string, arrived: boolean, locked?: boolean}[], others: Device[], contacts: number}} */
+  /** @type {{spaces: {name?: string, arrived: boolean, needs_proxy?: boolean, locked?: boolean}[], others: Device[], contacts: number}} */
   const { spaces, others, contacts } = found;
   await dialog({
     title: `Found ${count(spaces.length, 'space')} and ${count(contacts, 'contact')}`,
     body: [
       spaces.length > 0 && h('ul.rows', spaces.map((s) => h('li.row', h('span.what', h('strong', named(s.name || 'A space')),
         h('small', !s.arrived ? 'Not here yet' : s.locked ? 'Opens when a colleague is next online' : 'Recovered'))))),
+      spaces.some((s) => s.needs_proxy) && banner('warn', 'A source’s space needs your proxy. Quit, and run harborline recover with --source-proxy in a terminal.'),
       spaces.some((s) => !s.arrived) && banner('warn', 'Some have not arrived. Choose Recover under Settings again before you put the code away.'),
       spaces.length + others.length === 0 && banner('warn', 'This network has no trace of you. Check that you are online and that it is your network, and choose Recover under Settings again.'),
       others.length > 0 && banner('note', `You have ${count(others.length, 'other device')}. If one is lost, retire it under Settings.`),

@@ -1,0 +1,26 @@
+package alias
+
+import (
+	"slices"
+
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+)
+
+// Terms say how far an alias is kept apart from its reporter. They only ever gain.
+type Terms struct {
+	// Proxied is set once any device has run the alias behind a proxy.
+	Proxied bool `cbor:"1,keyasint,omitempty" json:"proxied,omitempty"`
+	// Shared are the hosts that the reporter was told of when she made the space, since they might come to know her everyday key.
+	Shared []identity.DeviceID `cbor:"2,keyasint,omitempty" json:"shared,omitempty"`
+}
+
+// Merge returns all that either says.
+func (t Terms) Merge(other Terms) Terms {
+	return Terms{Proxied: t.Proxied || other.Proxied, Shared: codec.SortIDs(slices.Concat(t.Shared, other.Shared))}
+}
+
+// Equal reports whether two say the same.
+func (t Terms) Equal(other Terms) bool {
+	return t.Proxied == other.Proxied && slices.Equal(t.Shared, other.Shared)
+}

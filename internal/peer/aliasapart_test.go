@@ -1,0 +1,139 @@
+package peer_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/app/ownlist"
+	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
+	"harborline/internal/net/wire"
+	"harborline/internal/peer"
+	"harborline/tools/testnet"
+)
+
+// watchedHost is a network that counts the dials of one address, and on which no proxy answers.
+type watchedHost struct {
+	wire.TCP
+	address string
+	dials   atomic.Int32
+}
+
+const absentProxy = "127.0.0.1:9"
+
+func (w *watchedHost) Dial(ctx context.Context, address string) (net.Conn, error) {
+	switch address {
+	case absentProxy:
+		return nil, net.ErrClosed
+	case w.address:
+		w.dials.Add(1)
+	}
+	return w.TCP.Dial(ctx, address)
+}
+
+func warnsOf(words string) func(client.Status) bool {
+	return func(s client.Status) bool {
+		return slices.ContainsFunc(s.Problems, func(problem string) bool { return strings.Contains(problem, words) })
+	}
+}
+
+func TestTheNeedForAProxyTravelsWithAnAlias(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"recovered", "linked"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			ctx, key, hosts, far := t.Context(), identity.NewRecovery(), testnet.Community(t, 1), testnet.Community(t, 1)[0]
+			laptop, next := deviceOf(t, key, hosts), testnet.New(t, peer.InitOptions{Name: "Sam", Recovery: key}, hosts...)
+			if how == "linked" {
+				next = linkedDevice(t, laptop)
+				until(t, "the laptop to hear from it", func() bool { return len(laptop.Running.Self.Card().Devices) == 2 })
+				next.Stop()
+			}
+			must(laptop.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
+			laptop.Write("tips:note", "a note", client.Replicated)
+			listsStored(t, laptop)
+			laptop.Stop()
+			laptop.Config.SourceProxy, laptop.Config.Network = absentProxy, new(watchedHost)
+			until(t, "the laptop to read its mail", laptop.Start().Running.Self.Registered.Load)
+			terms := ownlist.Key("alias-terms", laptop.Running.Identities()[1].Self.Device.Person())
+			list := laptop.Running.Devices.Mesh
+			until(t, "the need to be listed", func() bool { return len(list.List()[terms]) > 1 && list.Published() })
+			laptop.Stop()
+
+			network := &watchedHost{address: far.Config.Listen}
+			next.Config.Network = network
+			start := func() {
+				if next.Start(); how == "recovered" {
+					must(next.Recover(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
+				}
+			}
+			start()
+			next.AwaitStatus("to ask for a proxy", warnsOf("does not sync without one"))
+			alias := next.Running.Identities()[1].Devices
+			until(t, "the alias to try", func() bool { return alias.Mesh.CheckMail(alias.Life.Started) == mesh.MailOutOfReach })
+			if next.Stop(); network.dials.Load() > 0 {
+				t.Fatal("the source's host was dialled directly")
+			}
+			next.Config.SourceProxy = peer.Off
+			start()
+			next.AwaitText("tips:note", "a note")
+		})
+	}
+}
+
+func TestAReporterIsToldWhenASourcesHostComesToKnowHer(t *testing.T) {
+	t.Parallel()
+	rita, far := testnet.Device(t, "Rita", testnet.Community(t, 1)...), testnet.Community(t, 1)[0]
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
+	if status := must(rita.Status(t.Context()))(t); warnsOf("everyday key")(status) {
+		t.Fatalf("at first the problems are %q", status.Problems)
+	}
+	newSpace(t, rita, "paper", far)
+	rita.AwaitStatus("to warn her", warnsOf("everyday key"))
+}
+
+func TestTheEverydayKeyPassesOverASourcesHosts(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 4)
+	rita := testnet.Device(t, "Rita", hosts...)
+	rita.AwaitStatus("the directory", func(s client.Status) bool { return s.Directory == len(hosts) })
+	own := rita.Running.Devices
+	keyOf := func(p *testnet.Peer) identity.DeviceID { return must(identity.ParseDeviceID(p.Self.Device))(t) }
+	homes := own.Mesh.Homes(own.Device.Person())
+	apart := hosts[slices.IndexFunc(hosts, func(h *testnet.Peer) bool { return !slices.Contains(homes, keyOf(h)) })]
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{apart.Self.Card}}))(t)
+	shown := ownlist.Key(ownlist.ShownEntry, keyOf(apart))
+	own.Mesh.Delete(shown) // On a busy machine her first search may have gone that far.
+
+	for _, name := range []string{"a", "b", "c"} {
+		if newSpace(t, rita, name); slices.Contains(hostKeys(t, rita, name), apart.Self.Device) {
+			t.Fatal("the source's host was given an everyday space")
+		}
+	}
+	for _, host := range hosts {
+		if host != apart {
+			host.Stop()
+		}
+	}
+	until(t, "her search for a home peer to end", func() bool {
+		return own.Mesh.CheckMail(own.Life.Started) == mesh.MailOutOfReach || own.Mesh.List()[shown] != nil
+	})
+	if own.Mesh.List()[shown] != nil {
+		t.Error("the source's host was shown her everyday key")
+	}
+}
+
+func TestASourcesLinkNamesNoHostWhileThereAreOtherPeers(t *testing.T) {
+	t.Parallel()
+	rita := testnet.Device(t, "Rita", testnet.Community(t, 6)...)
+	link := must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t).Link
+	hosts := hostKeys(t, rita, "tips")
+	if seeds := seedKeys(t, link); len(seeds) < 2 || slices.ContainsFunc(seeds, func(seed string) bool { return slices.Contains(hosts, seed) }) {
+		t.Errorf("the link names %.8s, and the hosts are %.8s", seeds, hosts)
+	}
+}
