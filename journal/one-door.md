@@ -14,4 +14,4 @@ Publishing, sharing, copying, moving and granting without history each had check
 
 ## Cost
 
-Each such request takes an exchange with the hosts. Offline, a copy or move to more readers and a grant without history are refused. An offline publication is dropped after any change to its story, even one that only adds words.
+Each such request takes an exchange with the hosts. Offline, a copy or move to more readers and a grant without history are refused. An offline publication is dropped after anyone else's change to its story, even one that only adds words.

@@ -106,3 +106,55 @@ func TestAGroupsStoryThatIsPublishedOfflineIsKeptFromTheRestOfTheSpace(t *testin
 		})
 	}
 }
+
+func TestAnOfflinePublicationOutlastsItsAuthorsOwnLaterWork(t *testing.T) {
+	const story, cut = "paper:story.md", "A clerk told us."
+	for kind, before := range map[string]string{"first": "", "update": "Ines told us."} {
+		for work, do := range map[string]func(paper){
+			"edit": func(n paper) { n.reporter.Write(story, cut+" Ask the port.", client.Local) },
+			"move": func(n paper) {
+				must(n.reporter.Move(n.Context(), testnet.Doc(story), testnet.Doc("paper/probe:story.md"), local))(n.T)
+			},
+		} {
+			t.Run(kind+"/"+work, func(t *testing.T) {
+				n, link := twoPublishers(t), ""
+				n.editor.Write("paper/probe:here.md", "Here.", client.Replicated)
+				if n.reporter.AwaitText("paper/probe:here.md", "Here."); before != "" {
+					n.publishForBoth("story.md", before)
+				}
+				n.whileAlone(func() {
+					link = n.publishUnseen(story, cut).Link
+					do(n)
+				})
+				n.reporter.Start()
+				n.serves(link, cut)
+			})
+		}
+	}
+}
+
+func TestASecondOfflineUpdateKeepsTheNameThatTheFirstChose(t *testing.T) {
+	n := twoPublishers(t)
+	link := n.publishForBoth("Ines.md", "The prot paid.")
+	n.whileAlone(func() {
+		must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("paper:Ines.md"), As: "Interview.md", Wait: client.Local}))(t)
+		n.publishUnseen("paper:Ines.md", "The port paid.")
+	})
+	n.reporter.Start()
+	n.serves(link, "The port paid.")
+	if name := must(n.intern.Follow(t.Context(), link))(t).Path; name != "Interview.md" {
+		t.Errorf("it is public as %q", name)
+	}
+}
+
+func TestAWriterIsWarnedThatAGuestMayHaveCutWhatHeCopies(t *testing.T) {
+	n, ctx, story := newPaper(t), t.Context(), testnet.Doc("paper/probe:story.md")
+	n.editor.Write(story.String(), "Ines told us.", client.Replicated)
+	must(n.editor.ShareDocument(ctx, client.ShareRequest{Doc: story, Who: testnet.Device(t, "Ines", n.host).Self.Card, Level: client.Write}))(t)
+	until(t, "the reporter to know of the share", func() bool { shares, _ := n.reporter.Shares(ctx, story); return len(shares) == 1 })
+	for p, want := range map[*testnet.Peer]int{n.reporter: 1, n.editor: 0} {
+		if got := heldFor(t, errorOf(p.Copy(ctx, client.Selection{Doc: story}, testnet.Doc("paper:story.md"), unasked))).Warnings; len(got) != want {
+			t.Errorf("%s is warned of %+v", p.Self.Name, got)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type Door struct {
 type Guests interface {
 	// GroupsToTakeIn returns the groups of a document's shares that this device tends.
 	GroupsToTakeIn(vault.Doc) []vault.Scope
+	// MayHaveUnseenEdits reports whether a document has a guest who may write, and whose copy this device cannot read.
+	MayHaveUnseenEdits(vault.Doc) bool
 	// TakeIn fails unless the document then has all that its guests have written.
 	TakeIn(context.Context, vault.Doc) error
 }
@@ -49,6 +51,8 @@ type Exit struct {
 	From vault.Doc
 	// Version is the one that the person has named, if any. Expected, if set, must still be the current one.
 	Version, Expected item.ID
+	// Seen, for a request that has waited, are the heads that it saw, the current one first. Only this device's own work may have followed them.
+	Seen []item.ID
 	// Offset and Size are set if only a part goes.
 	Offset, Size int64
 	// To is where it goes, unless ToGuest is set. Path is its name there, if the person has given one.
@@ -116,6 +120,12 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 	if exit.Expected != (item.ID{}) && exit.Expected != text.Current.Version {
 		return Cleared{}, ErrChanged(text.Current.Path)
 	}
+	asked := text
+	if len(exit.Seen) > 0 {
+		if asked.Current.Version, asked.Current.Heads = exit.Seen[0], exit.Seen; d.touchedSince(text.Current, exit.Seen) {
+			return Cleared{}, ErrChanged(text.Current.Path)
+		}
+	}
 	whole, err := d.Vault.Open(exit.From.Scope, exit.From.Resource, text.Entry.Version)
 	if err != nil {
 		return Cleared{}, err
@@ -140,8 +150,8 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 	} else if out.Disclosure, out.Cleaned = passed.Disclosure, passed.Cleaned; out.Cleaned {
 		out.Size = passed.Size
 	}
-	out.Version = text.Current.Version.String()
-	out.Question = Question(text.State()+exit.Path, out.Disclosure)
+	out.Version = asked.Current.Version.String()
+	out.Question = Question(asked.State()+exit.Path, out.Disclosure)
 	if err := Agreed(exit.Consent, text.Current.Path, out.Disclosure, err != nil); err != nil {
 		return out, err
 	}

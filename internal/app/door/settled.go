@@ -11,8 +11,10 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/settle"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
@@ -35,6 +37,7 @@ func (s Settled) State() string {
 
 var (
 	sideBySide = schema.Warning{Kind: schema.WarnHidden, Field: "a clash", Value: "it may have what a colleague took out of another version, and nobody has decided between the two"}
+	notTakenIn = schema.Warning{Kind: schema.WarnHidden, Field: "a guest", Value: "it may have what its guest has taken out, which only an admin's device can tell"}
 	notCarried = schema.Warning{Kind: schema.WarnHidden, Field: "a move", Value: "it may have what a colleague took out where it was before it was moved"}
 )
 
@@ -159,10 +162,27 @@ func (d *Door) choose(ctx context.Context, doc vault.Doc, version item.ID) (text
 	for _, former := range d.formerPlaces(doc) {
 		text.leftBehind = append(text.leftBehind, d.Vault.LeftBehind(former.Scope, former.Resource)...)
 	}
+	if d.Guests.MayHaveUnseenEdits(doc) {
+		text.Doubts = append(text.Doubts, notTakenIn)
+	}
 	if len(text.leftBehind) > 0 {
 		text.Doubts = append(text.Doubts, notCarried)
 	}
 	return text, nil
+}
+
+// touchedSince reports whether anyone else's work, or an erasure, lies between some versions and a document's heads.
+func (d *Door) touchedSince(current vault.Entry, seen []item.ID) (touched bool) {
+	history := ancestry.Of(&d.Node.Reader, current.Scope.Space, current.Resource)
+	history.Walk(current.Heads, seen, func(r replicate.Revision) ancestry.Next {
+		version, err := d.Vault.Stat(current.Scope, current.Resource, r.ID)
+		passedOn := version.Action == document.Mirrored || version.Action == document.Accepted
+		if touched = err != nil || r.Author != d.Settler.Device || r.AfterGap || passedOn; touched {
+			return ancestry.Stop
+		}
+		return ancestry.Follow
+	})
+	return touched || !history.Includes(current.Heads, seen)
 }
 
 // formerPlaces returns the documents that one was before its moves, as far as this device holds them.

@@ -24,6 +24,13 @@ func (s *Service) GroupsToTakeIn(doc vault.Doc) (groups []vault.Scope) {
 	return groups
 }
 
+// MayHaveUnseenEdits reports whether a document has a guest who may write, and whose copy this device cannot read.
+func (s *Service) MayHaveUnseenEdits(doc vault.Doc) bool {
+	return !s.mayTend(doc.Scope) && slices.ContainsFunc(s.linksOf(locate.Document(doc)), func(l link) bool {
+		return len(s.grantsOf(l)) > 0 && s.guestCouldWrite(l)
+	})
+}
+
 // TakeIn gives a document all that its guests have written, without waiting for a pause in their typing.
 func (s *Service) TakeIn(ctx context.Context, doc vault.Doc) error {
 	if err := s.turns.Lock(ctx, doc.Resource); err != nil {

@@ -1,12 +1,15 @@
 package publishing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/door"
+	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/trails"
 	"harborline/internal/authority"
@@ -40,7 +43,7 @@ func (s *Service) mustDefer(from, public vault.Scope, places []vault.Write) bool
 // deferredOf returns a story's deferred publication, or nil.
 func (s *Service) deferredOf(original vault.Doc) *Deferred {
 	for _, u := range s.Unreleased.Get() {
-		if u.Original == original && u.Deferred != nil && u.Down.IsZero() {
+		if u.Deferred != nil && u.Down.IsZero() && s.Vault.Trail(u.Original).Last() == original {
 			return u.Deferred
 		}
 	}
@@ -56,12 +59,11 @@ func (s *Service) seedFor(original vault.Doc) [32]byte {
 }
 
 // deferRequest stores a publication in place of any earlier one, and describes it in out.
-func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, req schema.PublishRequest, out *schema.Published) error {
-	req.Doc = schema.Doc{Scope: original.Scope.ID.String(), Resource: original.Resource.String()}
-	req.As, req.Answers, req.Wait, req.Timeout = place.Path, out.Question, schema.Local, 0
+func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, seen []item.ID, req schema.PublishRequest, out *schema.Published) error {
+	req.As, req.Version, req.Wait, req.Timeout = place.Path, out.From, schema.Local, 0
 	if err := s.expectNoMore(original); err != nil {
 		return err
-	} else if err := s.Unreleased.Put(public.Resource, Unreleased{Public: public.Scope, Original: original, Question: out.Question, Deferred: &Deferred{req, place.Parents, place.Seed}}); err != nil {
+	} else if err := s.Unreleased.Put(public.Resource, Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: &Deferred{req, place.Parents, place.Seed}}); err != nil {
 		return err
 	}
 	out.Publication = s.describePublication(vault.Entry{Scope: public.Scope, Resource: public.Resource, Path: place.Path, Size: out.Size})
@@ -78,7 +80,7 @@ func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) 
 		}
 		err := trails.ErrTooEarly
 		if s.knowsAll(u.Original.Scope, u.Public) {
-			_, err = s.publish(ctx, u.Deferred.Request, u.Deferred)
+			err = s.resume(ctx, u)
 		}
 		if refusals := []schema.Code{schema.CodeConflict, schema.CodeNotFound, schema.CodeForbidden, schema.CodeExists}; slices.Contains(refusals, schema.CodeOf(err)) {
 			failed = errors.Join(failed, s.noteDown(resource, u))
@@ -87,6 +89,26 @@ func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) 
 		}
 	}
 	return failed
+}
+
+// resume repeats a deferred publication, wherever its story is now.
+func (s *Service) resume(ctx context.Context, u Unreleased) error {
+	req := u.Deferred.Request
+	source, _ := item.ParseID(req.Version) // the zero version is not found
+	u, source, found, err := s.afterMoves(u, source)
+	if !found {
+		return cmp.Or(locate.About(req.Doc, err), door.ErrChanged(req.As))
+	} else if u.Question == "" { // No answer covers a doubt at its new place.
+		if text, err := s.Door.Settle(ctx, u.Original); err != nil || len(text.Doubts) > 0 {
+			return cmp.Or(locate.About(req.Doc, err), door.ErrChanged(req.As))
+		}
+	}
+	req.Doc = schema.Doc{Scope: u.Original.Scope.ID.String(), Resource: u.Original.Resource.String()}
+	req.Version, req.Answers = source.String(), u.Question
+	if _, err = s.publish(ctx, req, &u); err != nil && s.hasMoved(u.Original) {
+		return trails.ErrTooEarly
+	}
+	return err
 }
 
 // noteDown dates the end of what was expected, unless a later publication has taken its place.

@@ -27,6 +27,9 @@ func (s *Service) Moved(ctx context.Context, from, to vault.Doc) (*schema.Takedo
 			return nil, err
 		}
 	}
+	if len(left) == 0 && from.Scope.Space == to.Scope.Space { // A publication that waits goes along.
+		return nil, nil
+	}
 	return s.takeDownCopies(ctx, from, left)
 }
 

@@ -22,10 +22,9 @@ import (
 // Once it has caught up, it withdraws the copy or signs it for everyone.
 
 // clear takes a story through the door. If the hosts cannot be heard from, it says so, and the text must stay private for now.
-func (s *Service) clear(ctx context.Context, from vault.Doc, version item.ID, public vault.Scope, req schema.PublishRequest) (_ door.Cleared, heard bool, _ error) {
-	exit := door.Exit{From: from, Version: version, To: public, Publishing: true, Consent: schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata, Answers: req.Answers}}
+func (s *Service) clear(ctx context.Context, exit door.Exit) (_ door.Cleared, heard bool, _ error) {
 	patience := hearingWait
-	if s.Node.Freshness(public.Space, public.ID).State == freshness.Offline {
+	if s.Node.Freshness(exit.To.Space, exit.To.ID).State == freshness.Offline {
 		patience = time.Millisecond
 	}
 	if text, err := s.clearNow(door.Begin(ctx, patience), exit); !door.IsUnheard(err) {
@@ -45,26 +44,42 @@ func (s *Service) clearNow(ctx context.Context, exit door.Exit) (door.Cleared, e
 	return s.Door.Clear(ctx, exit)
 }
 
-// isUntouched reports whether the story of a provisional copy is still as it was when that was made.
+// isUntouched reports whether nobody else has changed the story of a provisional copy since that was made.
 func (s *Service) isUntouched(ctx context.Context, link publication.Link, public vault.Entry) (bool, error) {
-	answer := schema.Consent{Confirmed: true, KeepMetadata: true, Answers: s.Unreleased.Get()[public.Resource].Question} // The copy has been cleaned already.
-	for _, next := range s.Vault.Trail(link.Original).Docs[1:] {                                                         // A move of that very version changes nothing.
-		end, err := s.Vault.Stat(link.Original.Scope, link.Original.Resource, item.ID{})
-		there := s.Node.Reader.History(next.Scope.Space, next.Resource)
-		if err != nil || !slices.Equal(end.Parents, []item.ID{link.Source}) || len(there) == 0 || there[0].AfterGap {
-			return false, err
-		}
-		link.Original, link.Source, answer.Answers = next, there[0].ID, ""
+	u := s.Unreleased.Get()[public.Resource]
+	u.Original = link.Original
+	u, source, found, err := s.afterMoves(u, link.Source)
+	if !found {
+		return false, err
+	} else if len(u.Seen) == 0 {
+		u.Seen = []item.ID{source}
 	}
-	text, err := s.clearNow(door.Begin(ctx, 0), door.Exit{From: link.Original, Version: link.Source, To: public.Scope, Publishing: true, Consent: answer})
+	answer := schema.Consent{Confirmed: true, KeepMetadata: true, Answers: u.Question} // The copy has been cleaned already.
+	text, err := s.clearNow(door.Begin(ctx, 0), door.Exit{From: u.Original, Version: source, Seen: u.Seen, To: public.Scope, Publishing: true, Consent: answer})
 	if err != nil {
-		if code := describe.DocumentError(err).Code; code == schema.CodeConflict || code == schema.CodeNotFound {
+		if code := describe.DocumentError(err).Code; (code == schema.CodeConflict || code == schema.CodeNotFound) && !s.hasMoved(u.Original) {
 			err = nil
 		}
 		return false, err
 	}
-	return answer.Answers != "" || len(text.Doubts) == 0 && slices.Equal(text.Current.Heads, []item.ID{link.Source}), nil
+	return answer.Answers != "" || len(text.Doubts) == 0, nil
 }
+
+// afterMoves follows a waiting publication's version to where its story is now. It reports false unless each move was of that very version.
+func (s *Service) afterMoves(u Unreleased, source item.ID) (_ Unreleased, _ item.ID, found bool, _ error) {
+	for _, next := range s.Vault.Trail(u.Original).Docs[1:] {
+		end, err := s.Vault.Stat(u.Original.Scope, u.Original.Resource, item.ID{})
+		there := s.Node.Reader.History(next.Scope.Space, next.Resource)
+		if err != nil || !slices.Equal(end.Parents, []item.ID{source}) || len(there) == 0 || there[0].AfterGap {
+			return u, source, false, err
+		}
+		source = there[0].ID
+		u.Original, u.Seen, u.Question = next, []item.ID{source}, ""
+	}
+	return u, source, true, nil
+}
+
+func (s *Service) hasMoved(story vault.Doc) bool { return s.Vault.Trail(story).Last() != story }
 
 func (s *Service) knowsAll(original, public vault.Scope) bool {
 	return s.isCurrent(original) && s.isCurrent(public) && !s.Vault.AwaitsKey(original)

@@ -85,7 +85,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (schem
 }
 
 // publish is Publish, or with resumed set the repetition of a deferred one.
-func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resumed *Deferred) (out schema.Published, err error) {
+func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resumed *Unreleased) (out schema.Published, err error) {
 	wait := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
 	if _, err := progress.NewWait(wait); err != nil {
 		return out, err
@@ -102,7 +102,13 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		return out, schema.Errorf(schema.CodeNotFound, "%q is deleted, and a public copy goes with its original", input.Clip(req.Doc.String())).
 			WithHint("restore it first, with `harborline restore`")
 	}
-	passed, heard, err := s.clear(ctx, from.Doc(), version, public, req)
+	exit := door.Exit{From: from.Doc(), Version: version, To: public, Publishing: true, Consent: schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata, Answers: req.Answers}}
+	if resumed != nil {
+		exit.Seen = resumed.Seen
+	} else if waiting := s.deferredOf(from.Doc()); waiting != nil && req.As == "" { // As if that one had been made.
+		req.As, req.Replace = waiting.Request.As, req.Replace || waiting.Request.Replace
+	}
+	passed, heard, err := s.clear(ctx, exit)
 	if err != nil && schema.CodeOf(err) != schema.CodeHeld {
 		return out, locate.About(req.Doc, err)
 	}
@@ -136,14 +142,14 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 			}
 		}
 		switch deferred = !heard && s.mustDefer(from.Scope, public, places); {
-		case out.Held:
+		case out.Held && resumed == nil:
 			return nil
 		case resumed != nil && !heard:
 			return trails.ErrTooEarly
-		case resumed != nil && (s.Unreleased.Get()[resource].Deferred != resumed || !slices.Equal(places[0].Parents, resumed.Over)):
+		case resumed != nil && (out.Held || s.Unreleased.Get()[resource].Deferred != resumed.Deferred || !slices.Equal(places[0].Parents, resumed.Deferred.Over)):
 			return door.ErrChanged(places[0].Path)
 		case deferred:
-			return s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], req, &out)
+			return s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], passed.Current.Heads, req, &out)
 		}
 		if intent, err = s.intend(public, places); err == nil {
 			made, err = s.writeCopies(ctx, passed, heard, public, places)
@@ -161,7 +167,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		err = s.Node.Sync(ctx) // Without its link, a copy would outlast its original.
 	}
 	if err == nil && !out.Held {
-		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), out.Question, made))
+		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), passed, made))
 	}
 	if err == nil {
 		err = s.answer(intent, made)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/door"
 	"harborline/internal/app/input"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
@@ -20,18 +21,20 @@ type Unreleased struct {
 	Public   vault.Scope `json:"public"`
 	Original vault.Doc   `json:"original"`
 	// Question is the [schema.Published.Question] of its publication.
-	Question string    `json:"question,omitempty"`
+	Question string `json:"question,omitempty"`
+	// Seen are the heads that the original had then.
+	Seen     []item.ID `json:"seen,omitempty"`
 	Deferred *Deferred `json:"deferred,omitempty"`
 	// Down is when this device found it withdrawn.
 	Down time.Time `json:"down,omitzero"`
 }
 
 // expect notes which of some new public versions are provisional. They take the place of what was noted for their original.
-func (s *Service) expect(original vault.Doc, question string, made []edition) error {
+func (s *Service) expect(original vault.Doc, text door.Cleared, made []edition) error {
 	err := s.expectNoMore(original)
 	for _, e := range made {
 		if err == nil && s.Vault.IsProvisional(e.Entry) {
-			err = s.Unreleased.Put(e.Resource, Unreleased{Public: e.Scope, Original: original, Question: question})
+			err = s.Unreleased.Put(e.Resource, Unreleased{Public: e.Scope, Original: original, Question: text.Question, Seen: text.Current.Heads})
 		}
 	}
 	return err
