@@ -134,7 +134,7 @@ func (c Combined) Status(ctx context.Context) schema.Status {
 		}
 	}
 	slices.SortStableFunc(out.Spaces, func(a, b schema.SpaceStatus) int { return cmp.Compare(a.Name, b.Name) })
-	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), c.storeProblems(), c.guardProblems(), c.unfinishedMoves(), unsaved.In(c.home).Problems())
+	out.Problems = slices.Concat(out.Problems, c.Aliases.problems(), c.ownList.Problems(), c.storeProblems(), c.guardProblems(), c.unfinishedMoves(), unsaved.In(c.home).Problems())
 	return out
 }
 

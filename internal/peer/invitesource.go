@@ -14,6 +14,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/input"
 	"harborline/internal/app/invitations"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -63,7 +64,7 @@ func (as *Aliases) checkRoom(name string) error {
 		return schema.Errorf(schema.CodeTooLarge, "you have %d sources' spaces, which is the most", alias.MaxAliases).
 			WithHint("close one that is finished, with `harborline space delete`")
 	}
-	return as.everyday.checkSpaceNameIsFree(name)
+	return cmp.Or(ownlist.CheckRoomForSpace(as.everyday.mesh), as.everyday.checkSpaceNameIsFree(name))
 }
 
 // pickSeed draws secrets until one gives an alias whose home peers do not know the everyday identity.

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/events"
 	"harborline/internal/app/following"
 	"harborline/internal/app/guests"
+	"harborline/internal/app/inbox"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
 	"harborline/internal/app/leftovers"
@@ -132,6 +133,12 @@ func (p *Peer) register(ctx context.Context) {
 	if p.role == mesh.RoleDevice {
 		p.life.Go(func(ctx context.Context) { p.Devices.KeepSalvaging(ctx, p.config.ReviewEvery) })
 	}
+}
+
+// isMinorEntry reports whether an entry of the person's list gives way to their spaces and sources.
+func isMinorEntry(key string) bool {
+	kind, _, _ := strings.Cut(key, "/")
+	return kind == ownlist.ContactEntry || kind == following.ListEntry || kind == inbox.ListEntry
 }
 
 // learnListEntry applies a change that another of the person's devices made. A nil value is a deletion.

@@ -314,6 +314,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 			p.Devices.LearnOwnCard(card)
 			p.pokeAliases()
 		},
+		Minor:  isMinorEntry,
 		OnList: p.learnListEntry,
 		OnSeed: p.rememberSeed,
 		Log:    p.log,

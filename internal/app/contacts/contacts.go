@@ -66,6 +66,11 @@ func (b *Book) Add(_ context.Context, req schema.ContactRequest) (schema.Contact
 	if err != nil {
 		return schema.Contact{}, err
 	}
+	if _, known := b.Table.Lookup(card.Person); !known {
+		if err := ownlist.CheckRoomForMinor(b.OwnList.Mesh); err != nil {
+			return schema.Contact{}, err
+		}
+	}
 	return b.SaveContact(req.Name, card, CheckNewContact)
 }
 
@@ -223,7 +228,7 @@ func (b *Book) Befriend(card identity.Card, names ...string) (string, error) {
 	}
 	for _, candidate := range []string{name, input.NameOrNothing(name + "-" + tag), tag} {
 		if _, err := b.Resolve(candidate); candidate != "" && schema.CodeOf(err) == schema.CodeNotFound {
-			added, err := b.Add(b.Life.Ctx, schema.ContactRequest{Name: candidate, Card: card.String()})
+			added, err := b.SaveContact(candidate, card, CheckNewContact)
 			return added.Name, err
 		}
 	}

@@ -32,7 +32,7 @@ func (s *Service) checkRoom() error {
 		return schema.Errorf(schema.CodeTooLarge, "this peer follows %d documents already", len(s.kept.table.Get())).
 			WithHint("drop some with `harborline follow stop`")
 	}
-	return nil
+	return ownlist.CheckRoomForMinor(s.Mesh)
 }
 
 func listedBytes(list map[string][]byte) (size int) {

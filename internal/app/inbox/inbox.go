@@ -29,8 +29,8 @@ import (
 	"harborline/schema"
 )
 
-// listEntry, with a device's ID, has that device's [readState] in its person's list.
-const listEntry = "read"
+// ListEntry is the kind of entry in the person's list that has what one device has read.
+const ListEntry = "read"
 
 // Service is the inbox of one identity.
 type Service struct {
@@ -52,7 +52,7 @@ func (s *Service) readStates() map[string]readState {
 	states := map[string]readState{}
 	for key, value := range s.Mesh.List() {
 		var state readState
-		if strings.HasPrefix(key, listEntry+"/") && codec.Unmarshal(value, &state) == nil {
+		if strings.HasPrefix(key, ListEntry+"/") && codec.Unmarshal(value, &state) == nil {
 			states[key] = state
 		}
 	}
@@ -133,10 +133,10 @@ func (s *Service) MarkRead(ctx context.Context, req schema.MarkReadRequest) (rea
 // publish adds to this device's marks. It takes over those of retired devices, so that the list does not grow with them.
 // An alias must not send them just as its reporter does, or their home peers could tell that the two are one.
 func (s *Service) publish(added readState) error {
-	key, retired := ownlist.Key(listEntry, s.Device.ID()), s.readStates()
+	key, retired := ownlist.Key(ListEntry, s.Device.ID()), s.readStates()
 	own := retired[key]
 	for _, chain := range s.Mesh.Card().Live() {
-		delete(retired, ownlist.Key(listEntry, chain.Device()))
+		delete(retired, ownlist.Key(ListEntry, chain.Device()))
 	}
 	delete(retired, key)
 	for _, state := range append(slices.Collect(maps.Values(retired)), added) {

@@ -16,6 +16,7 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/note"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/app/reach"
 	"harborline/internal/app/records"
 	"harborline/internal/app/self"
@@ -65,7 +66,7 @@ func (s *Service) Create(ctx context.Context, req schema.SpaceRequest) (schema.S
 // CreateWith makes a space. Given a check of its hosts, it is for a source, and must have hosts that pass.
 // If it was made but not finished, it is returned with the error.
 func (s *Service) CreateWith(ctx context.Context, req schema.SpaceRequest, checkHosts func([]identity.Card) error) (schema.Space, error) {
-	if err := self.Unconfined(s.Device); err != nil {
+	if err := cmp.Or(self.Unconfined(s.Device), ownlist.CheckRoomForSpace(s.Joining.Mesh)); err != nil {
 		return schema.Space{}, err
 	}
 	discreet := checkHosts != nil

@@ -63,6 +63,8 @@ type Config struct {
 	Files atrest.Files
 	// Card is the person's card as last known here. The caller keeps it: see OnCard.
 	Card identity.Card
+	// Minor, if set, says which entries of the list give way to the others when home peers have no room for all.
+	Minor func(key string) bool
 	// ResealEvery, if set, has the list sent again at random times that are this far apart on average, whether or not it has changed.
 	ResealEvery time.Duration
 

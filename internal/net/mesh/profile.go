@@ -30,7 +30,6 @@ type profile struct {
 	card     identity.Card
 	state    profileState
 	again    map[tag]int64 // see savedProfile
-	size     int           // of state.List
 	unsaved  bool          // state differs from its file
 	resealAt time.Time
 }
@@ -72,9 +71,6 @@ func openProfile(m *Mesh) *profile {
 	p.card = mergeCards(m.person(), m.config.Device.Card(), m.config.Card)
 	if p.state, p.again = readProfile(m, p.path); p.state.Writer == 0 {
 		p.state = profileState{Writer: rand.Uint64() | 1, List: entries{}, Slots: map[slot]tag{}, Notices: map[tag]int64{}}
-	}
-	for key, e := range p.state.List {
-		p.size += e.size(key)
 	}
 	return p
 }
@@ -219,23 +215,11 @@ func (p *profile) adopt(key string, e listEntry) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old, existed := p.state.List[key]
-	if (existed && !e.supersedes(old)) || p.store(key, e) != nil {
+	if existed && !e.supersedes(old) {
 		return false
 	}
+	p.state.List[key] = e
 	return !existed || old.Deleted != e.Deleted || !bytes.Equal(old.Value, e.Value)
-}
-
-// store replaces an entry, within the size limit. The lock is held.
-func (p *profile) store(key string, e listEntry) error {
-	size := p.size + e.size(key)
-	if old, ok := p.state.List[key]; ok {
-		size -= old.size(key)
-	}
-	if size > maxListSize {
-		return fmt.Errorf("this person's list of spaces and contacts is full at %d KiB: remove some", maxListSize>>10)
-	}
-	p.state.List[key], p.size = e, size
-	return nil
 }
 
 func (p *profile) set(key string, e listEntry, send bool) error {
@@ -246,9 +230,7 @@ func (p *profile) set(key string, e listEntry, send bool) error {
 		return nil
 	}
 	e.Stamp = nextSerial(old.Stamp)
-	if err := p.store(key, e); err != nil {
-		return err
-	}
+	p.state.List[key] = e
 	if p.changed(); send {
 		p.state.Published = 0
 		p.mesh.resident.wake.Ring()
@@ -281,7 +263,7 @@ func (p *profile) unpublished(held func(tag) bool) (parcels []parcel, err error)
 	sum := digestOf(codec.Marshal(readers))
 	if len(s.List) > 0 && !device.Chain().IsConfined() && (s.Published == 0 || s.Readers != sum || !held(s.Published)) {
 		s.Version = nextSerial(s.Version)
-		list, err := sealList(device, readers, s.Writer, s.Version, s.List)
+		list, err := sealList(device, readers, s.Writer, s.Version, s.List.fitted(p.mesh.isMinor))
 		if err != nil {
 			return nil, err
 		}
@@ -309,6 +291,9 @@ func (m *Mesh) SetQuietly(key string, value []byte) error {
 func (m *Mesh) set(key string, e listEntry, send bool) error {
 	if key == "" || len(key) > maxKeyLength || !utf8.ValidString(key) {
 		return fmt.Errorf("a key in the list must be 1 to %d bytes of UTF-8", maxKeyLength)
+	}
+	if e.size(key) > maxListSize {
+		return fmt.Errorf("an entry of the list must be under %d KiB", maxListSize>>10)
 	}
 	return m.profile.set(key, e, send)
 }
