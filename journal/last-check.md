@@ -7,7 +7,7 @@ Now `merge.Cuts` records what each edit took out, and `takeContent` in package s
 | Option | Result |
 |---|---|
 | Count only words that are written like names | Misses `robinquill` |
-| Count every word | "The" or "him" makes short texts clash. So about 130 common English words are left out. Other languages clash more often, which is the safe side |
+| Count every word | "The" or "him" makes short texts clash. So about 130 common English words are left out. "Said" and "big" then still made plain rewordings clash, so 350 everyday words count only between the same neighbours, or with a capital. Other languages clash more often, which is the safe side |
 | Only words that are gone everywhere | Misses a name that is cut as the source and stays as the port's director. So a word also counts with its two neighbours |
 | Count what a join lacks as cut | A wording that only lost a clash could never be chosen again |
 | Count each save of typing as it is | "car" on the way to "care" is a cut. So a word that only grows is none |

@@ -169,10 +169,12 @@ func TestASuggestionStaysWithItsOwnPassage(t *testing.T) {
 		before, after string
 		want          client.SuggestionStatus
 	}{
-		"its section is cut":          {smith + jones + end, smith + end, client.SuggestionOutdated},
-		"another takes its place":     {jones + end, smith + end, client.SuggestionOutdated},
-		"its paragraph names another": {"Jones was held. " + line, "Smith was held. " + line, client.SuggestionOutdated},
-		"the other section is cut":    {smith + jones + end, jones + end, client.SuggestionOpen},
+		"its section is cut":           {smith + jones + end, smith + end, client.SuggestionOutdated},
+		"another takes its place":      {jones + end, smith + end, client.SuggestionOutdated},
+		"its paragraph names another":  {"Jones was held. " + line, "Smith was held. " + line, client.SuggestionOutdated},
+		"so does the one before":       {"Police held Jones.\n\n" + line, "Police held Smith.\n\n" + line, client.SuggestionOutdated},
+		"words above it are corrected": {"## Backgrund\n\nHowever it began on Monday. " + line, "## Background\n\nYet it began on Tuesday. " + line, client.SuggestionOpen},
+		"the other section is cut":     {smith + jones + end, jones + end, client.SuggestionOpen},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTip(t)

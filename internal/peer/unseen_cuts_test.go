@@ -113,7 +113,8 @@ func TestACutFollowsAMoveThatMissedIt(t *testing.T) {
 	}
 }
 
-func TestACutThatMayNotFollowAMoveIsBlankedThere(t *testing.T) {
+// blankedByMove has Ben cut a name offline, while the story moves to more readers.
+func blankedByMove(t *testing.T) (*colleagues, client.Written) {
 	n := newColleagues(t)
 	n.withGroups("ready")
 	n.ana.Share(testnet.Device(t, "Dan", n.host), "news/ready", client.Read)
@@ -123,6 +124,19 @@ func TestACutThatMayNotFollowAMoveIsBlankedThere(t *testing.T) {
 	must(n.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/ready:story.md"), agreed))(t)
 	n.ben.Start()
 	n.ana.AwaitText("news/ready:story.md", "One.\n\nIt came from [...].\n")
+	return n, cut
+}
+
+func TestDecliningACutFillsItsBlanksThoughTheirParagraphWasEdited(t *testing.T) {
+	n, cut := blankedByMove(t)
+	n.awaitJoined(n.ana, "news/ready:story.md")
+	n.ana.Write("news/ready:story.md", "One.\n\nAll came from [...].\n", client.Saved)
+	must(n.ana.Decline(t.Context(), client.Doc{Scope: "news", Resource: cut.Resource}, cut.Version, local))(t)
+	n.ana.AwaitText("news/ready:story.md", "One.\n\nAll came from Petrov.\n")
+}
+
+func TestACutThatMayNotFollowAMoveIsBlankedThere(t *testing.T) {
+	n, cut := blankedByMove(t)
 	must(n.ana.Accept(t.Context(), client.Doc{Scope: "news", Resource: cut.Resource}, cut.Version, agreed))(t)
 	n.ana.AwaitText("news/ready:story.md", "One.\n\nIt came from a clerk.\n")
 }

@@ -10,3 +10,6 @@ Found by testers, which are models, in four ways.
 | An offline move crossed the cut | An edit that stayed for review gave the moved text nothing, and only its author's device carried it | Its cuts always go along, by any writer's device |
 
 Tests: `internal/peer/unseen_cuts_test.go`, and `TestANameThatIsTypedAfreshClashesWithItsCut`.
+
+A tester of the fix found three faults in it. Everyday words such as "said" were blanked, so they now count only where they stood. Each step of a long branch compared whole texts, and now compares the changed lines.
+Declining an edit left its blanks if their paragraph had been edited (`TestDecliningACutFillsItsBlanksThoughTheirParagraphWasEdited`).

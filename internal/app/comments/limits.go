@@ -9,6 +9,8 @@ const (
 	distinct = 48
 	// maxSurroundings is how many bytes on each side may tell two like passages apart.
 	maxSurroundings = 8 << 10
+	// sameStart is how many bytes of a long word stay if it is only spelt anew.
+	sameStart = 4
 	// maxTexts is how many versions one request keeps in memory.
 	maxTexts = 8
 	// maxArrivals is how many passages' places are remembered between requests.

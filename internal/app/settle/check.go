@@ -90,14 +90,15 @@ func (j *joiner) cutsOfAllTime(of vault.Entry) (merge.Cuts, error) {
 
 // cutsOnTheWay returns all that people have taken out in the past of some versions, but for that of some others.
 func (j *joiner) cutsOnTheWay(tips, others []item.ID) (merge.Cuts, error) {
-	own, all := map[item.ID]replicate.Revision{}, merge.Cuts{}
+	own, all := map[item.ID]bool{}, merge.Cuts{}
+	var branch []replicate.Revision
 	j.history.Walk(tips, others, func(r replicate.Revision) ancestry.Next {
-		own[r.ID] = r
+		own[r.ID], branch = true, append(branch, r)
 		return ancestry.Follow
 	})
-	for _, r := range own {
+	for _, r := range branch {
 		for _, parent := range r.Parents {
-			if _, isOwn := own[parent]; !isOwn { // The base shows what has gone of that.
+			if !own[parent] { // The base shows what has gone of that.
 				continue
 			}
 			cuts, err := j.cutsOfStep(step{parent, r.ID})
@@ -136,6 +137,7 @@ func (j *joiner) cutsOfStep(s step) (merge.Cuts, error) {
 		if err := errors.Join(errBefore, errAfter); err != nil {
 			return nil, err
 		} else if known {
+			before, after = merge.ChangedLines(before, after) // What stays elsewhere is spared at the end.
 			cuts = merge.CutsOf(before, after, len(to.Edits) > 0)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
+	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -92,7 +93,7 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	return err
 }
 
-// recallCuts undoes [joiner.carryCuts] for an edit that a person has declined, unless someone has reworded the blanks since.
+// recallCuts undoes [joiner.carryCuts] for an edit that a person has declined, wherever nobody has reworded the blanks since.
 func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
 	there, found := j.Vault.Successor(moved)
 	edit, err := j.load(declined)
@@ -111,9 +112,13 @@ func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
 	blanked, before, err := j.joiner(j.ctx, there.Scope, there.Resource).blanking(cuts)
 	if blanked == nil {
 		return err
-	} else if clean, err := j.mergeContent(now, blanked, before, false); !clean {
-		return err
 	}
+	texts, err := j.texts(blanked, before, now)
+	if err != nil {
+		return unlessUnmergeable(err)
+	}
+	from := string(texts[0])
+	now.setText([]byte(merge.Beside(from, confined.Diff(j.ctx, from, string(texts[2])), confined.Diff(j.ctx, from, string(texts[1])))))
 	_, err = j.update(there, now)
 	return err
 }

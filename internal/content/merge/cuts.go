@@ -25,12 +25,6 @@ func markOf(before, word, after string) mark {
 // anywhere stands for any neighbour. No word equals it.
 const anywhere = "*"
 
-// commonWords tell nothing by themselves, and any two people use them.
-var commonWords = count(strings.Fields(`a about after again all also am an and any are as at be because been before being both but by
-	can could did do does each for from had has have he her here him his how i if in into is it its just me more most much my no not now
-	of off on once one only or other our out over own s same she should since so some still such t than that the their them then there
-	these they this those through to too under until up us very was we were what when where which while who whom why with would you your`))
-
 // marked is a word of a text, in lower case.
 type marked struct {
 	word string
@@ -63,7 +57,7 @@ func markWords(tokens []string) []marked {
 			if after != "" {
 				all[i].marks = append(all[i].marks, markOf(anywhere, word, after))
 			}
-		case size == len(word) || len(word) < minNumber && !strings.ContainsFunc(word, unicode.IsLetter):
+		case size == len(word), isEveryday(tokens[all[i].token]), len(word) < minNumber && !strings.ContainsFunc(word, unicode.IsLetter):
 			all[i].marks = []mark{markOf(before, word, after)}
 		default:
 			all[i].marks = []mark{markOf(before, word, after), markOf(anywhere, word, anywhere)}
@@ -104,6 +98,25 @@ func CutsOf(before, after string, typed bool) Cuts {
 	}
 	cuts.spare(now)
 	return cuts
+}
+
+// ChangedLines returns two texts without the lines that both begin and end with.
+func ChangedLines(before, after string) (old, now string) {
+	start, end := 0, 0
+	for line := range strings.Lines(before) {
+		if !strings.HasSuffix(line, "\n") || !strings.HasPrefix(after[start:], line) {
+			break
+		}
+		start += len(line)
+	}
+	old, now = before[start:], after[start:]
+	for {
+		at := strings.LastIndexByte(old[:len(old)-end], '\n')
+		if at < 0 || !strings.HasSuffix(now[:len(now)-end], old[at:len(old)-end]) {
+			return old[:len(old)-end], now[:len(now)-end]
+		}
+		end = len(old) - at
+	}
 }
 
 // Add adds more cuts.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,6 +26,21 @@ func Diff(before, after string) (edits []Edit) {
 		}
 	}
 	return edits
+}
+
+// Beside returns a text with some edits, and with those of more that overlap none of them.
+func Beside(text string, edits, more []Edit) string {
+	all := slices.Concat(edits, slices.DeleteFunc(slices.Clone(more), func(m Edit) bool {
+		return slices.ContainsFunc(edits, func(e Edit) bool { return e.Start < m.End && m.Start < e.End || e == m })
+	}))
+	slices.SortStableFunc(all, func(x, y Edit) int { return cmp.Or(x.Start-y.Start, x.End-y.End) })
+	var out strings.Builder
+	done := 0
+	for _, e := range all {
+		out.WriteString(text[done:e.Start] + e.Text)
+		done = e.End
+	}
+	return out.String() + text[done:]
 }
 
 // offsets returns where each token starts, and where the last one ends.

@@ -22,6 +22,8 @@ func TestANameThatIsTypedAfreshClashesWithItsCut(t *testing.T) {
 		"in a table":               {"a.csv", "who,where\nRobin,Dover\nKim,Hull\n", "Robin", "Sam,with Robin\n", true},
 		"a name that stays":        {"a.md", "We met Robin there.\n\nRobin, too.\n", "Robin ", "\nAsk Robin.\n", false},
 		"an ordinary word":         {"a.md", "We met him there.\n\nTwo.\n", "him ", "\nAsk him.\n", false},
+		"an everyday word":         {"a.md", "The firm asked twice.\n\nTwo.\n", "asked ", "\nNobody asked.\n", false},
+		"one written as a name":    {"a.md", "Long told us.\n\nTwo.\n", "Long ", "\nAsk Long.\n", true},
 		"a small number":           {"a.md", "We met 3 times.\n\nTwo.\n", "3 ", "\nPage 3.\n", false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -51,6 +53,19 @@ func TestCutsAreBlanked(t *testing.T) {
 	} {
 		if got := merge.CutsOf(c.before, c.after, c.typed).Blanked(c.text); got != c.want {
 			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
+func TestOnlyChangedLinesAreCompared(t *testing.T) {
+	for _, c := range [][4]string{
+		{"a\nb c\nd\n", "a\nb\nd\n", "b c", "b"},
+		{"a\nb", "a\nbc", "b", "bc"},
+		{"a\n", "a\n", "", ""},
+		{"a\nb\n", "", "a\nb\n", ""},
+	} {
+		if old, now := merge.ChangedLines(c[0], c[1]); old != c[2] || now != c[3] {
+			t.Errorf("%q and %q give %q and %q", c[0], c[1], old, now)
 		}
 	}
 }

@@ -184,6 +184,9 @@ func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client
 		} else if file.Name != place(file.Path) {
 			e.note("%s is also a folder, or differs from another name only in case or accents, so the document is written as %s.", file.Path, path.Join(path.Dir(file.Path), path.Base(file.Name)))
 		}
+		if len(file.Concurrent) > 0 {
+			e.note("Writes to %s have clashed, and this leaves out %s. `harborline log` lists each.", file.Path, count(len(file.Concurrent), "concurrent version"))
+		}
 	}
 	bar := e.progress("Exporting "+count(len(files), "document"), result.Size)
 	group, ctx := errgroup.WithContext(ctx)
