@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harborline/internal/app/ancestry"
+	appcatalog "harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
@@ -113,7 +114,7 @@ func (f *folder) push() error {
 	for _, u := range batch {
 		if u.err == nil && !u.isVersion() && f.level < authority.Write {
 			u.err, u.change.renamedOnly = errReadOnly, u.renamed && !u.needsContent()
-		} else if u.err == nil && !u.isVersion() && u.was == nil && refusal != nil {
+		} else if u.err == nil && !u.isVersion() && refusal != nil && (u.was == nil || u.was.Resource != appcatalog.GuestCopyOf(f.scope) && u.needsContent()) {
 			u.err = fmt.Errorf("%w: %s", errNotTaken, refusal.Error())
 		}
 	}
