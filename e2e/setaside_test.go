@@ -120,7 +120,10 @@ func TestADisputedTextIsNotReadUntilAWriterChooses(t *testing.T) {
 	if err := hasHerWork(); err != nil {
 		t.Errorf("the folder went back before anyone chose: %v", err)
 	}
-	owner.run("set-aside", "accept", "--all-disputed", "desk")
+	if o := owner.try("set-aside", "accept", "--all-disputed", "desk"); o.code == 0 || !strings.Contains(o.stderr, "new.md") || owner.try("get", "desk:new.md").code == 0 {
+		t.Errorf("accepting all, with nobody asked: %v", o)
+	}
+	owner.run("set-aside", "accept", "--all-disputed", "desk", "--yes")
 	colleague.reads("desk:story.md", "a clerk said so")
 	colleague.reads("desk:new.md", "an interview")
 }

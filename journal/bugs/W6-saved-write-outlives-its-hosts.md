@@ -52,3 +52,6 @@ In both of these histories, a host and a writer are cut off, the others replace 
 
 Nothing crossed the partition, so every other peer holds the same records and votes in both, and is then sent the same bytes. It must give both the same answer.
 To keep the edit is to let the key of any host that was ever replaced backdate for anyone who is ever removed. So it waits for review, which destroys nothing.
+
+If the removal comes first and the replacement second, the two histories look alike too. But there it is a choice, as a model that reviewed this pointed out: the host could have vouched while it still sat, so believing it later gives its key more time and no new power.
+It is not believed, because a seized machine is silent too, repair replaces it, and the threat model says that a former host has no power.

@@ -1,6 +1,6 @@
 # Wrong verdicts on a departed writer's work
 
-**Fixed, but for the two sections on a lone host.** Found by the fault schedules, and by reading. Each cause that is fixed has a test that needs no seed.
+**Fixed, but for what is still disputed.** Found by the fault schedules, and by reading. Each cause that is fixed has a test that needs no seed.
 
 ## A saved write was called late
 
@@ -71,43 +71,15 @@ and the other hosts had replaced that host meanwhile, since the driver shortens 
 Nobody else had the write, so its only evidence was signed by a host that had lost its seat. Take a second history, in which the author edits after her removal and the dismissed host signs a receipt with the earlier date.
 Every remaining peer gets the same bytes at the same moments. To count the first is to count the second, and then whoever holds a dismissed host could undo any removal. So a person chooses, and nothing is lost.
 
-## A lone host that is not yet proven, and whose clock is reset
+## A lone host
 
-Seed 410297, with a wrong date, fails. A write that was saved 23 s before its author's removal ends up disputed, and is not lost.
-The only host had restarted, and was no witness from three minutes before the write until a minute after the removal. It could not rule out that it had confirmed the removal and been rolled back, so the order in its store proves nothing.
-Its clock then jumped twice, by years, between its receipt and its vote. Only the author's own clock is left to order them.
+It [disputed what it had saved while unproven](lone-host-disputes-its-own-order.md), and [voted twice after a rollback](rolled-back-lone-host-votes-twice.md).
+Letting its vote date no cut from before its proof was tried for the second. That disputed an honest write after any restart.
 
-We think that the dispute is right and the check wrong. `leaseFollowed` in `sim/knowable_test.go` asks whether the host heard from all the others, which is always so if there are none, though this one had no lease.
-The check has not been changed, since that needs a second opinion.
+## Still disputed
 
-Seed 520407 has the same cause. Its write is disputed on all seven peers that hold it.
-
-| Second | What happens |
-|---|---|
-| 180 | The only host starts with its clock a year ahead. It cannot reach the owner, so it is no witness and has no lease |
-| 184 | It saves the write |
-| 247 | The owner, still cut off, makes the removal that ends the author's right |
-| 249 | The host starts twice more, and its clock ends 100 days ahead |
-| 265 | It meets the owner, gets the removal, is proven, and votes |
-
-By the host's clock the vote is 265 days before the receipt. By the age that another device gives, it is 80 s after. One measure is too little, so the verdict is a dispute. In both seeds the check demands more through `leaseFollowed`.
-
-I meant to count a write that was in the store before the run that voted, which needs no clock. That is wrong unless the vote was the host's first, and a test of that found the next fault.
-
-## A lone host that is rolled back votes twice
-
-**Open.** The only host confirms a removal, and a snapshot of its whole disk is put back. Before it reaches the remover, it saves a new edit by the removed writer. Then it gets the removal again, and votes again.
-That vote names the one before it and the same store, so it passes for the first. The edit is older, and becomes current, though it was made two minutes after the confirmation. Every clock is right.
-
-A remover brings the lost vote back only if the writer could share or was an admin, and only until its own next start. The edit is then disputed.
-`TestARestoredOnlyHostDoesNotVouchForABackdatedEdit` missed this because it restores files, which the store notices.
-
-| Option | Result in the simulation |
-|---|---|
-| A lone host's vote dates no cut that came before its proof | The late edit is disputed, with no new frame. So is an honest write after any restart, which fails `TestAHostWhoseLeaseBeginsWithARemovalKeepsItsDates` |
-| The remover fetches a lone host's vote on every cut, and gives it back whenever that host is no witness | The late edit is disputed, and the honest write still counts. It adds frames to each removal and each start. It cannot help if the remover loses the vote too |
-
-Neither makes the two seeds above pass. Both are patches in `experiments/lone-host-vote-gap`. The second is the better, and has the test. It came after the protocol had been settled for this version.
+In schedule 1201474 a colleague's date has only the clock of a host that is then dismissed, and one voter's clock is an hour slow. Using the judge's last comparison with that host did not mend it.
+In 631683 a host stored the write under a removal that turned out void, and so gave it no date.
 
 ## What was not built
 

@@ -21,6 +21,9 @@ func (p Present) follows(held Held, v Vote) bool {
 	if !read {
 		reading = first
 	}
+	if doubt := held.Date.Doubt; read && reading.Run == v.Run && min(doubt, held.Date.Slack) > 0 && time.Unix(0, reading.At).Sub(v.At) > 2*(doubt+held.Date.Slack) {
+		return true // That clock was not reset in between, and no drift or delay explains so much. No restart since can change this.
+	}
 	voter, voterCompared := p.Offsets[v.Host]
 	heldAt, sameClocks := held.Claimed, false
 	if signer, compared := p.Offsets[first.Host]; compared && first.Host != v.Host && (held.Date.Witness && signer.Run == first.Run || !heldAt.IsZero()) {

@@ -145,3 +145,16 @@ func TestAClockThatWasWrongForOneRunMakesNoWriteLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatIsLateBeyondAllDriftStaysSoAfterTheHostsRestart(t *testing.T) {
+	const voter, run = 1, 7
+	voted := time.Unix(1_000_000, 0)
+	ballot := Ballot{Hosts: []Host{voter}, Votes: []Vote{{Host: voter, At: voted, Run: run}}}
+	present := Present{Now: voted.Add(time.Hour), Offsets: map[Host]Offset{voter: {Run: run + 1}}}
+	for after, want := range map[time.Duration]bool{10 * time.Second: true, time.Second: false} {
+		date := Date{Doubt: time.Second, Slack: time.Millisecond, Readings: []Reading{{Host: voter, At: voted.Add(after).UnixNano(), Run: run}}}
+		if late := present.After(Held{Date: date}, ballot); late != want {
+			t.Errorf("held %v after the vote, it is late: %t", after, late)
+		}
+	}
+}

@@ -92,6 +92,14 @@ func (h *hearing) awaitsVote(b clocks.Ballot) bool {
 	})
 }
 
+// votedAlone reports whether this process, as the only host, cast the first vote for a cut. The order in its store then needs no clock.
+// It judges only once it has heard from every admin's device, and the remover's gives back a vote that a rollback took.
+func (h *hearing) votedAlone(b clocks.Ballot) bool {
+	n := h.space.n
+	return len(b.Hosts) == 1 && len(b.Unsure) == 0 &&
+		slices.ContainsFunc(b.Votes, func(v clocks.Vote) bool { return v.Host == clocks.HostOf(n.self) && v.Run == n.clockRun() })
+}
+
 func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
 	s, out, held := h.space, outcome{receipt: r, entry: e}, clocks.Held{Date: r.Date}
 	held.Date.Witness = r.Date.Witness && s.graph.IsHost(r.signer)
@@ -106,6 +114,7 @@ func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
 		}
 		order := clocks.Before
 		switch {
+		case e.ref <= d.had && h.votedAlone(h.ballots[d.cut]):
 		case !e.scope.believes(r.signer, d.cut):
 			order = clocks.NotBefore
 		case r.Date.Before != d.cut || s.graph.Record(d.cut).Signer() != r.signer:

@@ -48,6 +48,7 @@ func (f *voteFlow) explain() {
 		return
 	}
 	s.voting.cast()
+	f.giveBack()
 	if void := len(s.graph.Void()); void != f.explained && c.membership == authority.Member {
 		f.explained = void
 		f.put(f.latest(nil), false)
@@ -56,6 +57,20 @@ func (f *voteFlow) explain() {
 	}
 	if c.membership == authority.Former && c.records.announce { // It gets no votes, and may hold some already.
 		f.name(slices.DeleteFunc(slices.Clone(s.graph.Void()), func(id authority.RecordID) bool { return !s.graph.Covers(c.records.removal, id) }))
+	}
+}
+
+// giveBack returns its latest vote to a lone host that is no witness. It may have been rolled back,
+// and would then date a cut by a second vote, after edits that came too late for the first.
+func (f *voteFlow) giveBack() {
+	c := f.channel
+	s := c.space
+	if !c.host || len(s.graph.Hosts()) != 1 || !c.records.heard || c.theirs&protocol.Witness != 0 {
+		return
+	}
+	if v := s.voting.book.Latest(c.link.peer); v != nil && v.Serial > f.has[v.Voter] {
+		f.noteHad(v)
+		f.put([]*votes.Vote{v}, false)
 	}
 }
 

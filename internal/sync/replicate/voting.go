@@ -22,6 +22,7 @@ type voting struct {
 	past hostHistory
 	// carried is the latest cut by which this device ended someone's right to cut. It takes the hosts' votes on that
 	// from each to the others, since it may be all that joins them, and they need the votes to find that person's later cuts void.
+	// With a lone host any cut of its own will do, since nobody else would keep that host's vote.
 	carried authority.RecordID
 }
 
@@ -73,7 +74,7 @@ func (vo *voting) note(r *authority.Record) freshness.Change {
 		vo.subject = r.ID()
 		n, g := vo.space.n, vo.space.graph
 		own := r.Signer() == n.self || r.Signer() == (identity.DeviceID{}) && g.IsOwner(n.self) // Nobody signs a relayed retire.
-		if !n.opening && own && endsRightToCut(g, r) {
+		if own && (!n.opening && endsRightToCut(g, r) || r.IsCut() && len(g.Hosts()) == 1) {
 			vo.carried = r.ID()
 		}
 		vo.recheck()

@@ -203,7 +203,7 @@ func (l setAsideListCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 type review struct {
 	Version     string `arg:"" optional:"" help:"A version from \"harborline set-aside list\", or the start of one."`
 	AllDisputed string `placeholder:"SCOPE" complete:"scope" help:"Decide so on every disputed version in a space or group, in place of one version."`
-	Yes         bool   `short:"y" help:"Do not ask before new readers get it."`
+	Yes         bool   `short:"y" help:"Do not ask before deciding on all, or before new readers get it."`
 	waitFlags
 }
 
@@ -246,8 +246,12 @@ func (r review) decide(ctx context.Context, e *env, c *client.Client, doing stri
 		}
 		return e.written(decide(v))
 	}
+	versions = slices.DeleteFunc(versions, func(v client.Version) bool { return !v.Disputed })
+	if err := r.confirmAll(ctx, e, doing, versions); err != nil {
+		return err
+	}
 	decided := []client.Written{}
-	for _, v := range latestDisputed(versions) {
+	for _, v := range latest(versions) {
 		written, err := decide(v)
 		if err != nil {
 			return err
@@ -257,9 +261,20 @@ func (r review) decide(ctx context.Context, e *env, c *client.Client, doing stri
 	return e.result(decided, func() { e.say("Decided on %s.", count(len(decided), "disputed version")) })
 }
 
-// latestDisputed leaves out those that another builds on, since a decision covers a version's ancestors.
-func latestDisputed(versions []client.Version) []client.Version {
-	versions = slices.DeleteFunc(versions, func(v client.Version) bool { return !v.Disputed })
+// confirmAll shows what one decision is about to cover, and asks.
+func (r review) confirmAll(ctx context.Context, e *env, doing string, versions []client.Version) error {
+	for _, v := range versions {
+		e.note("%s", strings.Join(versionRow(v), "  "))
+	}
+	if r.Yes || len(versions) == 0 {
+		return nil
+	}
+	e.note("Any of these may be from after its author's removal, whatever its date. `harborline get --version` reads one.")
+	return e.confirm(ctx, doing+" "+count(len(versions), "disputed version")+". Go ahead?")
+}
+
+// latest leaves out those that another builds on, since a decision covers a version's ancestors.
+func latest(versions []client.Version) []client.Version {
 	followed := map[string]bool{}
 	for _, v := range versions {
 		for _, parent := range v.Parents {
