@@ -380,6 +380,9 @@ func (r *schedule) checkOrder() {
 		}
 		switch {
 		case r.waitsWithLateWork(wr):
+			if r.fellBack(it) {
+				w.t.Errorf("%.6s of %s is set aside with late work, and its document shows the text from before", it.ID, wr.author)
+			}
 		case len(cuts) == 0 && truth.DeviceLevel(it.Author, it.Scope) >= authority.Write && r.writesOnAfterAll(it) && wr.setAsideOn(r.owner):
 			w.t.Errorf("%.6s of %s is set aside, though its author could write all along", it.ID, wr.author)
 		case len(cuts) == 0 && newTerms && !r.underVoid(it) && wr.setAsideOn(r.owner):
@@ -416,6 +419,13 @@ func (r *schedule) waitsWithLateWork(wr *write) bool {
 		hasLateWork[v.ID] = inherits || v.Author != wr.author.id && (v.Support == replicate.Unsupported || v.Support == replicate.InDispute)
 	}
 	return false
+}
+
+// fellBack reports whether a document has a text, though nobody who knew more than a version's author has gone on with it.
+// No peer here makes a version again. Package peer has the tests of that.
+func (r *schedule) fellBack(it *item.Item) bool {
+	d, _ := r.owner.node.Reader.Document(r.id, it.Resource)
+	return len(d.Disputed) == 0 && !slices.ContainsFunc(d.Heads, func(head item.ID) bool { return !r.owner.graphs[r.id].CoversAll(it.Heads, r.w.items[head].Heads) })
 }
 
 // writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor one of some cuts that crossed it ended that.

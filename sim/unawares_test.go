@@ -36,6 +36,8 @@ func TestBuildingOnALateEditUnawaresDoesNotApproveIt(t *testing.T) {
 		for _, p := range append(peers, n.hosts...) {
 			if !hers.lateOn(p) {
 				t.Errorf("%s her edit is not late on %s", when, p)
+			} else if d, _ := p.node.Reader.Document(n.id, hers.entry.Resource); len(d.Disputed) == 0 {
+				t.Errorf("%s %s shows a text that lacks his changes", when, p)
 			}
 		}
 	}

@@ -29,12 +29,14 @@ func (c *colleagues) lateEditReachesBen(ben func()) client.Written {
 	check(c.ben.Start().Running.Guests.Node.Import(it, blobs))
 	c.ben.AwaitText("news:story.md", anasEdit)
 	ben()
+	c.ben.Stop()
 
 	host := c.host.Start().Running.Guests
 	c.ana.Start()
 	verdict := item.Body{Kind: item.Verdict, Needs: []item.ID{it.ID}, Sealed: item.Finding{Holder: host.Device.ID()}.Encode()}
 	verdict.Stamp = must(host.Node.Stamp(in.Space, in.ID, authority.Hold))(c.T)
 	check(host.Node.Publish(must(item.Sign(host.Device, verdict))(c.T), nil, false))
+	c.ben.Start()
 	return late
 }
 
@@ -74,6 +76,13 @@ func TestAChangeToLateWordsWaitsForAReviewOfItsOwn(t *testing.T) {
 	c.awaitTexts(c.ana, draft)
 }
 
+func TestAColleaguesChangeThatCannotBeKeptLeavesTheDocumentWithoutAText(t *testing.T) {
+	c, doc := newColleagues(t), testnet.Doc("news:story.md")
+	late := c.lateEditReachesBen(func() { c.ben.Write(doc.String(), "\x00A scan, with the name blacked out.", client.Local) })
+	until(t, "the late edit to be disputed", func() bool { return c.awaitSetAside(late.Version).Disputed })
+	wantCode(t, errorOf(c.ana.ReadAll(t.Context(), doc, "")), client.CodeConflict)
+}
+
 func TestADeletionOnTopOfALateEditStands(t *testing.T) {
 	c := newColleagues(t)
 	var deletion client.Written
@@ -96,4 +105,35 @@ func TestALateEditDoesNotFollowAMove(t *testing.T) {
 	if text := must(c.ben.ReadAll(ctx, testnet.Doc("news:moved.md"), ""))(t); strings.Contains(string(text), "leased") {
 		t.Errorf("the moved document is %q", text)
 	}
+}
+
+func TestAColleaguesChangeOnALateEditFollowsAMove(t *testing.T) {
+	const scan = "\x00A scan, with the name blacked out."
+	for name, texts := range map[string][2]string{"it merges": {bothEdit, bensEdit}, "it does not": {scan, scan}} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			c.withDesk()
+			c.lateEditReachesBen(func() {
+				c.ben.Write("news:story.md", texts[0], client.Local)
+				c.ben.Stop()
+				c.host.Start()
+				must(c.ana.Start().Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), client.WriteOptions{}))(t)
+				c.ana.Stop()
+				c.host.Stop()
+			})
+			c.ana.AwaitText("news/desk:story.md", texts[1])
+		})
+	}
+}
+
+func TestAMoveUnawaresTakesNoLateWordsAlong(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	from := located(t, c.ana, "news:story.md")
+	c.lateEditReachesBen(func() {
+		v, late := c.ben.Running.Guests.Vault, currentVersion(t, c.ben, "news:story.md")
+		there := must(v.Put(ctx, from.Scope, vault.Write{Path: "moved.md"}, strings.NewReader(anasEdit)))(t)
+		must(v.Supersede(ctx, from.Scope, from.Resource, []item.ID{late}, there.Resource))(t)
+	})
+	c.ana.AwaitText("news:moved.md", draft)
+	c.awaitPaths(c.ana, "news", "moved.md")
 }

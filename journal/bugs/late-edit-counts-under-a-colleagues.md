@@ -7,4 +7,4 @@
   Withholding support until there is a vouch would have been simpler. But work that colleagues built on before this release has no vouch, and its evidence is gone, so old documents would have been set aside.
 - **Test.** `sim/unawares_test.go` and `internal/peer/unawares_test.go`. The fault schedules no longer excuse a late edit on which someone built unawares.
 - **Cost.** A saved write whose order cannot be told is now disputed even if a colleague has built on it. An offline move leaves a colleague's concurrent edit for review.
-- **What is left.** An edit by someone whose device has heard of the removal approves the text that it was made on, also in the seconds before the verdict. A copy, or a move to another scope, of a text with late words is its maker's own document.
+- **What is left.** An edit by someone whose device has heard of the removal approves the text that it was made on, also in the seconds before the verdict. A copy of a text with late words is its maker's own document. They are taken out of a moved one only if it merges, and the device that sets it right may write there.

@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -41,8 +42,9 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 		fate, _ := j.Node.Eraser.Fate(j.scope.Space, j.scope.ID, j.resource, id)
 		return fate == replicate.Erased
 	})
-	clean := map[item.ID]item.ID{}
+	clean, branched := map[item.ID]item.ID{}, false
 	for _, r := range log {
+		branched = branched || r.Standing.SetAside() && len(r.Parents) > 1
 		if r.Standing.Admitted() {
 			clean[r.Version] = r.Version
 		} else if len(r.Parents) > 0 {
@@ -51,7 +53,7 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 		whole := !isOwnWork(r)
 		if onto := clean[r.Version]; !whole && onto != (item.ID{}) && (!erased || r.Deleted) {
 			var err error
-			if clean[r.Version], whole, err = j.redoOn(onto, r, log); err != nil {
+			if clean[r.Version], whole, err = j.redoOn(onto, r, log, len(unkept) == 0 && !branched); err != nil {
 				return nil, err
 			}
 		}
@@ -63,7 +65,7 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 }
 
 // redoOn returns the version that has one's own changes on top of another, and whether those are all of them.
-func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision) (_ item.ID, whole bool, _ error) {
+func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision, allKept bool) (_ item.ID, whole bool, _ error) {
 	onto, errOnto := j.load(parent)
 	edit, errEdit := j.load(r.Version)
 	if err := errors.Join(errOnto, errEdit); err != nil || onto.Deleted {
@@ -92,8 +94,58 @@ func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision) 
 			return other.Version, whole, err
 		}
 	}
+	if edit.Action == document.MovedAway && allKept { // Otherwise a colleague's change would be undone too.
+		if err := j.undoWhereMoved(edit, onto); err != nil {
+			return parent, false, err
+		}
+	}
 	made, err := j.writeOn(parent, wanted, r)
 	return made.Version, whole, err
+}
+
+// undoWhereMoved takes the late work out of the text that a move took along. Where there are new readers it only blanks
+// the late words, since those readers were never given the ones that these replaced.
+func (j *joiner) undoWhereMoved(moved, clean *draft) error {
+	there, found := j.Vault.Successor(moved.Entry)
+	if !found || there.Deleted || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
+		return nil
+	}
+	taken, err := j.load(moved.Parents[0])
+	if err != nil {
+		return err
+	}
+	text := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
+	if j.showsNewReaders(there) {
+		var late merge.Cuts
+		if late, err = j.cuts(clean, taken, text); err == nil {
+			_, err = j.keepOut(text, late)
+		}
+	} else {
+		_, err = j.takeContent(text, taken, clean, true)
+	}
+	if err == nil {
+		_, err = j.update(there, text)
+	}
+	return err
+}
+
+func (j *joiner) showsNewReaders(there vault.Entry) bool {
+	return j.Widens(j.scope, there.Scope) || j.widensToGuests(j.scope, there)
+}
+
+// followWhole is for a version that cannot be made again, in a document that has moved. No dispute reaches
+// the new place, so it follows like any edit, with the late work in it. Otherwise what it took out would stay there.
+func (j *joiner) followWhole(moved vault.Entry, version item.ID) error {
+	edit, err := j.load(version)
+	there, found := j.Vault.Successor(moved)
+	if err != nil || !found {
+		return err
+	} else if j.showsNewReaders(there) {
+		return j.carryCuts(moved, edit)
+	} else if _, err = j.carry(moved, edit, false); errors.Is(err, ErrOutOfReach) {
+		return nil
+	}
+	return err
 }
 
 // writeOn gives a draft one parent only, since to follow the version that it repeats would approve the late work.
@@ -110,7 +162,7 @@ func (j *joiner) writeOn(parent item.ID, d *draft, repeats vault.Revision) (_ va
 			return vault.Entry{}, err
 		}
 	}
-	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time}, content)
+	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time, Again: true}, content)
 }
 
 // spareWorkOn comes before the decline of a version, which takes all that is dormant on it. What cannot be made again waits for a review of its own.

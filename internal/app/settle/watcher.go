@@ -213,7 +213,12 @@ func (w *Watcher) followMove(ctx context.Context, moved vault.Entry, state watch
 // keepOwnWork makes again what was built on a late edit. Its author's device has a head start. A dispute is for a person to end.
 func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched) (wait time.Duration, _ error) {
 	log := w.builtOnLateWork(about.scope, about.resource)
-	if log == nil || !w.mayWrite(w.Device, about.scope) || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Disputed }) {
+	if log == nil || !w.mayWrite(w.Device, about.scope) {
+		return 0, nil
+	}
+	now, _ := w.Vault.Stat(about.scope, about.resource, item.ID{}) // There is none if all are set aside.
+	moved := now.Action == document.MovedAway
+	if !moved && slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Disputed }) {
 		return 0, nil
 	} else if !w.current(about.scope) {
 		return turn, nil
@@ -222,7 +227,15 @@ func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched)
 	if wait = w.othersDelay() - time.Since(state.changed); wait > 0 && !mine {
 		return wait, nil
 	}
-	_, err := w.joiner(ctx, about.scope, about.resource).redo(log)
+	j := w.joiner(ctx, about.scope, about.resource)
+	unkept, err := j.redo(log)
+	switch {
+	case len(unkept) == 0:
+	case moved:
+		return 0, j.followWhole(now, unkept[len(unkept)-1])
+	case !w.Node.DisputeLateWork(about.scope.Space, about.resource):
+		return retryAfter, nil
+	}
 	return 0, err
 }
 

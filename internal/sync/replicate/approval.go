@@ -13,6 +13,7 @@ import (
 //  1. A version that has only the support of people who did not know is judged like one that has none.
 //  2. It keeps that support until a judge has ruled it late or disputed. Most such work is in time, and the oldest has no evidence left.
 //  3. Then what was built on it unawares is dormant, until the version gets a vouch or a writer decides on it.
+//  4. The earlier text may have words that the builder took out. So the document has none until a writer who knows has gone on with it.
 //
 // The public scope is left out. There a version is a whole text or a withdrawal, and the one before it must never be served again.
 
@@ -20,8 +21,8 @@ import (
 type approvals struct {
 	// of has, for a signer who was cut, the versions up to which their work is approved.
 	of map[*signer]map[*entry]bool
-	// by has the answers of [entry.approves].
-	by map[approval]bool
+	// by has the answers of [entry.knowledgeOf].
+	by map[approval]knowledge
 }
 
 type approval struct {
@@ -34,23 +35,40 @@ func (e *entry) approves(sg *signer) bool {
 	if e.merged || e.signer == sg {
 		return !e.merged
 	}
-	does, known := e.doc.approvals.by[approval{e, sg}]
-	if !known {
-		does = e.reckonsWith(e.scope.firstCuts(sg))
-		put(&e.doc.approvals.by, approval{e, sg}, does)
-	}
-	return does
+	return e.knowledgeOf(sg) != unaware
 }
 
-// reckonsWith reports whether a version cites one of some cuts, or must itself be older than them to count.
-func (e *entry) reckonsWith(cuts []authority.RecordID) bool {
+// knowledge is what a version shows of the cuts that ended a signer's right.
+type knowledge uint8
+
+const (
+	unaware knowledge = iota
+	// excused approves without knowing: it is public, must itself be older than those cuts to count, or is damaged.
+	excused
+	aware
+)
+
+func (e *entry) knowledgeOf(sg *signer) knowledge {
+	has, known := e.doc.approvals.by[approval{e, sg}]
+	if !known {
+		has = e.readKnowledge(e.scope.firstCuts(sg))
+		put(&e.doc.approvals.by, approval{e, sg}, has)
+	}
+	return has
+}
+
+func (e *entry) readKnowledge(cuts []authority.RecordID) knowledge {
 	sc, s := e.scope, e.scope.s
 	if len(cuts) == 0 || sc.id == s.id.Public() || !e.signer.live && slices.Equal(sc.firstCuts(e.signer), cuts) {
-		return true
+		return excused
 	}
 	it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize)
-	return err != nil || // Damage must not bring an earlier text back.
-		slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) })
+	if err != nil { // Damage must not bring an earlier text back.
+		return excused
+	} else if slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) }) {
+		return aware
+	}
+	return unaware
 }
 
 // unapproved reports whether a version has support only from those who did not know that its author was cut.
@@ -109,6 +127,24 @@ func (e *entry) restsOnLateWork() bool {
 		}
 	}
 	return false
+}
+
+// hidesOthersWork reports whether a late version leaves its document without a text, by rule 4.
+func (e *entry) hidesOthersWork() bool {
+	d := e.doc
+	return !e.supported && !e.dormant && e.ruledOut() && slices.ContainsFunc(d.dormant, func(version *entry) bool { return !version.merged }) &&
+		!slices.ContainsFunc(d.heads, func(head *entry) bool { return head.knowledgeOf(e.signer) == aware })
+}
+
+// DisputeLateWork disputes a document's late versions, so that it has no text until a person has chosen.
+// That is for work which was built on them, and cannot be made again without them.
+func (n *Node) DisputeLateWork(space authority.SpaceID, resource item.ResourceID) (done bool) {
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	return d == nil || d.scope.rule(item.Finding{Disputed: true, Holder: n.self}, slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool {
+		return e.supported || e.dormant || e.ruledDisputed()
+	}))
 }
 
 // recallRuledOut brings back from the archive the versions that may be about to lose their support, and reports whether there were any.

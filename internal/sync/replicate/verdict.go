@@ -71,7 +71,7 @@ func (d *document) disputed() (list []item.ID) {
 	if d.setAside == 0 {
 		return nil
 	}
-	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() })
+	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() && !e.hidesOthersWork() })
 	for _, e := range slices.SortedFunc(slices.Values(versions), byCurrency) {
 		list = append(list, e.id)
 	}
