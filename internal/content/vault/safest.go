@@ -77,7 +77,8 @@ func (s *scope) safest(doc replicate.Document, heads []*version, fetch bool) *ve
 
 // contenders returns the heads whose words decide which is current, beginning with the one that is so by its rank.
 func (s *scope) contenders(shown *view, open []*version) []*version {
-	if s.public || shown.Deleted || shown.Marks.Has(document.OwnChunks) {
+	isMarked := func(ver *version) bool { return ver.Marks.Has(document.Mergeable) } // What 0.5.0 left current may have been in use ever since.
+	if s.public || shown.Deleted || shown.Marks.Has(document.OwnChunks) || !slices.ContainsFunc(open, isMarked) {
 		return nil
 	}
 	rest := slices.DeleteFunc(slices.Clone(open), func(ver *version) bool {
