@@ -21,6 +21,9 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
 	p.watchTrails(p.erased, "noting erased documents' histories", func(ctx context.Context, space authority.SpaceID) ([]vault.Trail, error) {
+		if err := p.Publishing.EraseCopiesOfErased(ctx, space); ctx.Err() == nil {
+			p.life.LogFailure("erasing the public copies of erased versions", err)
+		}
 		if err := p.Documents.Moves().DropOvertaken(ctx, p.catalog, space); errors.Is(err, trails.ErrTooEarly) {
 			return nil, err
 		} else if ctx.Err() == nil {

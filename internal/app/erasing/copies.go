@@ -1,6 +1,7 @@
 package erasing
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 type contentSum [sha256.Size]byte
 
 // notePlainCopies tells of the scope's other documents whose first or last content, even if they are deleted, is that of one of some versions.
+// In other scopes it looks among the deleted ones, where a file that was dragged out of a synced folder may have left its history.
 // Those with the same path, and conflict copies, are told of elsewhere. prefix goes before each one's path.
 func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision, path, prefix string) {
 	bySize := map[int64][]item.ID{}
@@ -24,15 +26,23 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 	}
 	listing, errListed := j.Vault.List(at.Scope)
 	deleted, errDeleted := j.Vault.ListDeleted(at.Scope)
+	for _, space := range j.Node.Spaces() {
+		for _, id := range j.Catalog.ReadableScopes(space) {
+			if in := (vault.Scope{Space: space, ID: id}); prefix == "" && in != at.Scope && id != space.Public() && j.Catalog.GuestGroup(in) == nil {
+				elsewhere, err := j.Vault.ListDeleted(in)
+				deleted, errDeleted = append(deleted, elsewhere...), cmp.Or(errDeleted, err)
+			}
+		}
+	}
 	if errListed != nil || errDeleted != nil {
 		j.stays("any plain copies of it, which could not be looked for")
 	}
 	sums := map[item.ID]contentSum{}
 	isCopy := func(other vault.Entry) bool {
-		if len(bySize[other.Size]) == 0 || other.Path == path || other.Action == document.Conflicted {
+		if len(bySize[other.Size]) == 0 || other.Path == path && other.Scope == at.Scope || other.Action == document.Conflicted {
 			return false
 		}
-		sum := j.sumOf(at.Scope, other.Resource, other.Version)
+		sum := j.sumOf(other.Scope, other.Resource, other.Version)
 		return sum != contentSum{} && slices.ContainsFunc(bySize[other.Size], func(version item.ID) bool {
 			if _, known := sums[version]; !known {
 				sums[version] = j.sumOf(at.Scope, at.Resource, version)
@@ -41,7 +51,7 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 		})
 	}
 	beganAsCopy := func(other vault.Entry) bool {
-		return len(bySize) > 0 && len(other.Parents) > 0 && isCopy(j.first(locate.Document{Scope: at.Scope, Resource: other.Resource}))
+		return len(bySize) > 0 && len(other.Parents) > 0 && isCopy(j.first(locate.Document{Scope: other.Scope, Resource: other.Resource}))
 	}
 	for _, other := range listing.Entries {
 		switch {
@@ -56,8 +66,12 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 		if other.Resource == at.Resource || other.Action == document.MovedAway || len(other.Parents) == 0 {
 			continue
 		}
-		if last, err := j.Vault.Stat(at.Scope, other.Resource, other.Parents[0]); err == nil && isCopy(last) || beganAsCopy(other) {
-			j.stays("the deleted copy %q", prefix+other.Path)
+		if last, err := j.Vault.Stat(other.Scope, other.Resource, other.Parents[0]); err == nil && isCopy(last) || beganAsCopy(other) {
+			name := prefix + other.Path
+			if other.Scope != at.Scope {
+				name = j.Catalog.ScopePath(other.Scope) + ":" + other.Path
+			}
+			j.stays("the deleted copy %q", name)
 		}
 	}
 }

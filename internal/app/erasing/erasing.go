@@ -110,7 +110,9 @@ func (j *job) order(doc vault.Doc, versions []item.ID) error {
 }
 
 func (j *job) stays(format string, args ...any) {
-	j.out.Stays = append(j.out.Stays, fmt.Sprintf(format, args...))
+	if what := fmt.Sprintf(format, args...); !slices.Contains(j.out.Stays, what) {
+		j.out.Stays = append(j.out.Stays, what)
+	}
 }
 
 // finish waits for what was made. After the first erasure nothing is reported as a failure, since it cannot be taken back.

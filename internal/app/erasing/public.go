@@ -62,7 +62,7 @@ func upTo(log []vault.Revision, last item.ID) []vault.Revision {
 }
 
 // eraseCopy erases a copy's versions: all of them, or those with the bytes of one of only. If the current one is among
-// them, it withdraws the copy first. The withdrawal stays, since it is what makes followers delete theirs.
+// them, it withdraws the copy first. A withdrawal stays, since it is what makes followers delete theirs, but the name goes with a whole document.
 // If another document has taken the copy over, last is the latest version that was this one's.
 func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, whole bool, last item.ID) error {
 	public, takenOver := c.Public, last != item.ID{}
@@ -97,13 +97,24 @@ func (j *job) eraseCopy(at locate.Document, c publication.Copy, only []item.ID, 
 	if !mayErase && len(doomed) > 0 {
 		j.stays("the history of the public copy %q, which the space's members can read until an admin erases it", public.Path)
 	}
+	// A withdrawal that is made out of touch would win over another document's taking the link.
+	unnames := whole && !takenOver && mayErase && (withdraws || j.Node.Freshness(public.Scope.Space, public.Scope.ID).State.Current())
+	if whole && !unnames && len(doomed) == 0 && !takenOver {
+		j.stays("the name of the withdrawn copy %q, until the device of an admin of its space is next online", public.Path)
+	}
 	switch {
-	case j.dryRun || len(doomed) == 0 || !withdraws && !mayErase:
+	case j.dryRun || len(doomed) == 0 && !unnames || !withdraws && !mayErase:
 		return nil
 	case !mayErase:
 		return j.Publishing.Publications().Recall(at.Doc())
 	}
-	erasures, err := j.Publishing.Erase(j.ctx, vault.Doc{Scope: public.Scope, Resource: public.Resource}, doomed, withdraws)
+	doc := vault.Doc{Scope: public.Scope, Resource: public.Resource}
+	if len(doomed) > 0 {
+		if erasures, err := j.Publishing.Erase(j.ctx, doc, doomed, withdraws); j.note(public.Scope, erasures, err) != nil || !unnames {
+			return err
+		}
+	}
+	erasures, err := j.Publishing.EraseName(j.ctx, doc)
 	return j.note(public.Scope, erasures, err)
 }
 

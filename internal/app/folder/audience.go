@@ -207,7 +207,7 @@ func (f *folder) departRemoved(r *record) {
 		_, _ = f.copyVersion(&text, r.Resource, r.Version) // without it, the file is known by its name and its bytes
 	}
 	f.index.put(record{
-		Kind: held, Name: r.Name, Sum: r.Sum, Stamp: r.Stamp, From: f.elsewhere(),
+		Kind: held, Name: r.Name, Resource: r.Resource, Sum: r.Sum, Stamp: r.Stamp, From: f.elsewhere(),
 		Hold: &hold{Reason: movedAway, Words: sketchOf(text.Bytes()), Gone: time.Now().Unix()},
 	})
 	f.index.forget(r)

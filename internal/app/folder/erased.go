@@ -114,7 +114,12 @@ func (f *folder) scrub() error {
 		if r.Hold != nil && r.Hold.Back != nil {
 			of = r.Hold.Back.Resource
 		}
-		if (r.Kind == departed || r.Hold.Gone != 0) && of != (item.ResourceID{}) && (erased[of] || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, of)) {
+		gone := of != (item.ResourceID{}) && (erased[of] || f.node().Eraser.WasErased(f.scope.Space, f.scope.ID, of))
+		if of == (item.ResourceID{}) && len(erased) > 0 && r.Kind == held && r.Hold.Reason == movedAway { // Releases up to 0.6.0 noted only its name.
+			_, err := f.vault().LookupAny(f.scope, r.Name)
+			gone = errors.Is(err, vault.ErrNotFound)
+		}
+		if gone && (r.Kind == departed || r.Hold.Gone != 0) {
 			f.index.forget(r)
 		}
 	}

@@ -57,22 +57,39 @@ func (r Register) write(of Doc, terms Terms) error {
 // linksOf returns what anyone has said of a document, the newest first.
 func (r Register) linksOf(doc Doc) (links []Link) {
 	notes, _ := r.Vault.Notes(doc.Scope, copyTopic+doc.Resource.String()) // with none, it was never published
-	size := binary.Size(Terms{})
 	for _, note := range notes {
-		value := note.Value
-		if n := len(value); n > 0 && n <= 3*idSize && n%idSize == 0 {
-			value = slices.Concat(value, make([]byte, size-n))
-		}
-		all := make([]Terms, len(value)/size)
-		if len(value)%size != 0 || binary.Read(bytes.NewReader(value), binary.BigEndian, all) != nil {
-			continue
-		}
-		for _, terms := range all {
+		for _, terms := range parseTerms(note.Value) {
 			withdrawn := len(note.Value) >= 3*idSize && terms.Version == item.ID{}
 			links = append(links, Link{Original: doc, Terms: terms, Withdrawn: withdrawn, Made: note.Time, author: note.Author})
 		}
 	}
 	return links
+}
+
+// parseTerms returns none for a malformed note.
+func parseTerms(value []byte) []Terms {
+	size := binary.Size(Terms{})
+	if n := len(value); n > 0 && n <= 3*idSize && n%idSize == 0 {
+		value = slices.Concat(value, make([]byte, size-n))
+	}
+	all := make([]Terms, len(value)/size)
+	if len(value)%size != 0 || binary.Read(bytes.NewReader(value), binary.BigEndian, all) != nil {
+		return nil
+	}
+	return all
+}
+
+// Sources returns the version that each public one was made from, by its own author's word in a scope. It reads all that scope's notes.
+func (r Register) Sources(in vault.Scope) (map[item.ID]item.ID, error) {
+	sources := map[item.ID]item.ID{}
+	err := r.Vault.EachNote(in, copyTopic, func(note vault.Note) {
+		for _, terms := range parseTerms(note.Value) {
+			if it, err := r.Node.Latest.Item(in.Space, terms.Version); err == nil && it.Author == note.Author && terms.Source != (item.ID{}) {
+				sources[terms.Version] = terms.Source
+			}
+		}
+	})
+	return sources, err
 }
 
 // linksTo adds to a document's own links those of the documents that it was moved from, since a mover carries only what it has heard of.

@@ -15,6 +15,7 @@ import (
 // tidyPublic settles the public documents whose versions crossed a withdrawal, and erases the copies that
 // have been withdrawn, where this device is an admin. It goes by what is stored, so it also finishes after a crash.
 func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID) (failed error) {
+	register := s.Publications()
 	for _, doc := range s.Node.Reader.Documents(space, space.Public()) {
 		public := publication.Doc{Scope: publication.ScopeOf(space), Resource: doc.Resource}
 		if len(doc.Heads) > 1 {
@@ -23,6 +24,7 @@ func (s *Service) tidyPublic(ctx context.Context, space authority.SpaceID) (fail
 		if doc.Versions > 1 {
 			failed = errors.Join(failed, s.eraseWithdrawnInTurn(ctx, public))
 		}
+		failed = errors.Join(failed, s.eraseNameIfDue(ctx, register, public))
 	}
 	return failed
 }
