@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 )
 
 func TestAPendingErasureHoldsUpNoLaterEdit(t *testing.T) {
@@ -119,4 +120,23 @@ func TestArchivingDoesNotForgetThatAnEditCrossedAnErasure(t *testing.T) {
 			t.Errorf("%s knows of %d versions that crossed it", p, len(doc.Unseen))
 		}
 	}
+}
+
+func TestAnAdminsSalvageDoesNotStopAWritersErasure(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.bert, 60_000)
+	second := d.edited(d.bert, first)
+	d.converge(10 * time.Second)
+	traces := d.traces(second)
+	d.w.within(20*time.Second, "the admin's is confirmed", d.erase(d.admin, first, false).isConfirmed)
+	d.converge(10 * time.Second)
+	d.w.within(20*time.Second, "the writer's is confirmed", d.erase(d.bert, second, true).isConfirmed)
+	d.converge(10 * time.Second)
+	var parts vault.PartCollector
+	for day := range 2 {
+		d.w.must(parts.Collect(t.Context(), d.admin.vault, second.entry.Scope, time.Time{}.AddDate(0, 0, day)))
+	}
+	d.admin.settle()
+	d.converge(time.Minute)
+	d.mustBeGone(traces)
 }

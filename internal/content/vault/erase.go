@@ -43,7 +43,12 @@ func (v *Vault) EraseJointly(ctx context.Context, doc Doc, versions []item.ID, j
 		if err := x.check(revisionIDs(x.history)); err != nil {
 			return err
 		}
-		return x.erase(item.Listed, revisionIDs(x.history), v.node.Eraser.Carriers(in.Space, resource))
+		// What others stored has no key once the versions are gone, and is left to an admin's [PartCollector].
+		own := slices.DeleteFunc(v.node.Eraser.Carriers(in.Space, resource), func(id item.ID) bool {
+			it, err := x.s.anyItem(id)
+			return err == nil && !x.s.samePerson(it.Author, v.me)
+		})
+		return x.erase(item.Listed, revisionIDs(x.history), own)
 	})
 }
 

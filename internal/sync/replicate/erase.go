@@ -108,7 +108,7 @@ func (er *Eraser) Carriers(space authority.SpaceID, resource item.ResourceID) []
 	}
 }
 
-// LooseParts are the parts of one document by one device that no version here was written with.
+// LooseParts are the parts of one document by one device that no version here was written with, and its salvage once the document is erased.
 type LooseParts struct {
 	Resource item.ResourceID
 	Author   identity.DeviceID
@@ -135,8 +135,9 @@ func (er *Eraser) LooseParts(space authority.SpaceID, scope authority.ScopeID) (
 				finished[part] = true
 			}
 		}
+		gone := len(d.versions) == 0 && d.erasedOneByOne() && !slices.ContainsFunc(d.orders, func(o *order) bool { return o.stage == hidden })
 		for _, e := range d.blobs.parts {
-			if e.kind != item.Part || finished[e.id] {
+			if e.kind != item.Part && !gone || finished[e.id] {
 				continue
 			}
 			i := slices.IndexFunc(list[first:], func(l LooseParts) bool { return l.Author == e.signer.device })
