@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/tools/testnet"
@@ -77,6 +78,8 @@ func TestAnErasedWordIsNowhereThatAnyFeatureTookIt(t *testing.T) {
 	c.apart(func() { c.ana.Write(before, "\x00The bills came from zanzibarquill.\n", client.Replicated) },
 		func() { c.ben.Write(before, "\x00The papers came from zanzibarquill.\n", client.Local) })
 	c.host.ReleaseAll()
+	until(t, "both edits to reach Ben", func() bool { return len(must(c.ben.Log(ctx, testnet.Doc(before)))(t)) >= 3 })
+	must(c.ben.Settle(ctx, testnet.Doc(before), client.WriteOptions{}))(t)
 	until(t, "a conflict copy", func() bool {
 		return len(must(c.ana.List(ctx, "news", client.ListOptions{}))(t)) == 3 && len(c.stat(c.ana, before).Concurrent) == 0
 	})
@@ -92,6 +95,9 @@ func TestAnErasedWordIsNowhereThatAnyFeatureTookIt(t *testing.T) {
 	gus.AwaitText(shared.Group+":"+name, text)
 	devices := []*testnet.Peer{c.ana, c.ben, c.cat, gus}
 	for _, p := range devices {
+		p.Stop()
+		p.Config.ReviewEvery = 200 * time.Millisecond // That is when the hashes of downloads go.
+		p.Start()
 		if said, _ := allAnswersOf(t, p, word); !strings.Contains(said, word) {
 			t.Fatalf("%s never had the word", p.Self.Name)
 		}

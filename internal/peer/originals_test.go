@@ -49,8 +49,9 @@ func TestAPublicCopyGoesWithItsOriginalAfterItsPublisherHasLeft(t *testing.T) {
 	for name, end := range endings {
 		end(t, n.editor, "paper:"+name, true)
 		n.serves(links[name], "")
-		n.awaitPublicHistory(name)
 	}
+	n.awaitPublicHistory("deleted.md")
+	n.awaitPublicHistory("(erased)")
 	n.editor.Write("paper:updated.md", "Corrected.", client.Saved)
 	n.publish("paper:updated.md")
 	n.serves(links["updated.md"], "Corrected.")
