@@ -151,6 +151,9 @@ func (p *peer) acceptBeingACopy(original string) {
 	p.t.Helper()
 	if _, err := os.Stat(filepath.Join(original, "logs.json")); err == nil {
 		p.answers(0, "--accept-loss", "status")
+		if status := p.run("status"); strings.Count(status, "--accept-loss") != 1 || !strings.Contains(status, "the record of downloads") {
+			p.t.Errorf("it is taken for more than a copy: %s", status)
+		}
 		p.run("verify", "--accept-loss")
 	}
 }

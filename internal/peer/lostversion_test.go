@@ -104,6 +104,8 @@ func TestADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync(t *testing.T
 	if t.Failed() {
 		return
 	}
+	must(0, ana.AcceptLoss(ctx))(t)
+	must(ana.Stat(ctx, testnet.Doc("paper:later")))(t)
 
 	hosts[0].Start()
 	until(t, "the move to be let through", func() bool {

@@ -6,6 +6,6 @@
 
 **Fix.** Every read of a current text refuses until the space has been in sync. A device's store keeps a mark of the loss, which `status`, `verify` and the inbox show until it is accepted.
 
-**Cost.** Offline, a damaged device gives a text only by its version. The notice also appears when everything came back, since nothing says what was lost. It cannot name the document.
+**Cost.** Offline, a damaged device gives a text only by its version, until the loss is accepted. A tester found that accepting it did not end that at first. The notice also appears when everything came back, since nothing says what was lost. It cannot name the document.
 
 **Tests.** `TestALostEntryThatNoOtherPeerHadIsToldOfUntilThatIsAccepted`, `TestADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync`.

@@ -30,6 +30,8 @@ type grantNotice struct {
 // PendingNotice is a stranger's grant that waits for consent.
 type PendingNotice struct {
 	From identity.PersonID `json:"from"`
+	// Again is set if an earlier release had taken it. It may have been declined then, so it needs consent whoever sent it.
+	Again bool `json:"again,omitempty"`
 	grantNotice
 }
 
@@ -79,8 +81,8 @@ func (s *Service) ReceiveGrantNotice(received mesh.Notice) error {
 	if received.Again && s.hasAnswered(payload.Link) {
 		return nil
 	}
-	notice := PendingNotice{From: received.From.Person(), grantNotice: payload}
-	if s.followsAtOnce(notice.From) {
+	notice := PendingNotice{From: received.From.Person(), Again: received.Again, grantNotice: payload}
+	if !notice.Again && s.followsAtOnce(notice.From) {
 		if err := s.Follow(notice.Link); err != nil {
 			return err
 		}
@@ -143,7 +145,7 @@ func (s *Service) followsAtOnce(from identity.PersonID) bool {
 func (s *Service) ReviewNotices() error {
 	for id, notice := range s.Pending.Get() {
 		if s.Catalog.Membership(notice.Link.Space) != authority.Member {
-			if !s.followsAtOnce(notice.From) {
+			if notice.Again || !s.followsAtOnce(notice.From) {
 				continue
 			}
 			if err := s.Follow(notice.Link); err != nil {

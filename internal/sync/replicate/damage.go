@@ -144,11 +144,12 @@ func (n *Node) awaitRepair(e *entry) (repaired bool) {
 }
 
 // Vanished fails with ErrDamaged while any document of a space may have a later version, in an entry that the disk has lost.
+// Accepting the loss ends that.
 func (rd *Reader) Vanished(space authority.SpaceID, scope authority.ScopeID) error {
 	n := rd.node
 	n.lock()
 	defer n.unlock()
-	if sc := n.openScope(space, scope); sc != nil && sc.s.damage.vanished {
+	if sc := n.openScope(space, scope); sc != nil && sc.s.damage.vanished && n.cfg.Store.HasLoss() {
 		return errVanished
 	}
 	return nil
