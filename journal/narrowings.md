@@ -1,6 +1,6 @@
 # Where the manual promises less than was first asked
 
-Each place was read as a bug, and kept only if no design could close it. Those that can be closed are among the [known issues](../docs/known-issues.md) until they are.
+Each place was read as a bug, and kept only if no design could close it. Those that can be closed are among the [known issues](../README.md#known-issues) until they are.
 
 ## No fix is possible
 

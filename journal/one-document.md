@@ -36,7 +36,7 @@ A tester, a model, cut an admin's device off, redacted a name elsewhere, and sha
 | Wait until the device is up to date, or refuse | One check, and nothing new is stored or sent | No sharing offline, nor a change of terms |
 
 The last was built. The others were weighed by reasoning only. It does nothing for a redaction that the hosts have yet to get, which is still
-[held back](../docs/known-issues.md#losses-and-leaks). That version may also add words that were never meant for a guest, so it cannot simply be passed on.
+held back. That version may also add words that were never meant for a guest, so it cannot simply be passed on.
 
 ## Ending
 

@@ -1,20 +1,10 @@
 #!/usr/bin/env python3
 """P233, P35: "An API answer that may be out of date has the header Harborline-Freshness." Ben is cut off, and Ann rewrites a story. 15 s later he asks for its current chunks.
 Right: the answer is new, or has the header, as /v1/content does. --control: he is not cut off."""
-import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, "e2e/known/lib")
+import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
+from api import *
 from partition import *
-import http.client, urllib.parse
 CONTROL = "--control" in sys.argv
-def ask(p, method, url, body=None, **q):
-    c = http.client.HTTPConnection("harborline"); c.sock = socket.socket(socket.AF_UNIX); c.sock.connect(p.home + "/api.sock")
-    c.request(method, f"/v1/{url}?" + urllib.parse.urlencode(q), json.dumps(body) if isinstance(body, dict) else body); return c.getresponse()
-def api(*a, **q):
-    r = ask(*a, **q); d = r.read(); return r.status, json.loads(d) if "json" in r.headers["Content-Type"] else d
-def watch(p, **q):
-    r = ask(p, "GET", "events", **q); seen = [json.loads(r.readline())]
-    def read():
-        for line in r: seen.append(json.loads(line))
-    threading.Thread(target=read, daemon=True).start(); return seen
 hosts, (ann, ben) = network(1, "ann", "ben"); s = newsroom(ann, (ben, "write")); q = dict(scope=s, path="welcome")
 if not CONTROL: partition(ben)
 ann.put(f"{s}:welcome", b"a quite different text", "--wait", "replicated"); time.sleep(15)

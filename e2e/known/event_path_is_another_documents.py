@@ -1,20 +1,10 @@
 #!/usr/bin/env python3
 """P85, P62, api.md: "To mirror a scope, open the stream, then list, then apply events." Ann and Ben, who is offline, each make notes.txt.
 Right: the events give each document the path that `ls` and `get` use. --control: Ben picks another name."""
-import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, "e2e/known/lib")
+import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
+from api import *
 from partition import *
-import http.client, urllib.parse
 CONTROL = "--control" in sys.argv
-def ask(p, method, url, body=None, **q):
-    c = http.client.HTTPConnection("harborline"); c.sock = socket.socket(socket.AF_UNIX); c.sock.connect(p.home + "/api.sock")
-    c.request(method, f"/v1/{url}?" + urllib.parse.urlencode(q), json.dumps(body) if isinstance(body, dict) else body); return c.getresponse()
-def api(*a, **q):
-    r = ask(*a, **q); d = r.read(); return r.status, json.loads(d) if "json" in r.headers["Content-Type"] else d
-def watch(p, **q):
-    r = ask(p, "GET", "events", **q); seen = [json.loads(r.readline())]
-    def read():
-        for line in r: seen.append(json.loads(line))
-    threading.Thread(target=read, daemon=True).start(); return seen
 hosts, (ann, ben) = network(1, "ann", "ben"); s = newsroom(ann, (ben, "write")); seen = watch(ann, scope=s)
 listed = lambda: {d["resource"]: d["path"] for d in api(ann, "GET", "documents", scope=s)[1]}; mirror = listed()
 partition(ben); ben.put(f"{s}:{'other' if CONTROL else 'notes'}.txt", b"ben's\n", "--new", "--wait", "local"); ann.put(f"{s}:notes.txt", b"ann's\n"); partition()
