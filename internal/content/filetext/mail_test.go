@@ -10,7 +10,7 @@ import (
 
 func TestAMailboxIsCutAtEverySeparator(t *testing.T) {
 	separators := []string{"From - Mon Mar  4 10:00:00 2019", "From ", "From -", "From MAILER-DAEMON", "From  Mon Mar  4 10:00 2019", "From ann@example.org 4 March"}
-	body := "\nMessage-ID: <1@example.org>\n\n" + strings.Repeat("Tides\n", 670) + "From 9:00 to 10:30\n\nFrom the minutes\nNote: none\n\n"
+	body := "\nMessage-ID: <1@example.org>\n\n" + strings.Repeat("Tides\n", 670) + "From 9:00 to 10:30\n\nFrom 8:15 on 3 March 2024\n\nFrom the minutes\nNote: none\n\n"
 	for _, lineEnd := range []string{"\n", "\r\n"} {
 		for _, first := range separators {
 			var want, got []string

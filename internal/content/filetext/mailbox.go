@@ -32,7 +32,7 @@ const separatorStart = "From "
 
 // separator matches the line before a message. Programs put anything after its first word, and a body's line may begin so too.
 // So it must be bare, have a time and a year, or be followed by a message's headers.
-var separator = regexp.MustCompile(`^From (\s*\n|.*\d:\d\d.* \d{4}\b|.*\d{4}.*\d:\d\d:\d\d|` +
+var separator = regexp.MustCompile(`^From (\s*\n|\S* .*\d:\d\d.* \d{4}\b|.*\d{4}.*\d:\d\d:\d\d|` +
 	`.*\n([!-9;-~]+:.*\n([ \t].*\n)*)*?(?i:From|To|Date|Subject|Received|Return-Path|Delivered-To|Message-ID|MIME-Version|(Content|X|ARC|DKIM)-[\w-]+):)`)
 
 func startsMessage(text []byte) bool {
