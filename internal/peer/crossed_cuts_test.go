@@ -139,8 +139,12 @@ func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 				}
 				his := first
 				edit := func() {
-					for range 2 {
-						his = must(n.ben.Put(ctx, testnet.Doc("news:story.md"), strings.NewReader(c.edit), client.WriteOptions{Base: his, Fork: true, Wait: client.Local}))(t).Version
+					saves := []string{c.edit, c.edit}
+					if !offline { // A join may come between the two, and each clash gets a copy.
+						saves[0] = c.first
+					}
+					for _, text := range saves {
+						his = must(n.ben.Put(ctx, testnet.Doc("news:story.md"), strings.NewReader(text), client.WriteOptions{Base: his, Fork: true, Wait: client.Local}))(t).Version
 					}
 				}
 				if offline {

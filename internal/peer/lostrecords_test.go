@@ -51,6 +51,7 @@ func TestASpaceThatHasLostARecordIsReportedUntilItsUserGivesThatUp(t *testing.T)
 	if err := ana.GiveUpLostRecords(ctx); err != nil {
 		t.Fatal(err)
 	}
+	until(t, "the space's name to be read", func() bool { _, err := ana.Resolve(ctx, "paper"); return err == nil })
 	ana.Write("paper:story.md", "text", client.Local)
 	if report := must(ana.Verify(ctx))(t); report.Damaged != 0 {
 		t.Errorf("verify still says %+v", report)
