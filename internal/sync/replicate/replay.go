@@ -351,9 +351,7 @@ func (ld *loader) resume() {
 				ld.ungrounded = append(ld.ungrounded, sg)
 			}
 		}
-		if sc.recount(); sc.recallRuledOut() {
-			sc.recount()
-		}
+		sc.recount()
 		for again := false; recallUnsupported(sc.documents, again); again = true {
 			sc.recount()
 		}

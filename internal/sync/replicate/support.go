@@ -14,7 +14,7 @@ import (
 
 // A version is supported, and so may be a document's current text, if its author
 // is live, if a supported version builds on it, or if a live host or writer
-// vouches for it. merges.go and approval.go have the exceptions. Any other version is set aside. This file keeps that up to date.
+// vouches for it. A merge is different, as merges.go says. Any other version is set aside. This file keeps that up to date.
 
 // document is the versions of one resource.
 type document struct {
@@ -27,12 +27,11 @@ type document struct {
 	restsUntil time.Duration
 	// heads are the supported versions with no supported child, the current one first.
 	heads []*entry
-	// dormant are the versions that wait for an earlier one to be supported.
-	dormant   []*entry
-	approvals approvals
-	setAside  int
-	damaged   int
-	blobs     docBlobs
+	// dormant are the merges that wait for a parent to be supported.
+	dormant  []*entry
+	setAside int
+	damaged  int
+	blobs    docBlobs
 	remains
 }
 
@@ -141,9 +140,9 @@ func (d *document) support(version *entry) bool {
 }
 
 func (d *document) dropSupport() {
-	d.heads, d.dormant, d.approvals, d.setAside = nil, nil, approvals{}, len(d.versions)
+	d.heads, d.dormant, d.setAside = nil, nil, len(d.versions)
 	for _, e := range d.versions {
-		e.supported, e.spoken, e.builtOn, e.dormant = false, false, false, false
+		e.supported, e.builtOn, e.dormant = false, false, false
 	}
 }
 
@@ -196,7 +195,6 @@ func (sc *scope) recount() [][]*entry {
 func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 	sc.endKeptView()
 	overdue := sc.staleSupport // On a host, that is so if the cut came before its seat.
-	sc.recallRuledOut()
 	former := sc.recount()
 	if inTime != nil {
 		sc.owesVouches = false
@@ -240,7 +238,7 @@ func (sc *scope) keepSupported(inTime func(*entry) bool) {
 		if e.signer.live {
 			continue
 		}
-		if lacking := e.unproven(); len(lacking) > 0 && inTime(e) {
+		if lacking := e.unsupported(); len(lacking) > 0 && inTime(e) {
 			for _, version := range lacking {
 				version.doc.speakFor(version)
 			}
@@ -420,9 +418,7 @@ type recounts struct {
 	at time.Time
 	// confirmed is set if one of this device's own cuts has just been.
 	confirmed bool
-	// ruled is set if a verdict has just come on a version that has support.
-	ruled bool
-	kept  keptViews
+	kept      keptViews
 	// Every live signer counted by the first checkedTo records of the graph checked.
 	checked   *authority.Graph
 	checkedTo int
@@ -441,12 +437,6 @@ func (rc *recounts) tick() {
 	if rc.confirmed {
 		rc.confirmed = false
 		s.afterOwnCut()
-	}
-	if rc.ruled {
-		rc.ruled = false
-		for _, sc := range s.scopes {
-			sc.heedVerdicts()
-		}
 	}
 	if !s.due(rc.at) {
 		return

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline/internal/authority"
-	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
@@ -23,7 +22,6 @@ import (
 // verdict is what a Verdict item says of a version.
 type verdict struct {
 	item.Finding
-	judge identity.DeviceID
 	// restored is set if it was in the store at the start.
 	restored bool
 }
@@ -31,8 +29,6 @@ type verdict struct {
 // verdicts are those of one scope.
 type verdicts struct {
 	on map[item.ID][]verdict
-	// fresh are the versions that may have had support when a verdict came, since the last recount.
-	fresh []item.ID
 	// shown has the versions that were part of their documents here, and have no support now.
 	shown map[item.ID]bool
 	// dueBy is when the hosts will have ruled on those, if they are going to.
@@ -44,12 +40,9 @@ func (sc *scope) noteVerdict(it *item.Item) {
 	s := sc.s
 	finding, _ := item.ParseFinding(it.Sealed) // Parse has checked it.
 	for _, id := range it.Needs {
-		put(&sc.verdicts.on, id, append(sc.verdicts.on[id], verdict{finding, it.Author, s.n.opening}))
+		put(&sc.verdicts.on, id, append(sc.verdicts.on[id], verdict{finding, s.n.opening}))
 		if e := s.items[id]; e != nil && e.kind == item.Version && !e.supported && !s.n.opening {
 			e.doc.announceChange()
-		} else if sc.verdicts.fresh = append(sc.verdicts.fresh, id); !s.n.opening {
-			s.recounts.ruled = true
-			s.wakeIn(0)
 		}
 	}
 }
@@ -71,7 +64,7 @@ func (d *document) disputed() (list []item.ID) {
 	if d.setAside == 0 {
 		return nil
 	}
-	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() && !e.hidesOthersWork() })
+	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() })
 	for _, e := range slices.SortedFunc(slices.Values(versions), byCurrency) {
 		list = append(list, e.id)
 	}
@@ -96,21 +89,18 @@ func (sc *scope) noteShown() {
 }
 
 // disputeUndated follows the vouching after a recount. It disputes what no host will be shown a date for: the versions that this node
-// showed, or lacked when it made the cut, and that the hosts, if any, have not ruled on in good time, and those that have only the vouch of someone who has gone.
+// showed and that the hosts, if any, have not ruled on in good time, and those that have only the vouch of someone who has gone.
 func (sc *scope) disputeUndated() bool {
 	s, deadlinesOf := sc.s, deadlines()
 	var versions []*entry
 	overdue, waits := s.n.reached(sc.verdicts.dueBy), false
 	for _, e := range sc.entries {
-		if e.signer.live {
-			continue
-		}
-		switch awaits := e.awaitsVerdict() || e.missedByRemover(deadlinesOf); {
-		case len(e.unproven()) == 0:
+		switch {
+		case e.signer.live || len(e.unsupported()) == 0:
 		case e.kind == item.Vouch && s.judges() && len(deadlinesOf(e)) > 0,
-			awaits && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
-			versions = append(versions, e.unproven()...)
-		case awaits:
+			e.awaitsVerdict() && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
+			versions = append(versions, e.unsupported()...)
+		case e.awaitsVerdict():
 			waits = true
 		}
 	}
@@ -122,16 +112,14 @@ func (sc *scope) disputeUndated() bool {
 	if sc.owesVouches = waits; waits && s.recounts.at.IsZero() {
 		s.recounts.at = s.wakeIn(sc.verdicts.dueBy.Sub(s.n.now))
 	}
-	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, func(e *entry) bool {
-		return slices.ContainsFunc(sc.verdicts.on[e.id], func(v verdict) bool { return v.Disputed && (!e.supported || v.judge == s.n.self) })
-	}))
+	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, (*entry).ruledDisputed))
 }
 
 // rule signs a verdict on some versions, and reports whether it could. A dispute covers their ancestors too, as a receipt does.
 func (sc *scope) rule(finding item.Finding, versions []*entry) bool {
 	var named []*entry
 	for seen := map[*entry]bool{}; len(versions) > 0; versions = versions[1:] {
-		if e := versions[0]; !seen[e] && (!e.supported || e.unapproved()) {
+		if e := versions[0]; !seen[e] && !e.supported {
 			seen[e], named = true, append(named, e)
 			if finding.Disputed {
 				versions = append(versions, e.links...)
