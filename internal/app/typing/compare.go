@@ -7,7 +7,6 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/merge/confined"
-	"harborline/internal/content/vault"
 )
 
 // compare judges two versions by their texts. If those cannot be compared, they clash.
@@ -32,22 +31,6 @@ func (s *Story) clash(a, b *version) bool { return s.compare(a, b).Clash }
 
 // strays reports whether two versions were typed apart, at places where one's words could land in the other's paragraph.
 func (s *Story) strays(a, b *version) bool { return s.mayBeApart(a, b) && s.compare(a, b).Borders }
-
-// revives reports whether two versions were typed apart, and one has added words that the other cut.
-func (s *Story) revives(a, b *version) bool {
-	return s.mayBeApart(a, b) && (s.addsCuts(a, b) || s.addsCuts(b, a))
-}
-
-func (s *Story) addsCuts(side, cutter *version) bool {
-	base := s.latestShared(side, cutter)
-	if base == nil {
-		return false
-	}
-	cuts, err := s.settler.CutSince(context.Background(), vault.Doc{Scope: s.Current.Scope, Resource: s.Current.Resource}, base.ID, cutter.ID)
-	before, errBefore := s.textOf(base)
-	now, errNow := s.textOf(side)
-	return err != nil || errBefore != nil || errNow != nil || cuts.In(string(now)) > cuts.In(string(before))
-}
 
 // mayBeApart reports whether either of two versions has typing that the other's author may not have seen in time.
 // It allows other devices' clocks no room, since a mistake costs only a merge of the texts.
