@@ -379,6 +379,10 @@ func (r *schedule) checkOrder() {
 			return !slices.ContainsFunc(cuts, follows) && !r.knownBefore(wr, cut)
 		}
 		switch {
+		case r.waitsWithLateWork(wr):
+			if r.fellBack(it) {
+				w.t.Errorf("%.6s of %s is set aside with late work, and its document shows the text from before", it.ID, wr.author)
+			}
 		case len(cuts) == 0 && truth.DeviceLevel(it.Author, it.Scope) >= authority.Write && r.writesOnAfterAll(it) && wr.setAsideOn(r.owner):
 			w.t.Errorf("%.6s of %s is set aside, though its author could write all along", it.ID, wr.author)
 		case len(cuts) == 0 && newTerms && !r.underVoid(it) && wr.setAsideOn(r.owner):
@@ -393,7 +397,7 @@ func (r *schedule) checkOrder() {
 			if early++; wr.setAsideOn(r.owner) {
 				w.t.Errorf("%.6s of %s was saved on %s at %v, %v before the removal, and is set aside", it.ID, wr.author, w.savers[it.ID].peer, wr.savedAt.Sub(epoch), made.Sub(wr.savedAt))
 			}
-		case !confirmed.IsZero() && wr.madeAt.After(confirmed) && !r.takenUp(it):
+		case !confirmed.IsZero() && wr.madeAt.After(confirmed) && !r.takenUp(it, cuts):
 			if late++; !wr.setAsideOn(r.owner) {
 				w.t.Errorf("%.6s of %s was signed at %v, %v after the removal was confirmed, and counts", it.ID, wr.author, wr.madeAt.Sub(epoch), wr.madeAt.Sub(confirmed))
 			} else if wr.disputedOn(r.owner) {
@@ -402,6 +406,26 @@ func (r *schedule) checkOrder() {
 		}
 	}
 	w.t.Logf("writes saved before their author's removal: %d, and %d that cannot be known to be, of which %d are disputed; signed after its confirmation: %d, of which %d are disputed", early, unknowable, disputed, late, lateDisputed)
+}
+
+// waitsWithLateWork reports whether a write is set aside only with an earlier one by another device, which is checked in its turn.
+// checkReviewKeepsColleaguesWork follows it further.
+func (s *space) waitsWithLateWork(wr *write) bool {
+	hasLateWork := map[item.ID]bool{}
+	for _, v := range s.owner.node.Reader.History(s.id, wr.entry.Resource) {
+		inherits := slices.ContainsFunc(v.Parents, func(parent item.ID) bool { return hasLateWork[parent] })
+		if v.ID == wr.entry.Version {
+			return inherits && v.Support == replicate.Dormant
+		}
+		hasLateWork[v.ID] = inherits || v.Author != wr.author.id && (v.Support == replicate.Unsupported || v.Support == replicate.InDispute)
+	}
+	return false
+}
+
+// fellBack reports whether a document has a text, though nobody who knew more than a version's author has gone on with it.
+func (r *schedule) fellBack(it *item.Item) bool {
+	d, _ := r.owner.node.Reader.Document(r.id, it.Resource)
+	return len(d.Disputed) == 0 && !slices.ContainsFunc(d.Heads, func(head item.ID) bool { return !r.owner.graphs[r.id].CoversAll(it.Heads, r.w.items[head].Heads) })
 }
 
 // writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor one of some cuts that crossed it ended that.
@@ -444,11 +468,12 @@ func earliest(a, b time.Time) time.Time {
 	return a
 }
 
-// takenUp reports whether a person had a version before them and went on from it: they built on it.
-func (r *schedule) takenUp(it *item.Item) bool {
+// takenUp reports whether a person who knew of one of some cuts has gone on from a version.
+func (r *schedule) takenUp(it *item.Item, cuts []authority.RecordID) bool {
 	for _, other := range r.w.items {
-		same := other.Author == it.Author && slices.Equal(other.Grants, it.Grants)
-		if other.Kind == item.Version && slices.Contains(other.Parents, it.ID) && (!same && !other.Merged || r.takenUp(other)) {
+		knew := func(cut authority.RecordID) bool { return r.owner.graphs[r.id].Covers(other.Heads, cut) }
+		if other.Kind == item.Version && slices.Contains(other.Parents, it.ID) &&
+			(!other.Merged && (slices.ContainsFunc(cuts, knew) || it.Scope == r.id.Public() && other.Author != it.Author) || r.takenUp(other, cuts)) {
 			return true
 		}
 	}

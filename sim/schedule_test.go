@@ -179,6 +179,7 @@ func (r *schedule) play() {
 	r.converge(60 * time.Second)
 	r.checkOrder()
 	r.checkRestartChangesNothing()
+	r.checkReviewKeepsColleaguesWork()
 }
 
 // noteSaved checks each write as its author first calls it saved.

@@ -38,3 +38,14 @@ func (g *Graph) HadLevel(id identity.DeviceID, on ScopeID, want Level, heads []R
 func (g *Graph) EverWrote(id identity.DeviceID, on ScopeID) bool {
 	return g.deviceLevel(id, on, ignoringCuts) >= Write
 }
+
+// HadSeat reports whether a peer that held exactly the past of heads would have found a device to be a host.
+func (g *Graph) HadSeat(id identity.DeviceID, heads []RecordID) bool {
+	past, held := g.viewOf(heads)
+	if !held {
+		return false
+	} else if known := lastOf(g.lineIn(past)); known != nil {
+		return slices.Contains(known.Hosts, id)
+	}
+	return g.hasHostGrant(id, func(e *enrolment, x *grant) bool { return e.liveIn(past) && past.has(x.at) && !g.deadIn(x, past) })
+}

@@ -29,14 +29,22 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 		return nil
 	}
 	widens := s.Widens(in, there.Scope) || s.widensToGuests(in, there)
+	var putOff error
 	for _, version := range moved.LeftBehind {
 		edit, err := s.Vault.Stat(in, resource, version)
 		if err != nil || !which(edit) {
 			continue
-		} else if widens && !edit.Deleted {
+		}
+		stays := widens && !edit.Deleted
+		if !stays && !s.isInTime(ctx, moved, version) {
+			stays, putOff = true, errUnsure
+		}
+		if stays && !edit.Deleted && s.Vault.Standings(in, resource).Of(version).Admitted() {
 			if err := s.joiner(ctx, in, resource).carryCuts(moved, &draft{Entry: edit}); err != nil {
 				return err
 			}
+		}
+		if stays {
 			continue
 		}
 		if moved, err = s.Vault.Stat(in, resource, item.ID{}); err != nil {
@@ -45,7 +53,7 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 			return err
 		}
 	}
-	return nil
+	return putOff
 }
 
 // FollowRival is for two moves of one document, given by their ends. It carries the changes that only the rival took along
@@ -60,7 +68,7 @@ func (s Settler) FollowRival(ctx context.Context, moved, rival vault.Entry) (err
 	there, found := s.Vault.Successor(moved)
 	if !found || text.Deleted || j.history.Includes([]item.ID{moved.Version}, []item.ID{text.Version}) {
 		return nil
-	} else if s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) {
+	} else if s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) || !s.isInTime(ctx, moved, text.Version) {
 		return j.carryCuts(moved, text)
 	} else if _, err := j.carry(moved, text, false); !errors.Is(err, ErrOutOfReach) {
 		return err

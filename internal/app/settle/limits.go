@@ -25,3 +25,6 @@ const (
 	// retryAfter is how long a document waits after a failure.
 	retryAfter = 30 * time.Second
 )
+
+// cutsWait is how long the hosts are waited for, before another's edit is carried after a move.
+const cutsWait = 3 * time.Second

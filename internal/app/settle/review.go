@@ -90,6 +90,9 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 
 // Decline ends the review of a version that was set aside or left behind. It stays in the history.
 func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.ResourceID, version item.ID) (vault.Entry, error) {
+	if err := s.spareWorkOn(ctx, in, resource, version); err != nil {
+		return vault.Entry{}, err
+	}
 	current, _ := s.Vault.Stat(in, resource, item.ID{}) // There is none if all are set aside.
 	if current.Action == document.MovedAway {
 		if err := s.joiner(ctx, in, resource).recallCuts(current, version); err != nil && !isLost(err) {

@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -115,7 +116,7 @@ func (w *Watcher) takeDue() (due map[subject]*watched, more bool) {
 func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	if about.resource == (item.ResourceID{}) {
 		for _, doc := range w.Node.Reader.Documents(about.scope.Space, about.scope.ID) {
-			if len(doc.Heads) > 1 || w.crossesErasure(about.scope, doc.Resource) || len(w.Node.Eraser.Guessed(about.scope.Space, doc.Resource)) > 0 {
+			if len(doc.Heads) > 1 || doc.SetAside > 1 || w.crossesErasure(about.scope, doc.Resource) || len(w.Node.Eraser.Guessed(about.scope.Space, doc.Resource)) > 0 {
 				w.visit(ctx, subject{about.scope, doc.Resource}, state)
 			}
 		}
@@ -126,7 +127,7 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 	}
 	wait, err := w.settle(ctx, about, state)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, document.ErrInvalid) {
-		if wait = retryAfter; !errors.Is(err, vault.ErrNoKey) {
+		if wait = retryAfter; !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, errUnsure) {
 			w.failed(err)
 		}
 	}
@@ -146,6 +147,9 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 	in, resource := about.scope, about.resource
 	if err := w.Recover(ctx, in, resource); err != nil {
 		return 0, err
+	}
+	if wait, err := w.keepOwnWork(ctx, about, state); wait > 0 || err != nil {
+		return wait, err
 	}
 	heads := w.Heads(in, resource)
 	w.watchForerunners(about, state)
@@ -204,6 +208,35 @@ func (w *Watcher) followMove(ctx context.Context, moved vault.Entry, state watch
 		return wait == 0 && w.undoesCutOf(ctx, moved, there, edit)
 	})
 	return wait, err
+}
+
+// keepOwnWork makes again what was built on a late edit. Its author's device has a head start. A dispute is for a person to end.
+func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched) (wait time.Duration, _ error) {
+	log := w.builtOnLateWork(about.scope, about.resource)
+	if log == nil || !w.mayWrite(w.Device, about.scope) {
+		return 0, nil
+	}
+	now, _ := w.Vault.Stat(about.scope, about.resource, item.ID{}) // There is none if all are set aside.
+	moved := now.Action == document.MovedAway
+	if !moved && slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Disputed }) {
+		return 0, nil
+	} else if !w.current(about.scope) {
+		return turn, nil
+	}
+	mine := slices.ContainsFunc(log, func(r vault.Revision) bool { return isOwnWork(r) && r.Author == w.Device })
+	if wait = w.othersDelay() - time.Since(state.changed); wait > 0 && !mine {
+		return wait, nil
+	}
+	j := w.joiner(ctx, about.scope, about.resource)
+	unkept, err := j.redo(log)
+	switch {
+	case len(unkept) == 0:
+	case moved:
+		return 0, j.followWhole(now, unkept[len(unkept)-1])
+	case !w.Node.DisputeLateWork(about.scope.Space, about.resource):
+		return retryAfter, nil
+	}
+	return 0, err
 }
 
 // watchForerunners has the document that one has replaced looked at again, since a replacement may arrive last.

@@ -17,7 +17,7 @@ const (
 	Late
 	// Disputed waits for review, since nobody can tell whether it did.
 	Disputed
-	// Dormant is a merge that waits for the review of an edit in it.
+	// Dormant waits for the review of a late edit in it: it is a merge, or its author did not know of the removal.
 	Dormant
 	// Declined was turned down by a writer. It stays in the history.
 	Declined

@@ -37,17 +37,17 @@ func (e *edit) decline(id item.ID) (document.Written, error) {
 	}
 	e.others = without(slices.Concat(e.parents[len(kept):], e.others), []item.ID{id})
 	e.parents = append(slices.Clip(kept), id)
-	merges := mergesWithin(e.s.v.node.Reader.History(e.s.Space, e.base.item.Resource), e.parents)
-	e.parents = append(e.parents, merges[:min(len(merges), item.MaxLinks-len(e.parents))]...)
+	dormant := dormantWithin(e.s.v.node.Reader.History(e.s.Space, e.base.item.Resource), e.parents)
+	e.parents = append(e.parents, dormant[:min(len(dormant), item.MaxLinks-len(e.parents))]...)
 	if e.meta.Deleted {
 		return document.Written{Content: e.base.Emptied()}, nil
 	}
 	return e.repeat(e.base)
 }
 
-// mergesWithin returns the dormant merges in a history that hold nothing but some versions and their ancestors.
+// dormantWithin returns the latest dormant versions in a history that were made from nothing but some versions and their ancestors.
 // Left alone, one would count as soon as the late edit in it has been reviewed.
-func mergesWithin(history []replicate.Revision, versions []item.ID) (merges []item.ID) {
+func dormantWithin(history []replicate.Revision, versions []item.ID) (dormant []item.ID) {
 	within := map[item.ID]bool{}
 	for _, r := range slices.Backward(history) {
 		if within[r.ID] = within[r.ID] || slices.Contains(versions, r.ID); within[r.ID] {
@@ -58,10 +58,10 @@ func mergesWithin(history []replicate.Revision, versions []item.ID) (merges []it
 	}
 	for _, r := range history {
 		if bySupport(r) == standing.Dormant && !within[r.ID] && !slices.ContainsFunc(r.Parents, func(parent item.ID) bool { return !within[parent] }) {
-			within[r.ID], merges = true, append(merges, r.ID)
+			within[r.ID], dormant = true, append(without(dormant, r.Parents), r.ID)
 		}
 	}
-	return merges
+	return dormant
 }
 
 // declinedBy returns the versions in a log that one of its versions has declined, and that still are.

@@ -36,6 +36,8 @@ type Write struct {
 	Parents []item.ID
 	// Unbased, with Resource, writes a version that is [document.Unbased].
 	Unbased bool
+	// Again, with Parents, repeats work that had not seen a move of the document. It is left behind, and not refused.
+	Again bool
 	// Check, if set, can refuse the write once its content has been read. This device makes no other write to the document meanwhile.
 	Check func() error
 	// Mode defaults to the parent's, and Time to now.
@@ -310,7 +312,7 @@ func (e *edit) stillHere(w Write) error {
 	listed := err == nil && !shown.setAside
 	e.unlisted, e.outdated = err == nil && shown.setAside && !goesOn, listed && !slices.Contains(e.parents, shown.item.ID)
 	e.unbased = e.outdated && e.base.Marks.Has(document.Unbased) && slices.Contains(shown.doc.Heads, e.base.item.ID)
-	if listed && shown.movedAway() && !goesOn {
+	if listed && shown.movedAway() && !goesOn && !w.Again {
 		return ErrMoved
 	}
 	return nil

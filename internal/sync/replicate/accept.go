@@ -195,6 +195,9 @@ func (s *space) welcome(e *entry, from *channel, live bool) {
 	for _, d := range e.giveSupport() {
 		d.announceChange()
 	}
+	if e.kind == item.Version && slices.ContainsFunc(e.links, func(parent *entry) bool { return !parent.signer.live && parent.missedByRemover(deadlines()) }) {
+		e.scope.recountSoon()
+	}
 	if e.own() {
 		s.outbox.track(e)
 	} else if s.judges() && !e.signer.live {

@@ -177,7 +177,7 @@ func (ev *evidence) prune() {
 			if e == nil {
 				return false
 			} else if !e.signer.live {
-				return !e.supported || e.scope.staleSupport || e.scope.heldOver || !e.scope.held
+				return !e.supported || e.unapproved() || e.scope.staleSupport || e.scope.heldOver || !e.scope.held
 			}
 			return !e.replicated() || len(s.graph.Hosts()) == 1 // The only host may lose its disk.
 		})
@@ -266,7 +266,7 @@ func (ev *evidence) reconsider() {
 // unsettled returns a receipt's items that are here, and whose fate it may yet change.
 func (ev *evidence) unsettled(r *datedReceipt) []*entry {
 	return slices.DeleteFunc(ev.space.entries(r.IDs), func(e *entry) bool {
-		return e.signer.live || !slices.ContainsFunc(e.unsupported(), r.mayChange)
+		return e.signer.live || !slices.ContainsFunc(e.unproven(), r.mayChange)
 	})
 }
 

@@ -413,7 +413,7 @@ func (sc *scope) recountSome(docs []*document) {
 		former[d] = d.heads
 	}
 	sc.supportAfresh(former)
-	for again := false; recallUnsupported(docs, again); again = true {
+	for again := false; sc.recallUnsupported(docs, again); again = true {
 		sc.supportAfresh(former)
 	}
 	for _, d := range docs {

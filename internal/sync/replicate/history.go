@@ -33,7 +33,7 @@ const (
 	Unsupported
 	// InDispute has none, and may be from before its author was cut.
 	InDispute
-	// Dormant is a merge, which has none only because a parent has none.
+	// Dormant has none only because an earlier version has none: it is a merge, or was built on late work unawares.
 	Dormant
 )
 

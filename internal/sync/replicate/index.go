@@ -33,6 +33,7 @@ type entry struct {
 	kind          item.Kind
 
 	supported bool // a version that may be current
+	spoken    bool // its author or a vouch speaks for it
 	builtOn   bool // one that is supported, and is no merge, descends from it
 	merged    bool // see merges.go
 	dormant   bool

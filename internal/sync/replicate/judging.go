@@ -142,7 +142,7 @@ func (h *hearing) rule(outcomes []outcome) bool {
 		if o.repeats() {
 			put(&h.needless, o.receipt, !o.open)
 		} else if !sc.inTime()(o.entry) {
-			versions = append(versions, slices.DeleteFunc(o.entry.unsupported(), func(e *entry) bool { return len(o.receipt.verdictsOn(e)) > 0 })...)
+			versions = append(versions, slices.DeleteFunc(o.entry.unproven(), func(e *entry) bool { return len(o.receipt.verdictsOn(e)) > 0 })...)
 		}
 		if next := outcomes[min(i+1, len(outcomes)-1)]; i+1 < len(outcomes) && next.receipt == o.receipt && next.late == o.late && next.entry.scope == sc {
 			continue
@@ -165,7 +165,7 @@ func (e *entry) hasVerdictsEnough() bool {
 // repeats reports whether a device's receipt only says what enough verdicts do. Every writer who was sent a late version
 // has a receipt for it, so a verdict for each would cost the square of a space's size.
 func (o outcome) repeats() bool {
-	sc, versions := o.entry.scope, o.entry.unsupported()
+	sc, versions := o.entry.scope, o.entry.unproven()
 	return len(o.receipt.IDs) == 1 && len(versions) > 0 && !sc.s.graph.IsHost(o.receipt.signer) && !sc.inTime()(o.entry) &&
 		!slices.ContainsFunc(versions, func(e *entry) bool { return !e.hasVerdictsEnough() || !o.late && !e.ruledDisputed() })
 }

@@ -8,19 +8,34 @@ import "slices"
 
 // speakFor gives a version the support of its author or of a vouch, and reports whether that was news.
 func (d *document) speakFor(version *entry) bool {
-	if version.merged && !version.supported && !version.parentsSupported() {
+	if !version.spoken {
+		version.spoken, d.approvals.of = true, nil
+	}
+	if version.mustWait() {
 		if !version.dormant {
 			version.dormant, d.dormant = true, append(d.dormant, version)
 		}
 		return false
 	}
+	wakesNone := len(d.dormant) == 0 || version == d.versions[len(d.versions)-1] && version.parentsSupported()
+	news := d.uphold(version)
+	if news && !wakesNone {
+		d.wake()
+	}
+	return news
+}
+
+func (e *entry) mustWait() bool {
+	return !e.supported && !e.parentsSupported() && (e.merged || e.restsOnLateWork())
+}
+
+func (d *document) uphold(version *entry) bool {
 	if !d.support(version) {
 		return false
 	}
-	if !version.merged {
+	if d.approvals.of = nil; !version.merged {
 		version.buildOnAncestors()
 	}
-	d.wakeMerges()
 	return true
 }
 
@@ -40,15 +55,15 @@ func (e *entry) buildOnAncestors() {
 	}
 }
 
-// wakeMerges supports the dormant merges whose parents now all are.
-func (d *document) wakeMerges() {
+// wake supports the dormant versions that have nothing more to wait for.
+func (d *document) wake() {
 	for before := len(d.dormant) + 1; len(d.dormant) < before; {
 		before = len(d.dormant)
-		d.dormant = slices.DeleteFunc(d.dormant, func(merge *entry) bool {
-			if merge.dormant = !merge.supported && !merge.parentsSupported(); !merge.dormant {
-				d.support(merge)
+		d.dormant = slices.DeleteFunc(d.dormant, func(version *entry) bool {
+			if version.dormant = version.mustWait(); !version.dormant {
+				d.uphold(version)
 			}
-			return !merge.dormant
+			return !version.dormant
 		})
 	}
 }

@@ -161,7 +161,7 @@ func (d *document) thaw() {
 
 // recallUnsupported follows a recount of some documents. It recalls the archived versions on which no supported one builds any more,
 // and reports whether there were any. Those may have no support of their own, so it recalls all of a document that it is asked about again.
-func recallUnsupported(docs []*document, again bool) (some bool) {
+func (sc *scope) recallUnsupported(docs []*document, again bool) (some bool) {
 	for _, d := range docs {
 		if d.past == nil || d.scope.condemned() {
 			continue
@@ -185,7 +185,7 @@ func recallUnsupported(docs []*document, again bool) (some bool) {
 		count, _ := d.past.recall(wanted, math.MaxInt)
 		some = some || count > 0
 	}
-	return some
+	return some || !sc.condemned() && sc.recallRuledOut(docs)
 }
 
 // reach is what must be in memory before an order can be judged or carried out.

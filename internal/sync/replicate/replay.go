@@ -352,7 +352,7 @@ func (ld *loader) resume() {
 			}
 		}
 		sc.recount()
-		for again := false; recallUnsupported(sc.documents, again); again = true {
+		for again := false; sc.recallUnsupported(sc.documents, again); again = true {
 			sc.recount()
 		}
 		sc.main.digest.Sum() // The first one hashes the whole set, which is best done before others wait for the lock.

@@ -14,7 +14,7 @@ import (
 
 // A version is supported, and so may be a document's current text, if its author
 // is live, if a supported version builds on it, or if a live host or writer
-// vouches for it. A merge is different, as merges.go says. Any other version is set aside. This file keeps that up to date.
+// vouches for it. merges.go and approval.go have the exceptions. Any other version is set aside. This file keeps that up to date.
 
 // document is the versions of one resource.
 type document struct {
@@ -27,11 +27,12 @@ type document struct {
 	restsUntil time.Duration
 	// heads are the supported versions with no supported child, the current one first.
 	heads []*entry
-	// dormant are the merges that wait for a parent to be supported.
-	dormant  []*entry
-	setAside int
-	damaged  int
-	blobs    docBlobs
+	// dormant are the versions that wait for an earlier one to be supported.
+	dormant   []*entry
+	approvals approvals
+	setAside  int
+	damaged   int
+	blobs     docBlobs
 	remains
 }
 
@@ -140,9 +141,9 @@ func (d *document) support(version *entry) bool {
 }
 
 func (d *document) dropSupport() {
-	d.heads, d.dormant, d.setAside = nil, nil, len(d.versions)
+	d.heads, d.dormant, d.approvals, d.setAside = nil, nil, approvals{}, len(d.versions)
 	for _, e := range d.versions {
-		e.supported, e.builtOn, e.dormant = false, false, false
+		e.supported, e.spoken, e.builtOn, e.dormant = false, false, false, false
 	}
 }
 
@@ -200,7 +201,7 @@ func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 		sc.owesVouches = false
 	}
 	sc.keepSupported(inTime)
-	for again := false; recallUnsupported(sc.documents, again); again = true {
+	for again := false; sc.recallUnsupported(sc.documents, again); again = true {
 		sc.recount()
 		sc.keepSupported(inTime)
 	}
@@ -238,7 +239,7 @@ func (sc *scope) keepSupported(inTime func(*entry) bool) {
 		if e.signer.live {
 			continue
 		}
-		if lacking := e.unsupported(); len(lacking) > 0 && inTime(e) {
+		if lacking := e.unproven(); len(lacking) > 0 && inTime(e) {
 			for _, version := range lacking {
 				version.doc.speakFor(version)
 			}
@@ -352,6 +353,9 @@ func (s *space) afterCut(revoker bool) {
 	for _, sc := range s.scopes {
 		switch retired := sc.retireSigners(suspect); {
 		case len(retired) == 0 && !sc.heldOver:
+			if len(sc.verdicts.on) > 0 { // A second cut of one signer can change who knew of the first.
+				sc.recountSoon()
+			}
 			continue
 		case sc.recountsAtOnce(revoker):
 			sc.recountAndTell(sc.inTime())
@@ -405,7 +409,7 @@ func (s *space) resumeVouching() {
 // vouchForWhatIsSetAside has the set-aside versions looked at again, in case some were in time.
 func (s *space) vouchForWhatIsSetAside() {
 	for _, sc := range s.scopes {
-		if sc.owesVouches = slices.ContainsFunc(sc.documents, func(d *document) bool { return d.setAside > 0 }); sc.owesVouches {
+		if sc.owesVouches = len(sc.verdicts.on) > 0 || slices.ContainsFunc(sc.documents, func(d *document) bool { return d.setAside > 0 }); sc.owesVouches {
 			s.recounts.at = s.wakeIn(recountAfter)
 		}
 	}
@@ -418,7 +422,9 @@ type recounts struct {
 	at time.Time
 	// confirmed is set if one of this device's own cuts has just been.
 	confirmed bool
-	kept      keptViews
+	// ruled is set if a verdict has just come on a version that has support.
+	ruled bool
+	kept  keptViews
 	// Every live signer counted by the first checkedTo records of the graph checked.
 	checked   *authority.Graph
 	checkedTo int
@@ -437,6 +443,12 @@ func (rc *recounts) tick() {
 	if rc.confirmed {
 		rc.confirmed = false
 		s.afterOwnCut()
+	}
+	if rc.ruled {
+		rc.ruled = false
+		for _, sc := range s.scopes {
+			sc.heedVerdicts()
+		}
 	}
 	if !s.due(rc.at) {
 		return

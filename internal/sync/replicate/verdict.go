@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
 
@@ -22,6 +23,9 @@ import (
 // verdict is what a Verdict item says of a version.
 type verdict struct {
 	item.Finding
+	judge identity.DeviceID
+	// heads are those of the judge's records.
+	heads []authority.RecordID
 	// restored is set if it was in the store at the start.
 	restored bool
 }
@@ -29,6 +33,8 @@ type verdict struct {
 // verdicts are those of one scope.
 type verdicts struct {
 	on map[item.ID][]verdict
+	// fresh are the versions that may have had support when a verdict came, and have yet to be looked at.
+	fresh []item.ID
 	// shown has the versions that were part of their documents here, and have no support now.
 	shown map[item.ID]bool
 	// dueBy is when the hosts will have ruled on those, if they are going to.
@@ -40,9 +46,12 @@ func (sc *scope) noteVerdict(it *item.Item) {
 	s := sc.s
 	finding, _ := item.ParseFinding(it.Sealed) // Parse has checked it.
 	for _, id := range it.Needs {
-		put(&sc.verdicts.on, id, append(sc.verdicts.on[id], verdict{finding, s.n.opening}))
+		put(&sc.verdicts.on, id, append(sc.verdicts.on[id], verdict{finding, it.Author, slices.Clone(it.Heads), s.n.opening}))
 		if e := s.items[id]; e != nil && e.kind == item.Version && !e.supported && !s.n.opening {
 			e.doc.announceChange()
+		} else if !s.n.opening {
+			sc.verdicts.fresh, s.recounts.ruled = append(sc.verdicts.fresh, id), true
+			s.wakeIn(0)
 		}
 	}
 }
@@ -64,7 +73,7 @@ func (d *document) disputed() (list []item.ID) {
 	if d.setAside == 0 {
 		return nil
 	}
-	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() })
+	versions := slices.DeleteFunc(slices.Clone(d.versions), func(e *entry) bool { return !e.disputed() && !e.hidesOthersWork() })
 	for _, e := range slices.SortedFunc(slices.Values(versions), byCurrency) {
 		list = append(list, e.id)
 	}
@@ -89,18 +98,21 @@ func (sc *scope) noteShown() {
 }
 
 // disputeUndated follows the vouching after a recount. It disputes what no host will be shown a date for: the versions that this node
-// showed and that the hosts, if any, have not ruled on in good time, and those that have only the vouch of someone who has gone.
+// showed, or lacked when it made the cut, and that the hosts, if any, have not ruled on in good time, and those that have only the vouch of someone who has gone.
 func (sc *scope) disputeUndated() bool {
 	s, deadlinesOf := sc.s, deadlines()
 	var versions []*entry
 	overdue, waits := s.n.reached(sc.verdicts.dueBy), false
 	for _, e := range sc.entries {
-		switch {
-		case e.signer.live || len(e.unsupported()) == 0:
+		if e.signer.live {
+			continue
+		}
+		switch awaits := e.awaitsVerdict() || e.missedByRemover(deadlinesOf); {
+		case len(e.unproven()) == 0:
 		case e.kind == item.Vouch && s.judges() && len(deadlinesOf(e)) > 0,
-			e.awaitsVerdict() && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
-			versions = append(versions, e.unsupported()...)
-		case e.awaitsVerdict():
+			awaits && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
+			versions = append(versions, e.unproven()...)
+		case awaits:
 			waits = true
 		}
 	}
@@ -112,14 +124,16 @@ func (sc *scope) disputeUndated() bool {
 	if sc.owesVouches = waits; waits && s.recounts.at.IsZero() {
 		s.recounts.at = s.wakeIn(sc.verdicts.dueBy.Sub(s.n.now))
 	}
-	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, (*entry).ruledDisputed))
+	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, func(e *entry) bool {
+		return slices.ContainsFunc(sc.verdicts.on[e.id], func(v verdict) bool { return v.Disputed && (!e.supported || v.judge == s.n.self) })
+	}))
 }
 
 // rule signs a verdict on some versions, and reports whether it could. A dispute covers their ancestors too, as a receipt does.
 func (sc *scope) rule(finding item.Finding, versions []*entry) bool {
 	var named []*entry
 	for seen := map[*entry]bool{}; len(versions) > 0; versions = versions[1:] {
-		if e := versions[0]; !seen[e] && !e.supported {
+		if e := versions[0]; !seen[e] && (!e.supported || e.unapproved()) {
 			seen[e], named = true, append(named, e)
 			if finding.Disputed {
 				versions = append(versions, e.links...)

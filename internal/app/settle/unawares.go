@@ -1,0 +1,214 @@
+package settle
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"harborline/internal/app/ancestry"
+	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/standing"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// What a colleague built on a late edit, not knowing of its author's removal, is set aside with that edit.
+// Each such version is made again without the late work. Every device comes to the same text, and writes none that is there.
+
+// builtOnLateWork returns a document's history if any of it is dormant.
+func (s Settler) builtOnLateWork(in vault.Scope, resource item.ResourceID) []vault.Revision {
+	if doc, _ := s.Node.Reader.Document(in.Space, resource); doc.SetAside < 2 {
+		return nil
+	}
+	log, _ := s.Vault.Log(in, resource) // A margin has none.
+	if !slices.ContainsFunc(log, isOwnWork) {
+		return nil
+	}
+	return log
+}
+
+func isOwnWork(r vault.Revision) bool {
+	return r.Standing == standing.Dormant && !slices.Contains([]document.Action{document.Joined, document.Conflicted, document.Declined}, r.Action)
+}
+
+// redo makes the dormant versions of a history again, and returns those whose changes it could not keep whole.
+// After an erasure it makes none, since that may have been of what it made before.
+func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
+	erased := slices.ContainsFunc(j.Node.Eraser.ErasedItems(j.scope.Space, j.resource), func(id item.ID) bool {
+		fate, _ := j.Node.Eraser.Fate(j.scope.Space, j.scope.ID, j.resource, id)
+		return fate == replicate.Erased
+	})
+	clean, branched := map[item.ID]item.ID{}, false
+	for _, r := range log {
+		branched = branched || r.Standing.SetAside() && len(r.Parents) > 1
+		if r.Standing.Admitted() {
+			clean[r.Version] = r.Version
+		} else if len(r.Parents) > 0 {
+			clean[r.Version] = clean[r.Parents[0]]
+		}
+		whole := !isOwnWork(r)
+		if onto := clean[r.Version]; !whole && onto != (item.ID{}) && (!erased || r.Deleted) {
+			var err error
+			if clean[r.Version], whole, err = j.redoOn(onto, r, log, len(unkept) == 0 && !branched); err != nil {
+				return nil, err
+			}
+		}
+		if !whole && !r.Deleted {
+			unkept = append(unkept, r.Version)
+		}
+	}
+	return unkept, nil
+}
+
+// redoOn returns the version that has one's own changes on top of another, and whether those are all of them.
+func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision, allKept bool) (_ item.ID, whole bool, _ error) {
+	onto, errOnto := j.load(parent)
+	edit, errEdit := j.load(r.Version)
+	if err := errors.Join(errOnto, errEdit); err != nil || onto.Deleted {
+		return parent, false, err
+	}
+	wanted := edit
+	if !edit.Deleted {
+		base, _, err := j.join(r.Parents, 0)
+		if err != nil || base.Deleted || !edit.Marks.Has(document.Mergeable) {
+			return parent, false, err
+		}
+		wanted = &draft{Entry: onto.Entry, standsFor: r.Parents}
+		if whole, err = j.take(wanted, base, edit, true); err == nil && !whole {
+			err = j.blank(wanted, base, edit)
+		}
+		if err != nil {
+			return parent, false, err
+		}
+	}
+	for _, other := range log {
+		if other.Version != parent && (other.Standing.SetAside() || !slices.Equal(other.Parents, []item.ID{parent})) {
+			continue
+		} else if there, err := j.load(other.Version); err != nil {
+			return parent, false, err
+		} else if same, err := j.sameState(there, wanted); same || err != nil || there.Deleted && wanted.Deleted && there.Successor == wanted.Successor {
+			return other.Version, whole, err
+		}
+	}
+	if edit.Action == document.MovedAway && allKept { // Otherwise a colleague's change would be undone too.
+		if err := j.undoWhereMoved(edit, onto); err != nil {
+			return parent, false, err
+		}
+	}
+	made, err := j.writeOn(parent, wanted, r)
+	return made.Version, whole, err
+}
+
+// undoWhereMoved takes the late work out of the text that a move took along. Where there are new readers it only blanks
+// the late words, since those readers were never given the ones that these replaced.
+func (j *joiner) undoWhereMoved(moved, clean *draft) error {
+	there, found := j.Vault.Successor(moved.Entry)
+	if !found || there.Deleted || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
+		return nil
+	}
+	taken, err := j.load(moved.Parents[0])
+	if err != nil {
+		return err
+	}
+	text := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
+	if j.showsNewReaders(there) {
+		var late merge.Cuts
+		if late, err = j.cuts(clean, taken, text); err == nil {
+			_, err = j.keepOut(text, late)
+		}
+	} else {
+		_, err = j.takeContent(text, taken, clean, true)
+	}
+	if err == nil {
+		_, err = j.update(there, text)
+	}
+	return err
+}
+
+func (j *joiner) showsNewReaders(there vault.Entry) bool {
+	return j.Widens(j.scope, there.Scope) || j.widensToGuests(j.scope, there)
+}
+
+// followWhole is for a version that cannot be made again, in a document that has moved. No dispute reaches
+// the new place, so it follows like any edit, with the late work in it. Otherwise what it took out would stay there.
+func (j *joiner) followWhole(moved vault.Entry, version item.ID) error {
+	edit, err := j.load(version)
+	there, found := j.Vault.Successor(moved)
+	if err != nil || !found {
+		return err
+	} else if j.showsNewReaders(there) {
+		return j.carryCuts(moved, edit)
+	} else if _, err = j.carry(moved, edit, false); errors.Is(err, ErrOutOfReach) {
+		return nil
+	}
+	return err
+}
+
+// writeOn gives a draft one parent only, since to follow the version that it repeats would approve the late work.
+func (j *joiner) writeOn(parent item.ID, d *draft, repeats vault.Revision) (_ vault.Entry, err error) {
+	parents := []item.ID{parent}
+	var content io.Reader = bytes.NewReader(d.text)
+	switch {
+	case d.Action == document.MovedAway:
+		return j.Vault.Supersede(j.ctx, j.scope, j.resource, parents, d.Successor)
+	case d.Deleted:
+		return j.Vault.RemoveSeen(j.ctx, j.scope, j.resource, parents)
+	case !d.merged:
+		if content, err = j.Vault.Open(j.scope, j.resource, d.Version); err != nil {
+			return vault.Entry{}, err
+		}
+	}
+	return j.Vault.Put(j.ctx, j.scope, vault.Write{Resource: j.resource, Parents: parents, Path: d.Path, Mode: d.Mode, Time: repeats.Time, Again: true}, content)
+}
+
+// spareWorkOn comes before the decline of a version, which takes all that is dormant on it. What cannot be made again waits for a review of its own.
+func (s Settler) spareWorkOn(ctx context.Context, in vault.Scope, resource item.ResourceID, declined item.ID) error {
+	j, log := s.joiner(ctx, in, resource), s.builtOnLateWork(in, resource)
+	unkept, err := j.redo(log)
+	covers := func(tip item.ID) func(item.ID) bool {
+		return func(id item.ID) bool { return j.history.Includes([]item.ID{tip}, []item.ID{id}) }
+	}
+	if slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Version == declined && isOwnWork(r) }) { // That is the review.
+		unkept = slices.DeleteFunc(unkept, covers(declined))
+	}
+	for _, r := range slices.Backward(log) {
+		if err != nil || !isOwnWork(r) || !slices.ContainsFunc(unkept, covers(r.Version)) || !covers(r.Version)(declined) && !covers(declined)(r.Version) {
+			continue
+		}
+		var latest *draft
+		if latest, err = j.load(r.Version); err == nil && !latest.Deleted {
+			_, err = s.KeepForReview(ctx, latest.Entry, in, vault.ConflictName(latest.Path, latest.Version.String()[:8]))
+			unkept = slices.DeleteFunc(unkept, covers(r.Version))
+		}
+	}
+	return err
+}
+
+// errUnsure is work that is put off until the hosts have been heard.
+var errUnsure = errors.New("its author may have been removed")
+
+// isInTime reports whether all that others have put into an edit since a move is known to count. Carrying it makes it this device's own.
+func (s Settler) isInTime(ctx context.Context, moved vault.Entry, edit item.ID) bool {
+	in := moved.Scope
+	var others []item.ID
+	ancestry.Of(&s.Node.Reader, in.Space, moved.Resource).Walk([]item.ID{edit}, []item.ID{moved.Version}, func(r replicate.Revision) ancestry.Next {
+		if r.Author != s.Device {
+			others = append(others, r.ID)
+		}
+		return ancestry.Follow
+	})
+	if len(others) == 0 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, cutsWait)
+	defer cancel()
+	if s.Node.AwaitCuts(ctx, in.Space, in.ID) != nil {
+		return false
+	}
+	standings := s.Vault.Standings(in, moved.Resource)
+	return !slices.ContainsFunc(others, func(id item.ID) bool { return standings.Of(id).SetAside() || s.Node.Reader.Unapproved(in.Space, id) })
+}

@@ -1,0 +1,139 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/tools/testnet"
+)
+
+// lateEditReachesBen has Cat edit after her removal. Ben gets that and acts, before either has heard of the removal.
+// Package sim shows how a host comes to its verdict. Here it only signs that.
+func (c *colleagues) lateEditReachesBen(ben func()) client.Written {
+	in, check := located(c.T, c.ana, "news:story.md").Scope, func(err error) { must(0, err)(c.T) }
+	c.cat.Stop()
+	c.ben.Stop()
+	must(c.ana.Revoke(c.Context(), client.RevokeRequest{Who: c.cat.Self.Card, Scope: "news"}))(c.T)
+	c.ana.Stop()
+	c.host.Stop()
+
+	late := c.cat.Start().Write("news:story.md", anasEdit, client.Local)
+	it, blobs, err := c.cat.Running.Guests.Node.Reader.Load(in.Space, must(item.ParseID(late.Version))(c.T))
+	check(err)
+	c.cat.Stop()
+	check(c.ben.Start().Running.Guests.Node.Import(it, blobs))
+	c.ben.AwaitText("news:story.md", anasEdit)
+	ben()
+	c.ben.Stop()
+
+	host := c.host.Start().Running.Guests
+	c.ana.Start()
+	verdict := item.Body{Kind: item.Verdict, Needs: []item.ID{it.ID}, Sealed: item.Finding{Holder: host.Device.ID()}.Encode()}
+	verdict.Stamp = must(host.Node.Stamp(in.Space, in.ID, authority.Hold))(c.T)
+	check(host.Node.Publish(must(item.Sign(host.Device, verdict))(c.T), nil, false))
+	c.ben.Start()
+	return late
+}
+
+func (c *colleagues) awaitSetAside(version string) (found client.Version) {
+	c.Helper()
+	until(c.T, "the late edit to be set aside", func() bool {
+		return slices.ContainsFunc(must(c.ana.SetAside(c.Context(), ""))(c.T), func(v client.Version) bool {
+			found = v
+			return v.Version == version && v.SetAside
+		})
+	})
+	return found
+}
+
+func TestAColleaguesChangeStaysWithoutTheLateEditThatItWasMadeOn(t *testing.T) {
+	for decision, want := range map[string]string{"accept": bothEdit, "decline": bensEdit} {
+		t.Run(decision, func(t *testing.T) {
+			c := newColleagues(t)
+			late := c.lateEditReachesBen(func() { c.ben.Write("news:story.md", bothEdit, client.Local) })
+			c.awaitTexts(c.ana, bensEdit)
+			review(t, c.ana, c.awaitSetAside(late.Version), decision == "accept")
+			c.awaitReview(c.ben, 0)
+			c.awaitTexts(c.ben, want)
+		})
+	}
+}
+
+func TestAChangeToLateWordsWaitsForAReviewOfItsOwn(t *testing.T) {
+	c, his := newColleagues(t), strings.Replace(anasEdit, "leased", "leased cheaply", 1)
+	var edit client.Written
+	late := c.lateEditReachesBen(func() { edit = c.ben.Write("news:story.md", his, client.Local) })
+	c.awaitSetAside(edit.Version)
+	review(t, c.ana, c.awaitSetAside(late.Version), false)
+	if text := textOfVersion(t, c.ana, awaitWaiting(t, c.ana)); text != his {
+		t.Errorf("%q waits for review", text)
+	}
+	c.awaitTexts(c.ana, draft)
+}
+
+func TestAColleaguesChangeThatCannotBeKeptLeavesTheDocumentWithoutAText(t *testing.T) {
+	c, doc := newColleagues(t), testnet.Doc("news:story.md")
+	late := c.lateEditReachesBen(func() { c.ben.Write(doc.String(), "\x00A scan, with the name blacked out.", client.Local) })
+	until(t, "the late edit to be disputed", func() bool { return c.awaitSetAside(late.Version).Disputed })
+	wantCode(t, errorOf(c.ana.ReadAll(t.Context(), doc, "")), client.CodeConflict)
+}
+
+func TestADeletionOnTopOfALateEditStands(t *testing.T) {
+	c := newColleagues(t)
+	var deletion client.Written
+	c.lateEditReachesBen(func() { deletion = must(c.ben.Remove(t.Context(), testnet.Doc("news:story.md"), local))(t) })
+	c.awaitSetAside(deletion.Version)
+	c.awaitTexts(c.ana)
+}
+
+func TestALateEditDoesNotFollowAMove(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	from := located(t, c.ana, "news:story.md")
+	late := c.lateEditReachesBen(func() {
+		settler := c.ben.Running.Documents.Settler()
+		there := must(settler.Vault.Put(ctx, from.Scope, vault.Write{Path: "moved.md"}, strings.NewReader(draft)))(t)
+		must(settler.Vault.Supersede(ctx, from.Scope, from.Resource, []item.ID{must(item.ParseID(c.story.Version))(t)}, there.Resource))(t)
+		_ = settler.Follow(ctx, from.Scope, from.Resource, func(vault.Entry) bool { return true }) // as a move does at its end
+	})
+	c.awaitSetAside(late.Version)
+	until(t, "the move to arrive", func() bool { return errorOf(c.ana.Stat(ctx, testnet.Doc("news:moved.md"))) == nil })
+	if text := must(c.ben.ReadAll(ctx, testnet.Doc("news:moved.md"), ""))(t); strings.Contains(string(text), "leased") {
+		t.Errorf("the moved document is %q", text)
+	}
+}
+
+func TestAColleaguesChangeOnALateEditFollowsAMove(t *testing.T) {
+	const scan = "\x00A scan, with the name blacked out."
+	for name, texts := range map[string][2]string{"it merges": {bothEdit, bensEdit}, "it does not": {scan, scan}} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			c.withDesk()
+			c.lateEditReachesBen(func() {
+				c.ben.Write("news:story.md", texts[0], client.Local)
+				c.ben.Stop()
+				c.host.Start()
+				must(c.ana.Start().Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), client.WriteOptions{}))(t)
+				c.ana.Stop()
+				c.host.Stop()
+			})
+			c.ana.AwaitText("news/desk:story.md", texts[1])
+		})
+	}
+}
+
+func TestAMoveUnawaresTakesNoLateWordsAlong(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	from := located(t, c.ana, "news:story.md")
+	c.lateEditReachesBen(func() {
+		v, late := c.ben.Running.Guests.Vault, currentVersion(t, c.ben, "news:story.md")
+		there := must(v.Put(ctx, from.Scope, vault.Write{Path: "moved.md"}, strings.NewReader(anasEdit)))(t)
+		must(v.Supersede(ctx, from.Scope, from.Resource, []item.ID{late}, there.Resource))(t)
+	})
+	c.ana.AwaitText("news:moved.md", draft)
+	c.awaitPaths(c.ana, "news", "moved.md")
+}

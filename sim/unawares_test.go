@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/app/ancestry"
+	"harborline/internal/app/settle"
+	"harborline/internal/content/standing"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
+)
+
+// builtOnApart has Ben go on from an edit of Ada's, which is from just before her removal or after it, while they and one host are cut off.
+func builtOnApart(t *testing.T, late bool) (n bureau, hers, his *write) {
+	t.Helper()
+	w, n := newBureau(t, 3)
+	w.net.split(n.hosts[0], n.ada, n.ben)
+	w.run(10 * time.Second)
+	if late {
+		n.cut(n.ada)
+		w.run(5 * time.Second)
+	}
+	hers = n.edit()
+	w.within(20*time.Second, "he has her edit", hers.reaches(n.ben))
+	for range 12 { // Some peers archive it.
+		his = n.write(n.ben, n.root, "first")
+		w.run(time.Second)
+	}
+	if !late {
+		n.cut(n.ada)
+	}
+	w.net.heal()
+	w.run(30 * time.Second)
+	n.converge(30 * time.Second)
+	return n, hers, his
+}
+
+func TestBuildingOnALateEditUnawaresDoesNotApproveIt(t *testing.T) {
+	n, hers, _ := builtOnApart(t, true)
+	check := func(when string, peers ...*peer) {
+		for _, p := range append(peers, n.hosts...) {
+			if !hers.lateOn(p) {
+				t.Errorf("%s her edit is not late on %s", when, p)
+			} else if d, _ := p.node.Reader.Document(n.id, hers.entry.Resource); len(d.Disputed) == 0 {
+				t.Errorf("%s %s shows a text that lacks his changes", when, p)
+			}
+		}
+	}
+	check("after the heal", n.owner, n.ben, n.cam)
+	n.checkRestartChangesNothing()
+	n.cut(n.ben)
+	n.w.run(30 * time.Second)
+	check("after he has left too", n.owner, n.cam)
+	n.checkReviewKeepsColleaguesWork()
+}
+
+func TestWhatWasBuiltOnAnEditInTimeStaysTheDocument(t *testing.T) {
+	n, _, his := builtOnApart(t, false)
+	if n.checkRestartChangesNothing(); !his.currentOn(n.owner) || !his.currentOn(n.ben) {
+		t.Error("his edit is not current")
+	}
+}
+
+func TestALateEditThatAColleagueGotFromAFileIsNotApprovedEither(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ada)
+	w.net.split(n.ben)
+	n.cut(n.ada)
+	w.run(5 * time.Second)
+	hers := n.write(n.ada, n.root, "first")
+	it, blobs, err := n.ada.node.Reader.Load(n.id, hers.entry.Version)
+	w.must(err)
+	w.must(n.ben.node.Import(it, blobs))
+	n.ben.settle()
+	n.write(n.ben, n.root, "first")
+	n.ada.crash()
+	w.net.heal()
+	w.within(time.Minute, "it is disputed", func() bool { return hers.disputedOn(n.owner) && hers.disputedOn(n.ben) })
+}
+
+// In these schedules a learner disputes a version on which others have built, and is then made a host.
+func TestAChangeOfHostsGivesNoWeightToAnEarlierDispute(t *testing.T) {
+	slow.Test(t)
+	for _, seed := range []uint64{2408, 2734, 2743, 2908} {
+		runSchedule(t, seed, "", func(t *testing.T) { playPreviewed(t, seed, deviceDownlinks) })
+	}
+}
+
+// checkReviewKeepsColleaguesWork has the owner decline the late edits on which others have built. No two writes here merge,
+// so the text of each colleague's last write must then count, or wait for a review of its own.
+func (s *space) checkReviewKeepsColleaguesWork() {
+	w, owner := s.w, s.owner
+	waiting := slices.DeleteFunc(slices.Clone(s.writes), func(wr *write) bool { return !s.waitsWithLateWork(wr) || wr.readBy(owner) != nil })
+	follows := func(wr *write, version item.ID) bool {
+		return wr.entry.Version != version && ancestry.Of(&owner.node.Reader, s.id, wr.entry.Resource).Includes([]item.ID{wr.entry.Version}, []item.ID{version})
+	}
+	last := slices.DeleteFunc(slices.Clone(waiting), func(wr *write) bool {
+		return slices.ContainsFunc(waiting, func(later *write) bool { return follows(later, wr.entry.Version) })
+	})
+	reviewer := settle.Settler{Vault: owner.vault, Node: owner.node, Device: owner.id}
+	for _, wr := range last {
+		in, resource := wr.entry.Scope, wr.entry.Resource
+		for _, v := range slices.Backward(owner.node.Reader.History(s.id, resource)) {
+			if is := owner.vault.Standings(in, resource).Of(v.ID); (is == standing.Late || is == standing.Disputed) && follows(wr, v.ID) {
+				_, err := reviewer.Decline(w.t.Context(), in, resource, v.ID)
+				w.must(err)
+				owner.settle()
+			}
+		}
+	}
+	for _, wr := range last {
+		if !wr.keptOn(owner) {
+			w.t.Errorf("%.6s of %s is gone with the late work that it was built on", wr.entry.Version, wr.author)
+		}
+	}
+	if len(last) > 0 {
+		w.t.Logf("writes that waited with late work: %d", len(waiting))
+		s.converge(time.Minute)
+	}
+}
+
+// keptOn reports whether a version that is admitted has a write's content, in any document of its scope.
+func (wr *write) keptOn(p *peer) bool {
+	in := wr.entry.Scope
+	return slices.ContainsFunc(p.node.Reader.Documents(in.Space, in.ID), func(d replicate.Document) bool {
+		log, _ := p.vault.Log(in, d.Resource) // A note has none.
+		return slices.ContainsFunc(log, func(r vault.Revision) bool {
+			text, err := p.vault.Open(in, d.Resource, r.Version)
+			if err != nil || !r.Standing.Admitted() {
+				return false
+			}
+			content, err := io.ReadAll(text)
+			return err == nil && bytes.Equal(content, wr.content)
+		})
+	})
+}
