@@ -12,9 +12,7 @@ import (
 
 // openSchedules are among those that CI plays, and show a fault that is not fixed. Each has the words of its failure.
 var openSchedules = map[string]string{
-	"686 with previews from slow hosts":  "current without",
-	"1277 with machines that stay up":    "after the removal was confirmed, and counts",
-	"2502 with previews from slow hosts": "not converged within",
+	"1277 with machines that stay up": "after the removal was confirmed, and counts",
 }
 
 var playOpen = flag.Bool("open", false, "also play the schedules that are expected to fail")

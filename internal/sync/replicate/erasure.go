@@ -345,9 +345,10 @@ func (sc *scope) withdrawHidden() {
 }
 
 // holdsUpItem reports whether an item waits for one of the order's targets. Its signer hides those, and may have the only copy.
+// That is so even if the order can no longer come into force: another peer may have placed the item before it knew.
 func (o *order) holdsUpItem() bool {
 	parked := &o.entry.scope.s.parked
-	return !o.entry.own() && slices.ContainsFunc(o.Targets, func(t item.Target) bool { return parked.waitsLongFor(t.ID) }) && o.signerLive() && !o.opposed()
+	return !o.entry.own() && slices.ContainsFunc(o.Targets, func(t item.Target) bool { return parked.waitsLongFor(t.ID) })
 }
 
 // advance takes an order as far as it can go without writing an item.

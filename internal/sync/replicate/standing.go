@@ -17,7 +17,7 @@ type standing struct {
 	space *space
 	// stepAt is when to step it again, or zero.
 	stepAt time.Time
-	// caughtUpAt is when this host last stopped trailing. What it had yet to pass on then may be of any age.
+	// caughtUpAt is when this host last became current. What it had yet to pass on then may be of any age.
 	caughtUpAt time.Time
 	// recallAt is set when the lease has ended, until the writes that were under way have been stopped.
 	recallAt time.Time
@@ -122,7 +122,7 @@ func (sg *standing) step() {
 	if was.serves && !sg.told.serves {
 		sg.recallAt = s.wakeIn(0) // Not from here, which may be in the middle of a write.
 	}
-	if s.host && was.state == freshness.Trailing && sg.told.state == freshness.Current {
+	if s.host && was.state != freshness.Current && sg.told.state == freshness.Current {
 		sg.caughtUpAt = n.now
 		s.delivery().caughtUp()
 	}
