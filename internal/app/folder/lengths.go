@@ -23,7 +23,7 @@ type length struct {
 
 // keepLength notes that of a record that is going. Its document is in the given scope, or with zero in the folder's.
 func (x *index) keepLength(r *record, in vault.Scope) {
-	if r.Kind != earlier && r.Kind != adding && r.Resource != (item.ResourceID{}) && r.Stamp.Size > 0 {
+	if r.Kind != earlier && r.Kind != adding && r.Resource != (item.ResourceID{}) && (r.Stamp.Size > 0 || r.Kind == tracked && r.Sum == sumOf()) {
 		x.addLength(vault.Doc{Scope: in, Resource: r.Resource}, length{Bytes: r.Stamp.Size, Lasted: int64(time.Since(time.Unix(0, r.Stamp.Changed)).Seconds())})
 	}
 }

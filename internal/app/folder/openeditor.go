@@ -14,7 +14,7 @@ import (
 // Many editors do not hold their files open, so the folder replaces a file under them. Their next save is made from the old text.
 // The user is asked about a save that undoes such a replacement. If it is sent meanwhile, the question outlasts later saves.
 
-const sentDropping = "a save of it has been sent that took out what someone else had just added, as one from an editor that was left open would"
+const sentDropping = "a save of it has been sent that may have undone what someone else had just changed, as one from an editor that was left open would"
 
 // askOfFormerFiles returns the question that a save has to wait for, and notes one that it need not. One that becomes a conflict copy takes nothing away.
 func (f *folder) askOfFormerFiles(u *upload, file *revival.File, edit revival.Edit) *revival.Question {

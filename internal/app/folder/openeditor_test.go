@@ -24,6 +24,7 @@ func TestASaveFromAnEditorThatWasOpenDropsNoAddition(t *testing.T) {
 		his   []string
 		other string
 		hers  string
+		empty bool
 	}{
 		"she edits elsewhere":        {his: []string{draft + denial}, hers: atNoon},
 		"she adds at the same place": {his: []string{draft + denial}, hers: draft + "\nThe union will strike.\n"},
@@ -36,9 +37,14 @@ func TestASaveFromAnEditorThatWasOpenDropsNoAddition(t *testing.T) {
 		"both replace one word":      {his: []string{strings.Replace(draft, "sell", "buy", 1)}, hers: strings.Replace(draft, "sell", "wait", 1)},
 		"he changes only a mark":     {his: []string{strings.Replace(draft, "sell.", "sell?", 1)}, hers: atNoon},
 		"another program saves":      {his: []string{draft + denial}, other: draft + denial + oneMoreLine, hers: atNoon},
+		"the file was empty":         {empty: true, his: []string{denial}, hers: "Call the harbour master.\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, ann, bob := pair(t, story(draft))
+			first := draft
+			if c.empty {
+				first = ""
+			}
+			_, ann, bob := pair(t, story(first))
 			var want files
 			for _, text := range c.his {
 				want = story(text)
@@ -70,6 +76,15 @@ func TestASaveThatCannotWaitIsSentAndThenAskedAbout(t *testing.T) {
 	const source, lead = "\nOur source is Robin Example.\n", "Breaking.\n\n"
 	for name, c := range map[string]struct{ his, hers string }{
 		"it only strikes a name":     {draft + source, draft},
+		"she adds a row like his":    {draft + "\n2024-02-07,Port Authority,Acme Dredging Ltd,9100\n", draft + "\n2024-03-09,Port Authority,Acme Dredging Ltd,720\n"},
+		"both add a stock sentence":  {draft + "\nThe mayor did not respond to a request for comment.\n", draft + "\nAcme Ltd did not respond to a request for comment.\n"},
+		"the rows differ in a word":  {draft + "\n2024-02-07,Port Authority,Acme Dredging Ltd,9100\n", draft + "\n2024-02-07,Port Authority,Acme Dredging Ltd,720\n"},
+		"the rows differ in a sign":  {draft + "\nAcme Dredging Ltd,-720,paid\n", draft + "\nAcme Dredging Ltd,720,paid\n"},
+		"he adds a rule":             {draft + "\n---\n", draft + denial},
+		"he adds a symbol":           {draft + "\n✅\n", draft + "\n❌\n"},
+		"he adds a blank line":       {strings.Replace(draft, "sell.", "sell.\n", 1), draft + denial},
+		"he takes a blank line out":  {strings.Replace(draft, "sell.\n", "sell.", 1), draft + denial},
+		"he marks a line she edits":  {strings.Replace(draft, "voted", "~~voted~~", 1), strings.Replace(draft, "sell", "sell up", 1)},
 		"it has most of what he did": {draft + denial + oneMoreLine, draft + denial},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,7 +116,8 @@ func TestASaveThatCannotWaitIsSentAndThenAskedAbout(t *testing.T) {
 	}
 }
 
-func TestCorrectingAColleaguesSentenceOrCuttingYourOwnAsksNothing(t *testing.T) {
+func TestCorrectingAColleaguesPassageOrCuttingYourOwnAsksNothing(t *testing.T) {
+	const denial = denial + "She has held the post for nine years, and signed both of the contracts with the dredging firm herself.\n"
 	_, ann, bob := pair(t, story(draft))
 	corrected := strings.Replace(denial, "office", "lawyer", 1)
 	for i, text := range []string{oneMoreLine + draft, oneMoreLine + draft + denial, draft + corrected} {
@@ -109,6 +125,38 @@ func TestCorrectingAColleaguesSentenceOrCuttingYourOwnAsksNothing(t *testing.T) 
 		settle(story(text), ann, bob)
 	}
 	ann.awaitHolds(holds{})
+}
+
+func TestWorkingBesideAColleaguesChangeAsksNothing(t *testing.T) {
+	_, ann, bob := pair(t, story(draft))
+	text := draft
+	for i, edit := range [][2]string{
+		{"come.\n", "come.\n\n---\n"},
+		{"---\n", "---\n\nport,Acme,500\n"},
+		{"500\n", "500\nport,Acme,720\n"},
+		{"port,Acme,500\n", ""},
+		{"voted", "**voted**"},
+		{"to sell", "narrowly to sell"},
+		{"met.\n\n", "met. "},
+		{"board", "whole board"},
+	} {
+		text = strings.Replace(text, edit[0], edit[1], 1)
+		who := []*desk{ann, bob}[i%2]
+		who.save(story(text))
+		settle(story(text), ann, bob)
+		who.awaitHolds(holds{})
+	}
+}
+
+func TestASaveOverAChangeOfLayoutAloneIsAskedAbout(t *testing.T) {
+	word := func(text, style string) files {
+		return files{"story.docx": wordFileWith(text, files{"word/styles.xml": "<styles>" + style + "</styles>"})}
+	}
+	_, ann, bob := pair(t, word(draft, ""))
+	bob.save(word(draft, "<strike/>"))
+	settle(word(draft, "<strike/>"), ann, bob)
+	ann.save(word(draft+denial, ""))
+	ann.awaitHolds(holds{"story.docx": client.HoldSent})
 }
 
 // wordFileWith returns one with more parts.

@@ -41,7 +41,7 @@ type undone struct {
 
 // goesBack reports whether a file has the bytes of a version from before its record's.
 func (f *folder) goesBack(u *upload) (found bool) {
-	if !f.index.hadLength(u.was.Resource, u.stamp.Size) {
+	if u.stamp.Size == 0 || !f.index.hadLength(u.was.Resource, u.stamp.Size) {
 		return false
 	}
 	versions, budget := maxOldVersions, max(maxBaseSearch, 2*u.stamp.Size)

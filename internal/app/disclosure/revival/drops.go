@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/aymanbagabas/go-udiff/lcs"
 
@@ -15,7 +16,7 @@ import (
 // The bytes cannot tell the two apart, so the user is asked. They decide only whether the file waits for the answer:
 //
 //   - It waits if it has no more of the changes since some former file than it lacks, since it is then as near to that file as to the current one.
-//   - It does not if it has most of them, and lacks a sentence, or if it and the change have both left no sentence of that file as it was.
+//   - It does not if it has most of them, and lacks any word or mark of the rest, or if it and the change have both left no sentence of that file as it was.
 //   - Nor does it if all that it does is strike a name, since a redaction must not wait.
 
 // Former is a version that a file has been.
@@ -34,10 +35,12 @@ func (s Scope) AskDropped(ctx context.Context, file *File, e Edit, former []Form
 	}
 	mine := file.text(ctx)
 	over, err := s.textOf(ctx, e.Resource, e.Over)
-	if err != nil || !over.known || !mine.known && !mine.blank { // [Scope.Ask] deals with what cannot be compared.
+	newer, stale := over, &Question{Reason: MayBeStale, Resource: e.Resource}
+	if !over.known && file.Size == 0 && e.Unseen {
+		return stale, true
+	} else if err != nil || !over.known || !mine.known && !mine.blank { // [Scope.Ask] deals with all else that cannot be compared.
 		return nil, false
 	}
-	newer, stale := over, &Question{Reason: MayBeStale, Resource: e.Resource}
 	if e.Cut != e.Over {
 		if newer, err = s.textOf(ctx, e.Resource, e.Cut); err != nil {
 			return stale, true
@@ -68,7 +71,10 @@ func (s Scope) AskDropped(ctx context.Context, file *File, e Edit, former []Form
 				return dropping(e, save.lost), !mine.onlyStrikesAName(over) && (!newer.rewrites(older.text) || !mine.rewrites(older.text))
 			case unseen && save.kept == 0 && save.undoesMarks(older.text, newer):
 				return dropping(e, nil), true
-			case unseen && passage != nil && q == nil:
+			case unseen && q == nil && (passage != nil || !save.isProven() && save.lacksAny(older.text, newer)):
+				if passage == nil {
+					passage = save.lost
+				}
 				q = dropping(e, passage)
 			}
 		}
@@ -90,12 +96,17 @@ type save struct {
 	// kept counts the words that it has of the changes that have been weighed, among the same neighbours. lost are those that it takes out.
 	kept int
 	lost []string
+	// whole counts those of the kept words whose sentences have lost none.
+	whole int
+	// gaps returns those of mine and over.
+	gaps func() (gapTally, gapTally)
 }
 
 func everyWord(string) bool { return true }
 
 func (t text) savedOver(over text) *save {
-	return &save{mine: t, over: over, inMine: t.count(everyWord), inOver: over.count(everyWord), gone: over.inserted(t)}
+	gaps := sync.OnceValues(func() (gapTally, gapTally) { return t.countGaps(), over.countGaps() })
+	return &save{mine: t, over: over, inMine: t.count(everyWord), inOver: over.count(everyWord), gone: over.inserted(t), gaps: gaps}
 }
 
 // weigh counts the words that a change added. If half or more of those in one sentence are lost, it returns them.
@@ -117,12 +128,30 @@ func (s *save) weigh(older, newer text) (passage []string) {
 					lost = append(lost, newer.words[i])
 				}
 			}
+			if len(lost) == 0 {
+				s.whole += kept
+			}
 			if s.kept, s.lost = s.kept+kept, append(s.lost, lost...); passage == nil && len(lost) >= kept {
 				passage = lost
 			}
 		}
 	}
 	return passage
+}
+
+// isProven reports whether the save was surely made after the changes that have been weighed.
+// Most of a sentence proves nothing: it may be the user's own, in a row or a stock phrase that is much like it.
+func (s *save) isProven() bool { return s.whole >= minProof }
+
+// lacksAny reports whether the save may lack anything at all of a change that has been weighed.
+// If only an office file's layout can have changed, there is no telling.
+func (s *save) lacksAny(older, newer text) bool {
+	if newer.plain == nil && s.kept == 0 && older.checksum != newer.checksum && older.source == newer.source &&
+		slices.Equal(older.pictures, newer.pictures) && slices.Equal(older.details, newer.details) {
+		return true
+	}
+	mine, over := s.gaps()
+	return len(s.lost) > 0 || lacksGap(mine, over, older.countGaps(), newer.countGaps())
 }
 
 // undoesMarks reports whether the save undoes a change to something other than words: it lacks a detail that came, or has a line as it was before.

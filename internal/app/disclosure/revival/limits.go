@@ -19,6 +19,8 @@ const (
 	maxStories, minStory = 1 << 14, 4
 	// maxStock is the most words in a row that two passages may share by chance.
 	maxStock = 5
+	// minProof is how many words of a change, in whole sentences, show that a save was made after it. Two people do not type so many alike.
+	minProof = 16
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.
 	maxRepeats, maxPassage = 64, 1 << 14
 	// minNumber is the length from which a number counts as a name.

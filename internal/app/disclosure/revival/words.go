@@ -32,10 +32,14 @@ type text struct {
 	// opaque is set if it may say more than its words and details do, as any PDF may.
 	opaque bool
 	words  []string
+	// source is what they were split from.
+	source string
 	// starts has where in those each sentence or line begins.
 	starts []int
 	// plain is the file, if it is no binary one.
 	plain []byte
+	// checksum is that of a binary one.
+	checksum uint32
 	// details are the sums of its [filetext.Details].
 	details []uint64
 	// names are the words that have a capital within a sentence, and the long numbers.
@@ -76,7 +80,7 @@ func textsOf(ctx context.Context, files [][]byte) []text {
 				continue
 			}
 			t.known, t.partial, t.blank = one.Words != "", one.Gap != "", one.Words == "" && one.Gap == ""
-			t.scanned, t.opaque = one.Gap == filetext.NoText, true
+			t.scanned, t.opaque, t.checksum = one.Gap == filetext.NoText, true, crc32.ChecksumIEEE(toParse[i])
 			t.addPictures(toParse[i])
 			*into[i] = t
 		}
@@ -168,7 +172,7 @@ func standsAlone(r rune) bool {
 }
 
 func split(s string) text {
-	t := text{known: true, names: map[string]bool{}}
+	t := text{known: true, source: s, names: map[string]bool{}}
 	start, line, sentence := -1, measure{}, measure{}
 	end := func(at int) {
 		if start < 0 {
