@@ -93,7 +93,7 @@ func TestAChangeOfHostsGivesNoWeightToAnEarlierDispute(t *testing.T) {
 }
 
 // checkReviewKeepsColleaguesWork has the owner decline the late edits on which others have built. No two writes here merge,
-// so the text of each colleague's last write must then count, or wait for a review of its own.
+// so the text or the new name of each colleague's last write must then count, or wait for a review of its own.
 func (s *space) checkReviewKeepsColleaguesWork() {
 	w, owner := s.w, s.owner
 	waiting := slices.DeleteFunc(slices.Clone(s.writes), func(wr *write) bool { return !s.waitsWithLateWork(wr) || wr.readBy(owner) != nil })
@@ -115,7 +115,7 @@ func (s *space) checkReviewKeepsColleaguesWork() {
 		}
 	}
 	for _, wr := range last {
-		if !wr.keptOn(owner) {
+		if !wr.keptOn(owner) && !wr.renamesAgainOn(owner) {
 			w.t.Errorf("%.6s of %s is gone with the late work that it was built on", wr.entry.Version, wr.author)
 		}
 	}
@@ -139,4 +139,15 @@ func (wr *write) keptOn(p *peer) bool {
 			return err == nil && bytes.Equal(content, wr.content)
 		})
 	})
+}
+
+// renamesAgainOn reports whether a write gave its document a new name, which a version that counts has too.
+func (wr *write) renamesAgainOn(p *peer) bool {
+	named := func(version item.ID) bool {
+		e, err := p.vault.Stat(wr.entry.Scope, wr.entry.Resource, version)
+		return err == nil && e.Path == wr.entry.Path
+	}
+	log, _ := p.vault.Log(wr.entry.Scope, wr.entry.Resource) // Without it the answer is no.
+	return !slices.ContainsFunc(p.node.Reader.Revisions(wr.entry.Scope.Space, wr.entry.Resource, wr.entry.Version)[0].Parents, named) &&
+		slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Counts && named(r.Version) })
 }
