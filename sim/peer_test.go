@@ -74,6 +74,8 @@ type peer struct {
 	// drift is the share by which its clock runs fast, and slept how long that has stood still.
 	drift float64
 	slept time.Duration
+	// steadyFor is how long after the epoch the drift began. A process's clock never jumps.
+	steadyFor time.Duration
 	// skew is how far its clock has been set ahead.
 	skew  time.Duration
 	boots []boot
@@ -241,7 +243,7 @@ func (p *peer) restoreInPlace(backup *crashfs.Mem) {
 
 // clock is the peer's own idea of the time.
 func (p *peer) clock() time.Time {
-	return p.w.now.Add(time.Duration(p.drift*float64(p.w.now.Sub(epoch))) - p.slept + p.skew)
+	return p.w.now.Add(time.Duration(p.drift*float64(p.w.now.Sub(epoch)-p.steadyFor)) - p.slept + p.skew)
 }
 
 // sleep is a pause in which the clock stands still too, as a laptop's does.

@@ -135,7 +135,7 @@ func (r *schedule) play() {
 	if r.pace == long {
 		gaps = append(gaps, gaps[2], 15*time.Second, 50*time.Second)
 		for _, p := range w.peers {
-			p.drift = (w.rand.Float64() - 0.5) * 0.04
+			p.drift, p.steadyFor = (w.rand.Float64()-0.5)*0.04, w.now.Sub(epoch)
 		}
 	}
 	r.watch()

@@ -131,23 +131,29 @@ func (wr *write) keptOn(p *peer) bool {
 	return slices.ContainsFunc(p.node.Reader.Documents(in.Space, in.ID), func(d replicate.Document) bool {
 		log, _ := p.vault.Log(in, d.Resource) // A note has none.
 		return slices.ContainsFunc(log, func(r vault.Revision) bool {
-			text, err := p.vault.Open(in, d.Resource, r.Version)
-			if err != nil || !r.Standing.Admitted() {
-				return false
-			}
-			content, err := io.ReadAll(text)
-			return err == nil && bytes.Equal(content, wr.content)
+			return r.Standing.Admitted() && wr.contentIsIn(p, d.Resource, r.Version)
 		})
 	})
 }
 
-// renamesAgainOn reports whether a write gave its document a new name, which a version that counts has too.
+// renamesAgainOn reports whether a write changed nothing but perhaps the name, and a version that counts has any new name too.
 func (wr *write) renamesAgainOn(p *peer) bool {
+	in, resource := wr.entry.Scope, wr.entry.Resource
 	named := func(version item.ID) bool {
-		e, err := p.vault.Stat(wr.entry.Scope, wr.entry.Resource, version)
+		e, err := p.vault.Stat(in, resource, version)
 		return err == nil && e.Path == wr.entry.Path
 	}
-	log, _ := p.vault.Log(wr.entry.Scope, wr.entry.Resource) // Without it the answer is no.
-	return !slices.ContainsFunc(p.node.Reader.Revisions(wr.entry.Scope.Space, wr.entry.Resource, wr.entry.Version)[0].Parents, named) &&
-		slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Counts && named(r.Version) })
+	parent := p.node.Reader.Revisions(in.Space, resource, wr.entry.Version)[0].Parents[0]
+	log, _ := p.vault.Log(in, resource) // Without it the answer is no.
+	return wr.contentIsIn(p, resource, parent) &&
+		(named(parent) || slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Counts && named(r.Version) }))
+}
+
+func (wr *write) contentIsIn(p *peer, resource item.ResourceID, version item.ID) bool {
+	text, err := p.vault.Open(wr.entry.Scope, resource, version)
+	if err != nil {
+		return false
+	}
+	content, err := io.ReadAll(text)
+	return err == nil && bytes.Equal(content, wr.content)
 }

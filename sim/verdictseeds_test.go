@@ -20,15 +20,19 @@ func TestALoneHostNeedsNoClockForWhatItHadBeforeARemoval(t *testing.T) {
 	}
 }
 
+func TestSchedulesThatEndedInAWrongVerdict(t *testing.T) {
+	slow.Test(t)
+	runSchedule(t, 630524, "", func(t *testing.T) { playSchedule(t, 630524, 0, long) })
+	runSchedule(t, 631340, "", func(t *testing.T) { playPreviewed(t, 631340, hostUplinks) })
+	runSchedule(t, 631144, "", func(t *testing.T) { playErasing(t, 631144) })
+	runSchedule(t, 1201474, "", func(t *testing.T) { playWrongClocks(t, 1201474) })
+}
+
 // Each of these schedules is expected to fail, so it runs in a process of its own.
 func TestKnownIssueSomeSchedulesEndInAWrongVerdict(t *testing.T) {
 	slow.Test(t)
-	const counts, disputed = "after the removal was confirmed, and counts", "before the removal, and is set aside"
+	const disputed = "before the removal, and is set aside"
 	for _, c := range []struct{ seed, kind, fault string }{
-		{"630524", "long_faults", counts},
-		{"631340", "previews_from_slow_hosts", counts},
-		{"631144", "erasures", disputed},
-		{"1201474", "a_wrong_date", disputed},
 		{"631683", "a_removed_signer", disputed},
 	} {
 		out, _ := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestFaultSchedules$/_with_"+c.kind+"$", "-seeds=1", "-first="+c.seed).CombinedOutput()

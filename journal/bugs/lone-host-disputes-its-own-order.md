@@ -5,4 +5,4 @@
 - **Cause.** The host was unproven when it saved the write, so its receipt went by clocks. A restart or a reset then left too few of those.
 - **Fix.** If the only host's first vote for a cut is by the running process, all that it had stored before the cut is in time (`hearing.votedAlone`). That rests on [the remover giving back a lost vote](rolled-back-lone-host-votes-twice.md). The simulation's check is unchanged.
 - **Test.** `TestALoneHostNeedsNoClockForWhatItHadBeforeARemoval`.
-- **What is left.** In schedule 631144 the host's vote cannot be shown to be its first, and the write is still disputed.
+- **Schedule 631144.** A crash took the host's very first vote, so its vote on the cut looked like that of a host with a new disk. A store's first vote is now synced at once (`TestSchedulesThatEndedInAWrongVerdict`).

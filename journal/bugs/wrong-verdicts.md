@@ -76,9 +76,9 @@ Every remaining peer gets the same bytes at the same moments. To count the first
 It [disputed what it had saved while unproven](lone-host-disputes-its-own-order.md), and [voted twice after a rollback](rolled-back-lone-host-votes-twice.md).
 Letting its vote date no cut from before its proof was tried for the second. That disputed an honest write after any restart.
 
-## Still disputed
+## Two more disputes
 
-In schedule 1201474 a colleague's date has only the clock of a host that is then dismissed, and one voter's clock is an hour slow. Using the judge's last comparison with that host did not mend it.
+In schedule 1201474 a colleague's date has only the clock of a host that is then dismissed, and one voter's clock is an hour slow. Using the judge's last comparison with that host did not mend it. The date now stands if it agrees with the judge's clock and with the claim.
 In 631683 a host stored the write under a removal that turned out void, and so gave it no date.
 
 ## What was not built

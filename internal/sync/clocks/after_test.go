@@ -78,7 +78,7 @@ func TestNoDriftMakesAWriteLateThatCameFirst(t *testing.T) {
 				}
 				present := Present{Now: drifting{}.at(judged), Offsets: map[Host]Offset{saver: {}, voter: theirs.compared(0, judged).Offset()}}
 				late := func(voted time.Duration) bool {
-					return present.After(Held{date, at}, Ballot{Votes: []Vote{{Host: voter, At: theirs.at(voted)}}})
+					return present.After(Held{Date: date, Claimed: at}, Ballot{Votes: []Vote{{Host: voter, At: theirs.at(voted)}}})
 				}
 				if late(saved+10*time.Millisecond) || !late(saved-time.Minute) {
 					t.Errorf("%+v, read %t: just before the vote it is late: %t; a minute after: %t", theirs, read, late(saved+10*time.Millisecond), late(saved-time.Minute))
@@ -106,7 +106,7 @@ func TestTheVotesOfHostsThatHaveGoneAreOrderedByTheLastComparison(t *testing.T) 
 			present := Present{Now: drifting{}.at(voted + 2*time.Minute), Offsets: map[Host]Offset{saver: {Run: c.ownRun}}, Parted: map[Host]*Comparison{gone: last, alsoGone: last}}
 			ballot := Ballot{Hosts: []Host{saver, gone, alsoGone}, Votes: []Vote{{gone, theirs.at(voted), c.voteRun}, {alsoGone, theirs.at(voted), c.voteRun}}}
 			at := drifting{}.at(c.saved)
-			if first := present.Judge(Held{Date{Readings: []Reading{{Host: saver, At: at.UnixNano()}}}, at}, ballot) == Before; first != c.first {
+			if first := present.Judge(Held{Date: Date{Readings: []Reading{{Host: saver, At: at.UnixNano()}}}, Claimed: at}, ballot) == Before; first != c.first {
 				t.Errorf("%+v, %s: it is first: %t", theirs, name, first)
 			}
 		}
@@ -123,7 +123,7 @@ func TestClocksThatAreAheadAndSlowMakeNoLateWriteCount(t *testing.T) {
 	ballot := Ballot{Hosts: []Host{saver, voter, other}, Votes: []Vote{{Host: voter, At: theirs.at(voted)}, {Host: other, At: theirs.at(voted)}}}
 	for saved, want := range map[time.Duration]bool{0: true, voted + 2*time.Second: false} {
 		at := drifting{}.at(saved)
-		if first := present.Judge(Held{Date{Readings: []Reading{{Host: saver, At: at.UnixNano()}}}, at}, ballot) == Before; first != want {
+		if first := present.Judge(Held{Date: Date{Readings: []Reading{{Host: saver, At: at.UnixNano()}}}, Claimed: at}, ballot) == Before; first != want {
 			t.Errorf("saved %v after the votes, it is first: %t", saved-voted, first)
 		}
 	}
@@ -137,7 +137,7 @@ func TestAClockThatWasWrongForOneRunMakesNoWriteLate(t *testing.T) {
 		held Held
 		vote Vote
 	}{
-		"the voter's": {Held{Date{Readings: []Reading{{voter, saved.UnixNano(), 1}}}, saved}, Vote{voter, saved.Add(time.Second - time.Hour), 2}},
+		"the voter's": {Held{Date: Date{Readings: []Reading{{voter, saved.UnixNano(), 1}}}, Claimed: saved}, Vote{voter, saved.Add(time.Second - time.Hour), 2}},
 		"the saver's": {Held{Date: Date{Witness: true, Readings: []Reading{{saver, saved.Add(time.Hour).UnixNano(), 2}}}}, Vote{voter, saved.Add(time.Second), 3}},
 	} {
 		if present.After(c.held, Ballot{Votes: []Vote{c.vote}}) {

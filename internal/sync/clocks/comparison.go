@@ -71,21 +71,29 @@ func (c *Comparison) Add(askedAt, theirs, answeredAt time.Time) {
 // AskedAt returns when the last question was asked, or zero.
 func (c *Comparison) AskedAt() time.Time { return c.last.askedAt }
 
-// Latest returns the latest that the other clock can read, when this one reads now. That may be before the last question.
+// Latest returns the latest that the other clock can read when this one reads now, if it gains no faster than it has been seen to.
+// That may be before the last question. It proves nothing alone: a later comparison must show that the clock has not gained more.
+// So it never counts on a loss, which would let both err the same way.
 func (c *Comparison) Latest(now time.Time) time.Time {
 	age := now.Sub(c.best.askedAt)
-	if age < 0 {
-		return now.Add(c.best.most - c.path/2 - age/worstDrift)
+	if age < 0 || c.best.least > c.first.most {
+		return c.limit(now)
 	}
-	gained := age / quartzError
-	least, most := c.best.least-c.first.most, c.best.most-c.first.least
-	if span := c.best.askedAt.Sub(c.first.askedAt); span > 0 && (least > 0 || most < 0) {
-		gained += time.Duration(float64(age) * float64(most) / float64(span))
-	}
-	return now.Add(c.best.most - c.path/2).Add(gained)
+	return now.Add(c.best.most + age/quartzError)
 }
 
-// Doubt returns by how much the other clock can be past Latest, at the worst drift and with all the delay one way.
+// limit is Latest for a reading that no later comparison will bear out. It allows for the fastest steady gain that the answers so far do not rule out.
+func (c *Comparison) limit(now time.Time) time.Time {
+	age := now.Sub(c.best.askedAt)
+	gained := age.Abs() / worstDrift
+	if span := c.best.askedAt.Sub(c.first.askedAt); span > 0 && age > 0 {
+		steady := float64(age) * float64(c.best.most-c.first.least) / float64(span)
+		gained = time.Duration(min(float64(gained), max(steady, 0)+float64(age/quartzError)))
+	}
+	return now.Add(c.best.most + gained)
+}
+
+// Doubt returns by how much the other clock can be past Latest, at the worst drift.
 func (c *Comparison) Doubt(now time.Time) time.Duration {
 	return now.Add(c.best.most + now.Sub(c.best.askedAt).Abs()/worstDrift).Sub(c.Latest(now))
 }

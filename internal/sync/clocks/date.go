@@ -58,6 +58,17 @@ const (
 	isUnpledged
 )
 
+// Add takes a host's reading for the moment when this peer's clock reads now. forAnother is set if another
+// peer is to show the date, so that no judge need ever learn how this one's clock has run since.
+func (d *Date) Add(host Host, c *Comparison, now time.Time, forAnother bool) {
+	var allowed time.Duration
+	if forAnother {
+		allowed = c.limit(now).Sub(c.Latest(now))
+	}
+	d.Readings = append(d.Readings, Reading{host, c.Latest(now).Add(allowed).UnixNano(), c.Run})
+	d.Doubt, d.Slack = max(d.Doubt, c.Doubt(now)-allowed, 1), max(d.Slack, c.Slack(now)+allowed)
+}
+
 // IsZero reports whether it has no reading.
 func (d Date) IsZero() bool { return len(d.Readings) == 0 }
 

@@ -12,6 +12,8 @@ type Held struct {
 	// Claimed, unless it is zero, is that moment by the judge's clock, on the word of whoever brought the date.
 	// That may be the author, so it proves nothing alone. It is a second clock, for a date that has no other.
 	Claimed time.Time
+	// Borrowed is set if no reading in the date is of that peer's own clock.
+	Borrowed bool
 }
 
 // Vote says when a host first had a cut, by that host's clock.
@@ -206,20 +208,22 @@ const (
 func (p Present) order(held Held, v Vote) order {
 	voter, voterCompared := p.Offsets[v.Host]
 	signer, signerCompared := p.Offsets[held.Date.Readings[0].Host]
-	signed, voted := time.Unix(0, held.Date.Readings[0].At), v.At.Add(-voter.Most)
+	signed, voted := time.Unix(0, held.Date.Readings[0].At), v.At.Add(-voter.Most-voter.Path/2)
 	// An offset of now says less about a moment the longer ago that is.
 	drift := p.Now.Sub(voted).Abs() / worstDrift
 	claimed := voterCompared && !held.Claimed.IsZero()
 	claimedFirst := claimed && held.Claimed.Before(voted)
 
 	// lead is how long before the vote the item was held, by the offsets. Where the voter is the signer, they show nothing.
-	lead, measured := voted.Sub(signed.Add(-signer.Least)), voterCompared && signerCompared
+	lead, measured := voted.Sub(signed.Add(signer.Path/2-signer.Least)), voterCompared && signerCompared
 	own, read := held.Date.by(v.Host)
 	reading := time.Unix(0, own.At)
 	agree := signed.Before(v.At)
 	if held.Date.Readings[0].Host == v.Host {
 		lead, measured = voted.Sub(held.Claimed), claimed
 	}
+	// The hosts' offsets show nothing of a device's own drift. Only the claim does, and the voter's clock may have lost since that was taken.
+	driftShown := !held.Borrowed || claimed && voted.Sub(held.Claimed) > min(voter.Lost, drift)
 	// A signer's clock that is far from the claim does not bear it out. The claim must then lead by more than drift explains.
 	claimLead, signerLead := voted.Sub(held.Claimed), v.At.Sub(signed)
 	if measured {
@@ -227,9 +231,11 @@ func (p Present) order(held Held, v Vote) order {
 	}
 	claimStands := claimLead > drift || (signerLead-claimLead).Abs() <= drift
 	switch {
+	case !driftShown && read && reading.Before(v.At) && v.At.Sub(reading) <= held.Date.Doubt,
+		!driftShown && !read && claimedFirst && signerLead <= held.Date.Doubt+drift:
 	case read && reading.Before(v.At):
 		// The reading alone may be off by drift that had not yet shown. The claim outweighs the offsets only if they show a reset.
-		if measured && lead > 0 || claimedFirst && (!measured || v.At.Sub(reading)-lead > drift) {
+		if measured && lead > 0 || claimedFirst && (!measured || v.At.Sub(reading)-lead > drift+held.Date.Doubt) {
 			return itemFirst
 		}
 		// A host that has gone cannot be compared again. But its clock was not reset within one run, and drift has a bound.
@@ -245,6 +251,9 @@ func (p Present) order(held Held, v Vote) order {
 		}
 	// The signer had not compared its clock with the voter's. The lead must exceed what the two can have drifted since.
 	case claimedFirst && claimStands && (agree && (measured && lead > p.gain(signer, voter, voted) || !measured && (claimLead > drift || signerLead > p.disagreement()+p.loss(v.Host, voted))) || measured && lead > drift):
+		return itemFirst
+	// A clock that cannot be compared bears out the claim if it agrees with the judge's, however wrong the voter's is.
+	case claimed && !measured && claimLead > drift && voted.Sub(signed) > drift && signed.Sub(held.Claimed).Abs() <= drift:
 		return itemFirst
 	case claimed && !claimedFirst && measured && lead <= 0:
 		if lead+voter.width()+signer.width() > 0 { // An answer was held up, and the next may say more.

@@ -21,25 +21,29 @@ func (n *Node) clock() time.Time { return n.born.Round(0).Add(n.now.Sub(n.born) 
 func (n *Node) clockRun() clocks.Run { return clocks.RunOf(n.born) }
 
 // date returns a moment since the start, given by this node's clock, by the clocks of the space's hosts as far as they have been compared.
-func (s *space) date(now time.Time) clocks.Date {
-	n, hosts := s.n, s.graph.Hosts()
-	date := make([]clocks.Reading, 0, len(hosts))
+func (s *space) date(now time.Time) clocks.Date { return s.dateFor(s.n.self, now) }
+
+// dateFor is date for the device that is to show it.
+func (s *space) dateFor(shower identity.DeviceID, now time.Time) (date clocks.Date) {
+	n := s.n
 	var newest time.Time
-	var doubt, slack time.Duration
-	for _, host := range hosts {
-		reading, run, askedAt := now, n.clockRun(), now.Add(1)
+	for _, host := range s.graph.Hosts() {
+		askedAt := now.Add(1)
 		if c := n.clocks.compared[host]; c != nil {
-			reading, run, askedAt = c.Latest(now), c.Run, c.AskedAt()
-			doubt, slack = max(doubt, c.Doubt(now), 1), max(slack, c.Slack(now))
-		} else if host != n.self {
+			askedAt = c.AskedAt()
+			date.Add(clocks.HostOf(host), c, now, shower != n.self)
+		} else if host == n.self {
+			date.Readings = append(date.Readings, clocks.Reading{Host: clocks.HostOf(host), At: now.UnixNano(), Run: n.clockRun()})
+		} else {
 			continue
 		}
-		if date = append(date, clocks.Reading{Host: clocks.HostOf(host), At: reading.UnixNano(), Run: run}); askedAt.After(newest) {
-			newest, date[0], date[len(date)-1] = askedAt, date[len(date)-1], date[0]
+		if list := date.Readings; askedAt.After(newest) {
+			newest, list[0], list[len(list)-1] = askedAt, list[len(list)-1], list[0]
 		}
 	}
-	witness := s.host && s.fresh.Witness()
-	return clocks.Date{Readings: date[:min(len(date), clocks.MaxReadings)], Witness: witness, Unpledged: witness && !s.elections.current.Choosing(), Doubt: doubt, Slack: slack}
+	date.Readings, date.Witness = date.Readings[:min(len(date.Readings), clocks.MaxReadings)], s.host && s.fresh.Witness()
+	date.Unpledged = date.Witness && !s.elections.current.Choosing()
+	return date
 }
 
 // parted returns this node's last comparisons with the space's former hosts.

@@ -103,6 +103,7 @@ func (h *hearing) votedAlone(b clocks.Ballot) bool {
 func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
 	s, out, held := h.space, outcome{receipt: r, entry: e}, clocks.Held{Date: r.Date}
 	held.Date.Witness = r.Date.Witness && s.graph.IsHost(r.signer)
+	held.Borrowed = !r.Date.IsZero() && r.Date.Readings[0].Host != clocks.HostOf(r.signer)
 	if !r.claimed.IsZero() {
 		held.Claimed = h.present.Now.Add(r.claimed.Sub(s.n.now))
 	}

@@ -186,6 +186,9 @@ func (vo *voting) cast() {
 	}
 	vo.due = false
 	vo.take([]*votes.Vote{votes.Sign(n.cfg.Device, s.id, v)})
+	if s.host && (own == nil || own.Disk != v.Disk) { // If a crash took this one, its next would look like that of a host that had lost its disk.
+		n.disk.wantSync()
+	}
 }
 
 // keepsHistory reports whether this node keeps earlier votes too. Hosts do, to date cuts and to judge by earlier hosts' votes.
