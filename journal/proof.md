@@ -46,8 +46,8 @@ A killed process loses its own memory, and not the machine's. Package `proofs` w
 | The records that proved the host are not durable yet | A proof enters the note only with the commit that covers them |
 | A cut is in force and the disk is full | The note is erased |
 | The machine is put back with its memory | The wall clock then jumps against the machine's own, as in a sleep, and the note is void |
-| The home ran on another machine meanwhile | The note lasts an hour, and the peers in reach get 3 s to speak first. Going back to the old copy within that hour is not noticed |
-| The host had parted, and its fellow relies on its silence | The proof counts once it has met that fellow no longer waiting |
+| The home ran on another machine, in another container or under another release meanwhile | That run needed other peers for its proof, and [they say which run they met last](bugs/note-outlives-another-run.md) |
+| The host had parted, and its fellow relies on its silence | The proof counts once it has met that fellow no longer waiting, or [is shown a later lease](bugs/clean-stops-need-the-last-host.md) |
 
 To an election this is a restart with its pledge intact, which the model covers with and without a rolled-back disk.
 

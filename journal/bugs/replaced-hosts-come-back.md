@@ -7,9 +7,10 @@
 **Cause.** Only an owner's device called former hosts. And the roster that put them out named no hosts, so it would have led nobody to the new ones.
 
 **Fix.** Every host calls those that a recovery key put out, until they have handed over. If no host is left, that roster names the new ones.
+They call every 2 s at least, and hosts that have all been away listen for 3 s before they count.
 
-**Test.** `TestReplacedHostsThatReturnLeadAColleagueToTheNewOnes`.
+**Test.** `TestReplacedHostsThatReturnLeadAColleagueToTheNewOnes` and `TestAbandonedHostsThatReturnInReachOfANewOneNeverCount`.
 
-**Cost.** A host goes on dialling such peers while they are gone.
+**Cost.** A host goes on dialling such peers while they are gone. After a reboot of all hosts, delivery resumes up to 3 s later.
 
-**What remains.** Old hosts that return together serve until a new one reaches them: a few seconds, or as long as a partition lasts. They signed nothing, so they cannot know.
+**What remains.** Most of the old hosts together serve for as long as a partition keeps the new ones and the owners from them. They see just what they would if they had not been replaced and the owners were off, when they must serve. That is why giving hosts up takes the recovery code.

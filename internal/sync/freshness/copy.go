@@ -24,6 +24,8 @@ type Copy struct {
 	hosting, alone bool
 	// parted is set once this host has given up its proof, ahead of a stop.
 	parted bool
+	// bequeaths is set once it has instead given up waiting for one that parted.
+	bequeaths bool
 	// lostDisk is set if the store may once have had the space.
 	lostDisk bool
 	// settled is set once StartWait has passed. Until then a copy with no lease, or a resumed one, is hesitant while a host has yet to answer.
@@ -251,6 +253,8 @@ func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
 	if c.hosting {
 		ready = ready && c.phase > Rebuilding
 		add(protocol.Parting, toHost && c.parted)
+		add(protocol.Heir, c.isHeir())
+		add(protocol.Bequeathing, !toHost && c.bequeaths)
 		add(protocol.Waiting, toHost && c.Waits())
 		add(protocol.Excusing, toHost && c.proof.vigil.sure)
 		add(protocol.Saving, ready || c.settled)

@@ -14,6 +14,10 @@ const (
 	maxLentAge = 40 * 24 * time.Hour
 	// StartWait is how long a peer that has started waits for others that may only be redialling.
 	StartWait = 3 * time.Second
+	// NoteEvery is how often a host notes in the machine's memory that it still runs.
+	NoteEvery = time.Second
+	// briefStop is how long a lone host may be stopped and count again on nobody's word. It is the shortest lease.
+	briefStop = 15 * time.Second
 	// Patience is how long a catch-up may bring nothing before its peers count as out of reach.
 	Patience = 10 * time.Second
 	// LagAfter is how long an item may wait for its turn to be sent before the receiver is told

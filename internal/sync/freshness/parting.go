@@ -40,12 +40,16 @@ func (c *Copy) amongThree(s Situation) bool {
 	return s.Hosting && c.Witness() && s.leased() && !s.Abstains && !c.Released() && len(s.Voters.Steady) == 3 && len(s.Voters.Changing) == 0
 }
 
-// Part comes before a planned stop. It reports whether this host has parted, which it does only where that is of use.
+// Part comes before a planned stop, and reports whether anything came of it. This host parts only where that is of use.
+// If it is waiting itself, it stops, and takes a last lease for the owners' devices. That tells the host which parted.
 func (c *Copy) Part(s Situation) bool {
-	if fellow, found := c.onlyFellow(s); found && fellow.testifies() {
+	if c.proof.vigil.sure {
+		c.bequeaths, c.proof.vigil = true, vigil{}
+		c.lease.take(s.Now)
+	} else if fellow, found := c.onlyFellow(s); found && fellow.testifies() {
 		c.parted, c.proof.done, c.proof.legacy = true, false, &Legacy{LeftWith: fellow.ID}
 	}
-	return c.parted
+	return c.parted || c.bequeaths
 }
 
 // keepVigil begins, confirms or ends the wait for a host that parts.

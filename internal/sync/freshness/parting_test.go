@@ -103,11 +103,14 @@ func TestAHostThatPartedInheritsItsProofOnlyOnceItsFellowHasStoppedWaiting(t *te
 	h.Inherit(Legacy{LeftWith: identity.DeviceID{2}})
 	h.now = h.now.Add(time.Minute)
 	for _, p := range []Peer{fellow(3, protocol.Witness|protocol.Choosing), fellow(2, protocol.Witness|protocol.Waiting)} {
+		p.Met = MetForebear
 		if h.meets(p); h.Witness() {
 			t.Fatalf("it counts beside %+v", p)
 		}
 	}
-	if h.meets(fellow(2, 0)); !h.Witness() {
+	restarted := fellow(2, protocol.Heir)
+	restarted.Met = MetForebear
+	if h.meets(restarted); !h.Witness() {
 		t.Error("it does not count")
 	}
 }

@@ -43,6 +43,7 @@ func (c *Copy) prove(s Situation) {
 	if !c.Proving() || c.parted {
 		return
 	}
+	c.disinherit(s)
 	// This host may have given its word in the same election, and forgotten it. And one that waits must know if it has proven anyone.
 	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing | protocol.Waiting) })
 	for _, p := range s.Peers {
@@ -61,8 +62,11 @@ func (c *Copy) prove(s Situation) {
 		pr.done = true
 	case s.Lease == 0:
 		pr.done = len(without(c.intact(s), []identity.DeviceID{s.Self})) > 0
-	case len(awaited.Hosts)+len(awaited.Admins) == 0: // Rule 3.
-		pr.done = c.hostsSuffice(s) || c.phase != Unproven || len(without(c.intact(s), s.Voters.All())) > 0
+	case len(awaited.Hosts)+len(awaited.Admins) > 0:
+	case c.hostsSuffice(s): // Rule 3. If all have been away, they may have been replaced.
+		pr.done = c.heardWitness(s) || c.leaseLasts(s) || c.hasListened(s)
+	default:
+		pr.done = c.phase != Unproven || len(without(c.intact(s), s.Voters.All())) > 0
 	}
 	if pr.done {
 		pr.heard = nil
@@ -97,8 +101,11 @@ func (c *Copy) Awaited(s Situation) (a Awaited) {
 // among them one such store is too many, since another may have been rolled back with no trace.
 func (c *Copy) hostsSuffice(s Situation) bool {
 	intact := c.intact(s)
-	witness := slices.ContainsFunc(s.Voters.All(), func(id identity.DeviceID) bool { return c.proof.heard[id]&protocol.Witness != 0 })
-	return !s.alone() && (len(without(s.Voters.All(), intact)) == 0 || witness && s.Voters.Prevails(intact) || c.leaseLasts(s))
+	return !s.alone() && (len(without(s.Voters.All(), intact)) == 0 || c.heardWitness(s) && s.Voters.Prevails(intact) || c.leaseLasts(s))
+}
+
+func (c *Copy) heardWitness(s Situation) bool {
+	return slices.ContainsFunc(s.Voters.All(), func(id identity.DeviceID) bool { return c.proof.heard[id]&protocol.Witness != 0 })
 }
 
 // intact returns the peers, of this one and those that it has heard, whose stores are not new, damaged or known to have been put back.
@@ -114,9 +121,14 @@ func (c *Copy) intact(s Situation) (peers []identity.DeviceID) {
 	return peers
 }
 
-// isAfterStart reports whether a lease began after this process. It allows for a slow clock at the other end, which makes a lease seem newer.
+// isAfterStart reports whether a lease began after this process.
 func (c *Copy) isAfterStart(s Situation, began time.Time) bool {
-	return began.Add(-s.Now.Sub(began) / leaseMargin).After(c.proof.since)
+	return isAfter(s, began, c.proof.since)
+}
+
+// isAfter reports whether a lease began after some time. It allows for a slow clock at the other end, which makes a lease seem newer.
+func isAfter(s Situation, began, t time.Time) bool {
+	return began.Add(-s.Now.Sub(began) / leaseMargin).After(t)
 }
 
 // leasedAnew reports whether a host or an owner, asked since the start, answered with a lease of no age, as a [Copy.Welcome] is.

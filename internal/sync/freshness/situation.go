@@ -85,6 +85,8 @@ type Peer struct {
 	Gave time.Time
 	// Leased is when the lease that it passed on with them began.
 	Leased time.Time
+	// Met is what it has told this host about that one's earlier processes.
+	Met Sighting
 }
 
 func (p Peer) says(claim protocol.Standing) bool { return p.Says&claim != 0 }

@@ -146,6 +146,8 @@ func (d *decoder) message(t tag) Message {
 		return &FeedFrom{Carrier: d.Key(), Failed: d.Key()}
 	case tagForward:
 		return &Forward{To: d.Key(), Priority: d.priority(), IDs: d.ids()}
+	case tagMet:
+		return d.met()
 	case tagClock:
 		return d.clock()
 	case tagCarry:

@@ -64,6 +64,7 @@ const (
 	tagElection
 	tagWelcome
 	tagEnvelopes
+	tagMet
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

@@ -87,6 +87,10 @@ const (
 	Lends
 	// OwnsAlone means that it is an owner's device, and that the other owner is a standby, which runs only during a takeover.
 	OwnsAlone
+	// Heir means that it is a host whose last process left it a proof, which does not count yet.
+	Heir
+	// Bequeathing means that it is a host that is about to stop, and has a last lease for the owners' devices.
+	Bequeathing
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

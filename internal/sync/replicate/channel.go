@@ -51,6 +51,7 @@ type channel struct {
 	votes     voteFlow
 	lease     channelLease
 	clock     channelClock
+	sightings sightings
 
 	// Content that comes in.
 	intake   intake
@@ -325,6 +326,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready)) {
 		c.lease.renewSoon()
 		s.pending.recheck()
+	}
+	if c.host && gained(protocol.Bequeathing) {
+		c.link.renewal.askWithin(0)
 	}
 	c.restep()
 	if c.opener || c.host {

@@ -77,8 +77,15 @@ func (d *disk) lacksRecords() bool {
 // noteDurable tells the machine's memory how far the store reaches. Nothing relies on the commit of a node that is opening.
 func (d *disk) noteDurable() {
 	if n := d.node; !n.opening {
-		d.noteAt = n.now.Add(noteEvery)
-		n.proofs.Durable(uint64(d.durable))
+		d.noteAt = n.now.Add(freshness.NoteEvery)
+		n.proofs.Durable(uint64(d.durable), n.now)
+	}
+}
+
+// refreshNote keeps the time in the note from falling behind.
+func (d *disk) refreshNote() {
+	if d.node.reached(d.noteAt) {
+		d.noteDurable()
 	}
 }
 
@@ -196,9 +203,7 @@ func (d *disk) syncWithin(wait time.Duration, ref store.Ref) {
 
 func (d *disk) tick() {
 	d.node.archiver.tick()
-	if d.node.reached(d.noteAt) {
-		d.noteDurable()
-	}
+	d.refreshNote()
 	if d.node.reached(d.lazyAt) {
 		d.lazyAt = time.Time{}
 		d.wantSync()

@@ -4,6 +4,7 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/proofs"
+	"harborline/internal/sync/protocol"
 )
 
 // inheritProof takes over the last process's proof, if it left one.
@@ -13,8 +14,8 @@ func (sg *standing) inheritProof() {
 		return
 	}
 	for _, fellow := range append(s.pending.voters().All(), identity.DeviceID{}) {
-		if s.n.proofs.Had(proofs.Proof{Space: s.id, LeftWith: fellow}) {
-			s.fresh.Inherit(freshness.Legacy{LeftWith: fellow})
+		if ended, had := s.n.proofs.Had(proofs.Proof{Space: s.id, LeftWith: fellow}); had {
+			s.fresh.Inherit(freshness.Legacy{LeftWith: fellow, Ended: ended})
 		}
 	}
 }
@@ -31,5 +32,31 @@ func (sg *standing) keepProof() {
 	if !n.proofs.Holds(s.id) && n.cfg.Memory != nil {
 		d.wantSync()
 	}
-	n.proofs.Hold(proofs.Proof{Space: s.id, LeftWith: legacy.LeftWith}, uint64(d.last))
+	n.proofs.Hold(proofs.Proof{Space: s.id, LeftWith: legacy.LeftWith, Ended: legacy.Ended}, uint64(d.last))
+}
+
+// sightings is what the two ends of a channel have said of each other's earlier processes.
+type sightings struct {
+	told  bool
+	heard freshness.Sighting
+}
+
+// tellHeir names the processes of the other end that this node has met, once it asks.
+func (c *channel) tellHeir() {
+	if c.host && c.theirs&protocol.Heir != 0 && !c.sightings.told {
+		c.sightings.told = true
+		c.put(&protocol.Met{Runs: c.link.n.proofs.Met(c.link.peer)})
+	}
+}
+
+func (c *channel) onMet(m *protocol.Met) {
+	switch some, own := c.link.n.proofs.Recognises(m.Runs); {
+	case own:
+		c.sightings.heard = freshness.MetForebear
+	case some:
+		c.sightings.heard = freshness.MetOutsider
+	default:
+		c.sightings.heard = freshness.MetNone
+	}
+	c.restep()
 }

@@ -201,7 +201,7 @@ func Open(cfg Config) (*Node, error) {
 		n.slept = cfg.Slept()
 	}
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
-	n.proofs = proofs.Open(cmp.Or[bootmem.Note](cfg.Memory, bootmem.None{}), proofs.Position{Incarnation: cfg.Store.Incarnation(), Ref: uint64(cfg.Store.Recovery().Last)})
+	n.proofs = proofs.Open(cmp.Or[bootmem.Note](cfg.Memory, bootmem.None{}), proofs.Position{Incarnation: cfg.Store.Incarnation(), Ref: uint64(cfg.Store.Recovery().Last)}, n.clockRun())
 	if err := n.replay(); n.archiver.err != nil && n.archiver.inherited && n.archiver.file.Discard() == nil {
 		return Open(cfg)
 	} else if err = errors.Join(err, n.archiver.err); err != nil {

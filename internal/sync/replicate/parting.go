@@ -20,9 +20,13 @@ func (n *Node) Part() {
 	}
 }
 
-// AwaitExcused waits until the hosts in reach have all that [Node.Part] left with them, and a new space's hosts have their proof, or the context ends.
+// AwaitExcused waits until the peers in reach have all that [Node.Part] left with them, and a new space's hosts have their proof, or the context ends.
 func (n *Node) AwaitExcused(ctx context.Context) {
 	owes := func(c *channel) bool {
+		if sg := &c.space.standing; sg.told.toDevices&protocol.Bequeathing != 0 {
+			sg.stepAt = earlier(sg.stepAt, c.space.wakeIn(reportEvery))
+			return !c.lease.bequeathed && !c.host && c.link.well() && c.space.graph.IsOwner(c.link.peer)
+		}
 		return c.space.standing.told.toHosts&protocol.Parting != 0 && c.host && c.link.well() && c.theirs&(protocol.Witness|protocol.Excusing) == protocol.Witness
 	}
 	_ = n.wait(ctx, func() (*broadcast, error) { // A host that is not excused proves itself as after a crash.

@@ -124,6 +124,7 @@ func (c *channel) collectUrgent() {
 		c.ours = st
 		c.put(&protocol.Update{Standing: st})
 	}
+	c.tellHeir()
 	c.showLineage()
 	c.votes.collect()
 	c.checks.collect()

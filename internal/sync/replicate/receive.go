@@ -311,6 +311,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.space.evidence.onDated(c, m)
 	case *protocol.Receipt:
 		c.receipts.onReceipt(m)
+	case *protocol.Met:
+		c.onMet(m)
 	case *protocol.Motion:
 		return c.space.council.onMotion(c, m)
 	case *protocol.Election:

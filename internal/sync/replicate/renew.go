@@ -38,6 +38,8 @@ type channelLease struct {
 	// gave is when this node last asked for all the other end's records and got them,
 	// and leased when the lease that came with them began.
 	gave, leased time.Time
+	// bequeathed is set once this host has sent its last lease.
+	bequeathed bool
 }
 
 // renewsEvery returns how often the channel's lease is renewed through it, or zero for never.
@@ -113,6 +115,7 @@ func (r *renewal) onRenew(m *protocol.Renew) {
 
 // renewed answers for every channel. The leases that were renewed in time share the age of the oldest.
 func (r *renewal) renewed() *protocol.Renewed {
+	r.link.n.disk.refreshNote() // The next process must know when this one last answered.
 	m := &protocol.Renewed{Ask: r.theirAsk, Usual: protocol.NotRenewed}
 	channels := r.link.sortedChannels()
 	answers, recent := make([]protocol.Renewal, len(channels)), make([]bool, len(channels))
@@ -121,7 +124,8 @@ func (r *renewal) renewed() *protocol.Renewed {
 			m.Clock, m.Run = r.link.n.clock().UnixNano(), r.link.n.clockRun()
 		}
 		age, leased := answers[i].Age()
-		recent[i] = leased && c.theirs&protocol.Witness != 0 && age <= 2*c.space.renewalTerm()/hostRenewals
+		c.lease.bequeathed = leased && c.ours&protocol.Bequeathing != 0
+		recent[i] = leased && !c.lease.bequeathed && c.theirs&protocol.Witness != 0 && age <= 2*c.space.renewalTerm()/hostRenewals
 		if recent[i] && (m.Usual == protocol.NotRenewed || answers[i] > m.Usual) {
 			m.Usual = answers[i]
 		}
@@ -170,6 +174,7 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 		}
 		r.clock.Add(r.askedByClock, time.Unix(0, m.Clock), n.clock())
 		put(&n.clocks.compared, r.link.peer, r.clock)
+		n.proofs.Meet(r.link.peer, m.Run)
 	}
 	for _, c := range channels {
 		if c.space == nil || c.space.graph == nil || !c.matters() {

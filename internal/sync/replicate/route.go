@@ -102,7 +102,7 @@ func (rt *routes) choose() {
 		}
 		for _, host := range s.graph.AbandonedHosts() { // If they came back untold, they would run a second copy of the space.
 			if !slices.Contains(rt.emptied, host) {
-				rt.join(host, protocol.Quiet, hostBackoff)
+				rt.join(host, protocol.Quiet, abandonedBackoff)
 			}
 		}
 		rt.toRelays()

@@ -108,7 +108,7 @@ func (c *channel) withAdmin() bool {
 
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
-	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Answered: c.link.renewal.answeredAt, Gave: c.lease.gave, Leased: c.lease.leased}
+	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Answered: c.link.renewal.answeredAt, Gave: c.lease.gave, Leased: c.lease.leased, Met: c.sightings.heard}
 	if s.membership == authority.Former { // It is owed no records beyond its removal.
 		p.Says &^= protocol.RecordsLate
 	}

@@ -10,8 +10,6 @@ const (
 	sleepGap  = 4 * time.Second
 	// clockGap is how far the wall clock must get ahead of the monotonic one to mean a sleep.
 	clockGap = 500 * time.Millisecond
-	// noteEvery is how often an idle host keeps its note in the machine's memory from expiring.
-	noteEvery = time.Minute
 	// A host renews its leases hostRenewals times in a lease's length, and a device deviceRenewals times.
 	// So a host that is cut off has about 53 s of the usual 60 left, and a device about 40.
 	hostRenewals   = 12
@@ -51,6 +49,8 @@ const (
 	minBackoff   = 100 * time.Millisecond
 	hostBackoff  = 2 * time.Second
 	otherBackoff = 10 * time.Second
+	// abandonedBackoff is so short that a host which was given up, and returns, is reached within its freshness.StartWait.
+	abandonedBackoff = 700 * time.Millisecond
 	// Of the peers that have backed off so far, one is tried every probeEvery. None waits more than awayBackoffs
 	// times its backoff, which is also how long one may wait that has failed awayAfter times.
 	probeEvery   = time.Second
