@@ -8,8 +8,7 @@ import (
 	"harborline/internal/sync/replicate"
 )
 
-// Its own signature is needed to seat the new hosts, and it has no room for that.
-func TestAFullHostSeatsOthersOnceItHasRoom(t *testing.T) {
+func TestAFullHostSeatsOthersAndStoresThatOnceItHasRoom(t *testing.T) {
 	w, n := newBureau(t, 1)
 	full := n.hosts[0]
 	n.watch()
@@ -22,12 +21,16 @@ func TestAFullHostSeatsOthersOnceItHasRoom(t *testing.T) {
 	}
 	work := n.write(n.owner, n.root, "story")
 	w.run(30 * time.Second)
-	if len(n.owner.graphs[n.id].Hosts()) > 1 || work.state() == replicate.Replicated {
-		t.Error("the hosts changed with no signature on a disk, or the write is called replicated")
+	if len(n.owner.graphs[n.id].Hosts()) == 1 || work.state() == replicate.Replicated {
+		t.Error("it is still the only host, or the write is called replicated")
 	}
 	full.disk.SetCapacity(-1)
 	n.awaitHosts(append(n.spare[:2:2], full)...)
 	w.within(30*time.Second, "the new hosts have the write", func() bool { return n.spare[1].has(n.id, work.entry.Version) })
+	w.run(30 * time.Second)
+	if full.restart(); len(full.graphs[n.id].Hosts()) != 3 {
+		t.Error("its disk lacks the rosters")
+	}
 }
 
 func TestADismissalThatOnlyRepeatsAnotherIsNotConfirmedByOneHost(t *testing.T) {

@@ -32,7 +32,7 @@ type Host interface {
 	Keep(Pledge) bool
 	// Sign returns its signature of the next roster.
 	Sign(round uint64, hosts []identity.DeviceID) [64]byte
-	// Send may lose a message, and otherwise sends it after all its records, once its last pledge is durable.
+	// Send may lose a message, and otherwise sends it after all its records, once its last pledge is durable or a restart would leave it unproven.
 	Send(to identity.DeviceID, m Message)
 }
 
@@ -207,7 +207,7 @@ type Result struct {
 	Approvals []authority.HostApproval
 }
 
-// Decided returns the result of this host's round, if it has one. That must not leave the host before its last pledge is durable.
+// Decided returns the result of this host's round, if it has one. That leaves the host only when a message could.
 func (e *Election) Decided() (Result, bool) {
 	r := e.own
 	return Result{r.number, r.hosts, r.approvals}, len(r.approvals) > len(r.promisers)

@@ -31,7 +31,8 @@ type channel struct {
 	// queued is set while the channel is among the link's ready ones.
 	queued bool
 	// wanted marks a channel that routing still has a use for.
-	wanted bool
+	wanted    bool
+	sightings sightings
 
 	// The other end's place in the space, by this node's records.
 	membership authority.Membership
@@ -51,7 +52,6 @@ type channel struct {
 	votes     voteFlow
 	lease     channelLease
 	clock     channelClock
-	sightings sightings
 
 	// Content that comes in.
 	intake   intake
@@ -172,6 +172,7 @@ func (c *channel) detach() {
 	s.recordTurn.end(c)
 	for _, set := range s.sets {
 		set.turn.end(c)
+		set.scope.proofreading.forget(c)
 	}
 	if c.host && len(c.records.missing) > 0 {
 		s.standing.lostHeads, s.standing.lostUntil = c.records.missing, s.wakeIn(2*deadAfter)
@@ -206,6 +207,7 @@ func (c *channel) reassess() {
 		shared := set.scope.held && (!set.Envelopes || (s.host && c.host)) && s.holds(c.link.peer, set.scope)
 		if v := &c.compare.sets[set.slot]; v.shared != shared {
 			*v = comparison{shared: shared}
+			set.scope.proofreading.forget(c)
 			if c.records.heard {
 				c.compare.restart(set)
 			}

@@ -20,7 +20,7 @@ type disk struct {
 	last, durable store.Ref
 	// wanted is how far a prompt commit has been asked for.
 	wanted store.Ref
-	// lastCut and lastRepair are the latest entries of those sorts.
+	// lastCut and lastRepair are the latest entries of those sorts. A roster or a pledge counts as a cut.
 	lastCut, lastRepair store.Ref
 	// checking are the spaces whose vote on a record waits for a commit.
 	checking []*space
@@ -33,6 +33,8 @@ type disk struct {
 	waiting   []syncWait
 	marks     latestMarks
 	removals  []removal
+	// unread are the scopes that are being proofread.
+	unread []*scope
 	// unindexed is set when a segment has filled up, until Sweep has the store index it.
 	unindexed bool
 	// unanchored is set from a cut until the store has made sure that no copy from before it could
@@ -94,7 +96,7 @@ func (d *disk) wantsAnchor(now time.Time) bool {
 }
 
 func (d *disk) wantsSweep(now time.Time) bool {
-	return (len(d.removals) > 0 || d.unindexed || d.wantsAnchor(now) || d.node.archiver.wanted()) && !now.Before(d.sweepAt)
+	return (len(d.removals)+len(d.unread) > 0 || d.unindexed || d.wantsAnchor(now) || d.node.archiver.wanted()) && !now.Before(d.sweepAt)
 }
 
 // removal is entries to remove from the store, and what to do once they are gone.
@@ -245,6 +247,9 @@ func (n *Node) Commit() {
 		for _, owed := range d.owed {
 			owed.to.space.room.refuse(0)
 		}
+		for _, s := range d.checking {
+			s.elections.afterSync()
+		}
 		return
 	}
 	d.err, d.durable = nil, max(d.durable, ref)
@@ -340,6 +345,7 @@ func (d *disk) remove(e removal) {
 // Only one goroutine may call it.
 func (n *Node) Sweep() {
 	defer n.disk.retryIfRefusing()
+	defer n.disk.proofread()
 	n.lock()
 	list, unindexed := n.disk.removals, n.disk.unindexed
 	n.disk.removals, n.disk.unindexed, n.archiver.arrears.sweeping = nil, false, true

@@ -168,7 +168,7 @@ func (el *elections) tick() {
 	if _, decided := el.current.Decided(); !decided {
 		el.callIfDue()
 	}
-	if result, decided := el.current.Decided(); decided && s.pending.recordsDurable() {
+	if result, decided := el.current.Decided(); decided && (s.pending.recordsDurable() || len(el.electorate().Hosts) == 1 && el.pledgeIsSafe()) {
 		el.enact(s.graph.Elect(s.n.cfg.Device, result.Hosts, result.Round, result.Approvals))
 	}
 }
@@ -180,7 +180,10 @@ func (el *elections) callIfDue() {
 	proven := slices.DeleteFunc(slices.Clone(inReach), func(id identity.DeviceID) bool {
 		return id == s.n.self && !s.fresh.Witness() || id != s.n.self && el.channelTo(id).theirs&protocol.Witness == 0
 	})
-	if !el.current.Enough(len(inReach), len(proven)) || slices.Equal(wanted, s.graph.Roster().Hosts) && !el.current.Choosing() || s.n.disk.err != nil {
+	if !el.current.Enough(len(inReach), len(proven)) || slices.Equal(wanted, s.graph.Roster().Hosts) && !el.current.Choosing() {
+		return
+	}
+	if s.n.disk.failing() && len(voters) > 1 { // Of several hosts, one at least stores its pledge.
 		return
 	}
 	if len(proven) == 0 && !el.current.Choosing() && el.anyHasForgotten(inReach) {
@@ -245,7 +248,7 @@ func (el *elections) onMessage(c *channel, m election.Message) error {
 	return nil
 }
 
-// afterSync follows a commit that the space has waited for.
+// afterSync follows a commit that the space has waited for, or its failure.
 func (el *elections) afterSync() {
 	if el.asked || el.current.Choosing() {
 		el.space.wakeIn(0)
@@ -253,9 +256,23 @@ func (el *elections) afterSync() {
 	}
 }
 
+// pledgeIsSafe reports whether this host cannot go back on its word unnoticed. Either that is on its disk, or the disk is full
+// and the next process will have no proof. The election then counts that one as it does a host whose disk was lost.
+func (el *elections) pledgeIsSafe() bool {
+	s := el.space
+	if s.pending.recordsDurable() {
+		return true
+	}
+	full := s.n.disk.lacksRecords()
+	if full {
+		s.n.proofs.Drop(s.id)
+	}
+	return full
+}
+
 // sendElection writes what waits on the channel. So whoever has a host's signature has every record that it had.
 func (c *channel) sendElection() {
-	if len(c.election) > 0 && c.records.allSent() && c.space.pending.recordsDurable() {
+	if len(c.election) > 0 && c.records.allSent() && c.space.elections.pledgeIsSafe() {
 		for _, m := range c.election {
 			c.put(&protocol.Election{Message: m})
 		}
@@ -274,16 +291,12 @@ func (e elector) AskedFor(hosts []identity.DeviceID) bool { return e.s.graph.Ask
 
 func (e elector) Keep(p election.Pledge) bool {
 	s := e.s
-	if len(s.n.disk.unwritten) > 0 {
-		return false
-	}
-	ref, err := s.n.disk.append(p.AppendTo(meta(tagElection, s.id, 0)))
-	if err == nil {
-		s.elections.stored, s.pending.lastRecord = p, ref
-		s.restep()
-		s.wakeChannels()
-	}
-	return err == nil
+	d := &s.n.disk
+	d.storeMark(p.AppendTo(meta(tagElection, s.id, 0)))
+	s.elections.stored, s.pending.lastRecord, d.lastCut = p, d.last, d.last
+	s.restep()
+	s.wakeChannels()
+	return true
 }
 
 func (e elector) Sign(round uint64, hosts []identity.DeviceID) [64]byte {

@@ -167,6 +167,10 @@ func (sc *scope) besidesDocuments() []*entry {
 // dismissed reports whether this node was a host, and is none now.
 func (s *space) dismissed() bool { return slices.Contains(s.graph.FormerHosts(), s.n.self) }
 
+func (c *channel) withFormerHost() bool {
+	return slices.Contains(c.space.graph.FormerHosts(), c.link.peer)
+}
+
 // signsAsHost reports whether this node is a host whose dismissal has not been asked for. Any other has no grant to sign a vouch, a verdict or a report by.
 func (s *space) signsAsHost() bool { return s.host && slices.Contains(s.graph.Appointed(), s.n.self) }
 
@@ -179,8 +183,7 @@ func (s *space) needed() bool {
 // leaving returns the dismissed hosts that are in reach, and have not said that they hold nothing more.
 func (s *space) leaving() (hosts []identity.DeviceID) {
 	for _, c := range s.channels {
-		if c.membership == authority.Former && c.link.well() && c.theirs&(protocol.Emptied|protocol.Declined) == 0 && c.theirs != 0 &&
-			slices.Contains(s.graph.FormerHosts(), c.link.peer) {
+		if c.membership == authority.Former && c.link.well() && c.theirs&(protocol.Emptied|protocol.Declined) == 0 && c.theirs != 0 && c.withFormerHost() {
 			hosts = append(hosts, c.link.peer)
 		}
 	}

@@ -107,9 +107,10 @@ type scope struct {
 	recent recent
 
 	// exporting counts the ScopeLost events that the observer has not finished with.
-	exporting int
-	handOver  *handOver
-	keys      wantedKeys
+	exporting    int
+	handOver     *handOver
+	keys         wantedKeys
+	proofreading proofreading
 }
 
 // contents is what erasing a scope takes away.

@@ -43,6 +43,8 @@ func (qs *inquiries) start(c *channel, sc *scope, held []*entry, isUnhurried boo
 			devices = append(devices, o)
 		}
 	}
+	// Where one host is left and devices are light, a dismissed host would wait for a second copy without end.
+	noRoomForTwo := s.signsAsHost() && len(s.graph.Hosts()) == 1 && len(devices) == 0 && len(light) > 0 && c.withFormerHost()
 	devices = append(devices, light...) // A light device may have no room for what it is asked about.
 	devices = devices[:min(len(devices), 3)]
 	if len(hosts) > 0 {
@@ -51,7 +53,7 @@ func (qs *inquiries) start(c *channel, sc *scope, held []*entry, isUnhurried boo
 	for _, o := range append(hosts, devices...) {
 		o.receipts.ask(protocol.Confirm{Scope: sc.id, Unhurried: isUnhurried, IDs: ids(held)})
 	}
-	alone, until := sc.alone(), s.n.now.Add(maxRetry)
+	alone, until := noRoomForTwo || sc.alone(), s.n.now.Add(maxRetry)
 	if qs.sweepAt.IsZero() {
 		qs.sweepAt = s.wakeIn(maxRetry)
 	}

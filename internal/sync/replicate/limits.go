@@ -74,6 +74,8 @@ const (
 	manyRecords = 1024
 	// confirmsPerRound bounds the IDs that a space asks receipts for at one time.
 	confirmsPerRound = 4096
+	// proofreadBytes is how much of a scope is read between two turns of a sweep's other work.
+	proofreadBytes = 32 << 20
 	// syncAtBytes starts an fsync that nobody asked for, and throttleAtBytes holds
 	// bulk work back, so that a receipt never waits for much unrelated data.
 	syncAtBytes     = 4 << 20

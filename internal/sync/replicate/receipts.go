@@ -152,7 +152,7 @@ func (rs *receipts) onConfirm(m *protocol.Confirm) {
 	c := rs.channel
 	s := c.space
 	sc := s.byScope[m.Scope]
-	if !c.intake.accepts(sc) {
+	if !c.intake.accepts(sc) || rs.holdsBack(sc, m) {
 		return
 	}
 	var held []*entry
