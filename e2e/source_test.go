@@ -10,11 +10,13 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"harborline/client"
@@ -302,6 +304,42 @@ func TestASourceLeavesNothingAndComesBackWithACode(t *testing.T) {
 	slices.Reverse(words)
 	if o := emptyHome(t, "guesser").feed(strings.Join(words, " "), append(back, "--peer", hosts[0].Address)...); !strings.Contains(o.stderr, "no trace") {
 		t.Errorf("with the words in the wrong order: %v", o)
+	}
+}
+
+func TestASourceWhoClosesTheTerminalLeavesNothing(t *testing.T) {
+	_, people := network(t, 1, 1)
+	reporter, source := people[0], visitor{t, t.TempDir()}
+	link := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link
+	reporter.put("tips:question", "what do you have?", client.Replicated)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Under nohup, the source would ignore it too.
+	end := source.begin("", "source", "join", link, "--direct")
+	terminal := adopt(t, []*cluster.Peer{cluster.PeerAt(binary(t), filepath.Join(source.machine, "home"))})[0]
+	terminal.reads("tips:question", "what do you have?")
+	terminal.run("folder", "add", filepath.Join(t.TempDir(), "stick"), "tips")
+	end(syscall.SIGHUP)
+	source.leftNothing()
+}
+
+func TestASourceIsShownACodeOnlyOnceItLeadsBack(t *testing.T) {
+	slow.Test(t)
+	hosts, people := network(t, 1, 1)
+	reporter, source, file := people[0], emptyHome(t, "source"), savedOnWindows(t, "a tip")
+	link := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link
+	visit := func(proxy *socksProxy) (code string) {
+		o := source.try("source", "join", link, "--proxy", proxy.Addr().String(), "--send", file, "--timeout", "3s")
+		_, code, _ = strings.Cut(o.stderr, "Your code is:")
+		code, _, _ = strings.Cut(code, "\n")
+		return code
+	}
+	stop(reporter)
+	if code := visit(startProxy(t, nil)); code != "" {
+		t.Fatal("a visit that reached no peer showed a code")
+	}
+	code := visit(startProxy(t, map[string]string{hosts[0].Address: hosts[0].Address}))
+	start(reporter)
+	if o := source.feed(code, "source", "return", link, "--code-file", "-", "--direct", "--send", file, patiently); o.code != 0 {
+		t.Errorf("with the code %q: %v", code, o)
 	}
 }
 

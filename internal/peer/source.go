@@ -158,7 +158,15 @@ func (p *Peer) TryReporter(ctx context.Context, timeout time.Duration) (_ schema
 }
 
 // AwaitWayBack waits until a source's home peers know of their space, so that the code alone leads back to it.
-func (p *Peer) AwaitWayBack(ctx context.Context, timeout time.Duration) {
+// Before there is one, they know of the link. It reports whether they do.
+func (p *Peer) AwaitWayBack(ctx context.Context, timeout time.Duration) bool {
 	p.life.LogFailure("remembering spaces", p.Joining.RememberSpaces(p.node.Spaces()))
-	p.life.Poll(ctx, timeout, p.mesh.Published)
+	p.life.Poll(ctx, timeout, p.HasWayBack)
+	return p.HasWayBack()
 }
+
+// HasWayBack reports whether a source's code would be recognised. Until then it is not shown, since it is like a mistyped one.
+func (p *Peer) HasWayBack() bool { return p.mesh.Published() }
+
+// MayHaveUsedLink reports whether a source's acceptance may have left this machine.
+func (p *Peer) MayHaveUsedLink() bool { return p.endpoint.Stats().Handshakes > 0 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestACodeUsesUpOnlyALinkThatItWasMadeFor` in `internal/peer`.
 
-**Cost.** A source who has not been let in must start afresh with the same link if their code is from an earlier release, or if their first visit reached no community peer.
+**Cost.** A source who has not been let in must start afresh with the same link if their code is from an earlier release.

@@ -59,8 +59,6 @@ func (s sourceJoinCmd) Run(ctx context.Context, e *env, c *client.Client) error 
 	}
 	code := passcode.New()
 	v.Device = code.Device()
-	e.note("Your code is:  %s", code.Reveal())
-	e.note("Learn it if you want replies: with `harborline source return`, it opens all that you send and receive.")
 	e.note("Nothing is kept on this machine. Close this terminal afterwards.")
 	return s.visit(ctx, e, c, dir, v, code.Reveal())
 }
@@ -171,7 +169,7 @@ func (f visitFlags) visit(ctx context.Context, e *env, c *client.Client, dir str
 		defer server.Close()
 	}
 	out := visited{Code: code}
-	if out.Joined, err = f.join(ctx, e, p, v); err != nil {
+	if out.Joined, err = f.join(ctx, e, p, code); err != nil {
 		return err
 	}
 	name := cmp.Or(out.Name, out.Space)
@@ -209,24 +207,41 @@ func borrowHome(ctx context.Context, c *client.Client, dir string) (remove func(
 	if _, err := home.Open(dir); client.CodeOf(err) != client.CodeNotFound || isRunning(ctx, c) {
 		return nil, client.Errorf(client.CodeExists, "%s is in use by another identity", dir).WithHint("put --home NEW-FOLDER before the command")
 	}
-	remove = func() {}
-	if _, err := os.Stat(dir); err != nil {
-		remove = func() { _ = os.Remove(dir) } // whatever the user has put there stays
+	var made []string // the deepest first
+	for path := filepath.Join(dir, home.FoldersDir); path != filepath.Dir(path); path = filepath.Dir(path) {
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+			break
+		}
+		made = append(made, path)
+	}
+	remove = func() {
+		if len(made) > 0 {
+			_ = os.RemoveAll(made[0]) // the indexes of folders that were synced meanwhile
+		}
+		for _, path := range made {
+			_ = os.Remove(path) // whatever the user has put there stays
+		}
 	}
 	return remove, errors.Join(os.MkdirAll(dir, 0o700), os.Chmod(dir, 0o700))
 }
 
-// join waits for the reporter's device, and says what it is waiting for.
-func (f visitFlags) join(ctx context.Context, e *env, p *peer.Peer, v peer.Visit) (client.Joined, error) {
-	said := ""
+// join waits for the reporter's device, and says what it is waiting for. It shows a new code once that leads back.
+func (f visitFlags) join(ctx context.Context, e *env, p *peer.Peer, code string) (client.Joined, error) {
+	said, again, round := "", "run the same command again later", min(f.Timeout, sourceJoinRound)
+	showCodeIf := func(due func() bool) {
+		if code != "" && due() {
+			e.note("Your code is:  %s", code)
+			e.note("Learn it if you want replies: with `harborline source return`, it opens all that you send and receive.")
+			code, again = "", "run `harborline source return` later, with the link and your code"
+		}
+	}
+	defer showCodeIf(p.MayHaveUsedLink)
 	for deadline := time.Now().Add(f.Timeout); ; {
-		joined, cause, err := p.TryReporter(ctx, min(f.Timeout, sourceJoinRound))
+		roundEnds := time.Now().Add(round)
+		showCodeIf(func() bool { return p.AwaitWayBack(ctx, round) })
+		joined, cause, err := p.TryReporter(ctx, max(time.Until(roundEnds), time.Millisecond))
 		if cause == "" {
 			return joined, err
-		}
-		again := "run the same command again later"
-		if v.First && v.Device != nil && !joined.Waiting {
-			again = "run `harborline source return` later, with your code"
 		}
 		if len(f.Send) > 0 && time.Now().After(deadline) {
 			return joined, client.Errorf(client.CodeTimeout, "nothing was sent: %s", cause).WithHint("%s", again)

@@ -58,13 +58,16 @@ type visit struct {
 	// looked is reset each time that the page asks how things stand.
 	looked *time.Ticker
 
+	// code is set on a first visit.
+	code string
+
 	mu    sync.Mutex
 	state visitState
 }
 
 type visitState struct {
 	Stage web.Stage `json:"stage"`
-	// Code is given on a first visit.
+	// Code is given on a first visit, once it leads back.
 	Code string `json:"code,omitempty"`
 	// Space is set once the source is in. Until then Delay may say why not, and Failure why never.
 	Space   string        `json:"space,omitempty"`
@@ -99,7 +102,7 @@ func (a *App) beginVisit(ctx context.Context, req visitRequest) (visitAddress, e
 	plan.Device = code.Device()
 	v := &visit{state: visitState{Stage: web.Visiting}, looked: time.NewTicker(visitIdle)}
 	if plan.First {
-		v.state.Code = code.Reveal()
+		v.code = code.Reveal()
 	}
 	if v.peer, err = peer.StartSource(a.life, filepath.Join(os.TempDir(), rand.Text()), plan); err != nil { // that directory is never made
 		return visitAddress{}, explained(err)
@@ -198,6 +201,9 @@ func (v *visit) unsaved(ctx context.Context) (writes int) {
 func (v *visit) describe(ctx context.Context) (visitState, error) {
 	v.looked.Reset(visitIdle)
 	v.mu.Lock()
+	if v.peer.HasWayBack() || v.state.Space != "" {
+		v.state.Code = v.code
+	}
 	state := v.state
 	v.mu.Unlock()
 	if state.Unsaved = v.unsaved(ctx); state.Space == "" {

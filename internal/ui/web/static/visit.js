@@ -98,7 +98,7 @@ export async function visitPage() {
 function describe({ space, delay, failure, unsaved }) {
   if (failure) return banner('bad', explain(failure), button('Start again', () => call('source/back').then(goTo)));
   if (space) return unsaved > 0 && banner('warn', `${count(unsaved, 'item has', 'items have')} not left this computer yet. Keep this page open.`);
-  return banner('note', delay ? `Waiting: ${delay}. You can keep this page open, or leave and come back with the link and your code.` : 'Reaching the reporter…');
+  return banner('note', delay ? `Waiting: ${delay}. You can keep this page open, or leave and come back with the link, and your code if you have one.` : 'Reaching the reporter…');
 }
 
 /**
