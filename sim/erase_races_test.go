@@ -158,6 +158,7 @@ func TestAnErasureThatOnlyRemovedPeersBackLapsesOnADevice(t *testing.T) {
 		second := d.edited(d.ann, first)
 		d.converge(5 * time.Second)
 		d.w.net.split(d.hosts[0], d.admin, d.bert)
+		d.w.must(d.remove(d.owner, d.admin, d.root))
 		d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, first, whole).isConfirmed)
 		d.w.within(5*time.Second, "a device has carried it out", func() bool { return len(d.bert.destroyed) > 0 })
 		d.w.run(time.Second)
@@ -176,7 +177,9 @@ func (d *desk) replaceHostAndAdmin() {
 	d.bert.node.Commit()
 	d.bert.crash()
 	next := d.w.host("next")
-	d.w.must(d.remove(d.owner, d.admin, d.root))
+	if d.owner.graphs[d.id].Membership(d.admin.id) == authority.Member {
+		d.w.must(d.remove(d.owner, d.admin, d.root))
+	}
 	d.w.must(d.grant(d.owner, next, d.root, authority.Hold))
 	d.w.must(d.remove(d.owner, d.hosts[0], d.root))
 	d.w.must(d.owner.node.Cuts.Override(d.id, d.recovery))

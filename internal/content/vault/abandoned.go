@@ -15,9 +15,9 @@ import (
 // Should that device return with the rest, its version is in doubt, and it salvages them from its own disk.
 const abandonedAfter = 6 * time.Hour
 
-// PartCollector erases the parts of writes that were never finished. Only one goroutine may use it.
+// PartCollector erases the parts of writes that were never finished, and the blobs that a writer's erasure had to leave. Only one goroutine may use it.
 type PartCollector struct {
-	// seen has what earlier rounds found in each scope, by the last part.
+	// seen has what earlier rounds found in each scope, by the last part or the erasure.
 	seen map[Scope]map[item.ID]looseState
 }
 
@@ -45,6 +45,16 @@ func (c *PartCollector) Collect(ctx context.Context, v *Vault, in Scope, now tim
 		if due && !state.needed {
 			state.needed, err = v.eraseUnused(ctx, in, loose)
 			seen[last], failed = state, errors.Join(failed, err)
+		}
+	}
+	for _, u := range v.node.Eraser.Unclaimed(in.Space, in.ID) {
+		_, done := c.seen[in][u.Erasure]
+		if !done && s.isAdmin(v.me) {
+			err := v.eraseUnclaimed(ctx, in, u)
+			done, failed = err == nil, errors.Join(failed, err)
+		}
+		if done {
+			seen[u.Erasure] = looseState{}
 		}
 	}
 	if c.seen == nil {
@@ -83,6 +93,26 @@ func (v *Vault) eraseUnused(ctx context.Context, in Scope, loose replicate.Loose
 		return x.erase(item.Thinned, nil, parts)
 	})
 	return needed, err
+}
+
+// eraseUnclaimed erases the salvage, and the parts of erased versions, that have a blob which no version uses.
+func (v *Vault) eraseUnclaimed(ctx context.Context, in Scope, u replicate.Unclaimed) error {
+	carriers := v.node.Eraser.Carriers(in.Space, u.Resource)
+	if len(carriers) == 0 {
+		return nil
+	}
+	_, err := v.erasing(ctx, in, u.Resource, func(x *eraser) error {
+		if err := x.collectUsed(); err != nil {
+			return err
+		}
+		earlier := x.partsOf(u.Kept...)
+		return x.erase(item.Thinned, nil, slices.DeleteFunc(carriers, func(id item.ID) bool {
+			it, err := x.s.anyItem(id)
+			left := err == nil && (earlier[id] || slices.Contains(u.Kept, id) || it.Kind == item.Salvage && !v.awaitsAny(in, u.Resource, it.Needs))
+			return !left || !slices.ContainsFunc(it.Origins(), func(o item.Origin) bool { return !x.used[o] })
+		}))
+	})
+	return err
 }
 
 // collectUsed finds the blobs of every version.

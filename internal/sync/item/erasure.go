@@ -3,6 +3,7 @@ package item
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"harborline/internal/base/flat"
 )
@@ -200,3 +201,18 @@ func (b *Body) Blind() bool {
 
 // Copied returns the item that a blind Salvage is a copy of.
 func (b *Body) Copied() ID { return ID(b.Sealed[OriginSize*len(b.Blobs):]) }
+
+const answerDateSize = 8
+
+// AnswerDate returns the sealed part of an item that answers erasures at some time, by its author's clock.
+func AnswerDate(at time.Time) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(at.UnixNano()))
+}
+
+// AnsweredAt returns that time, or zero if the answer has none.
+func (b *Body) AnsweredAt() time.Time {
+	if len(b.Sealed) != answerDateSize {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(binary.BigEndian.Uint64(b.Sealed)))
+}

@@ -197,8 +197,8 @@ func (b *Body) check() error {
 		problem = "only a version with several parents is a merge"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
-	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind.Answers()):
-		problem = "a vouch or a report seals nothing"
+	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind.Answers() && len(b.Sealed) != answerDateSize):
+		problem = "a vouch seals nothing, and a report only its date"
 	case b.Kind == Salvage && len(b.Sealed) != OriginSize*len(b.Blobs) && !b.Blind():
 		problem = "a salvage says where each of its blobs came from"
 	case b.Kind == Erasure && !isOrder(b.Sealed):

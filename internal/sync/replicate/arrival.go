@@ -31,6 +31,8 @@ type arrivals struct {
 // cutArrival is how far the store had got when a cut came, and how far a lease had followed it.
 type cutArrival struct {
 	had, leased store.Ref
+	// at is what this node's clock read. It outlasts a restart on an owner's device, and on the one that made the cut.
+	at time.Time
 	// own is set if this device made the cut.
 	own bool
 	// stored is set once this has an entry of its own in the store.
@@ -128,8 +130,16 @@ func (as *arrivals) settle() {
 
 // noteRecord follows a record. local is set if it did not come from a peer.
 func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local bool) {
-	if r.IsCut() && !as.atCut[r.ID()].stored {
-		put(&as.atCut, r.ID(), cutArrival{had: had, leased: leased, own: local && r.Signer() == as.space.n.self})
+	if !r.IsCut() || as.atCut[r.ID()].stored {
+		return
+	}
+	s := as.space
+	came := cutArrival{had: had, leased: leased, own: local && r.Signer() == s.n.self}
+	if !s.n.opening {
+		came.at = s.n.clock()
+	}
+	if put(&as.atCut, r.ID(), came); !s.n.opening && !s.n.cfg.Community && (came.own || s.graph.IsOwner(s.n.self)) {
+		as.storeCut(r.ID())
 	}
 }
 
@@ -143,12 +153,19 @@ func (as *arrivals) storeCut(cut authority.RecordID) {
 	came.stored = true
 	put(&as.atCut, cut, came)
 	b := binary.BigEndian.AppendUint64(flat.AppendKey(meta(tagCutCame, s.id, 49), cut), uint64(came.had))
-	s.n.disk.storeMark(flat.AppendBool(binary.BigEndian.AppendUint64(b, uint64(came.leased)), came.own))
+	if b = flat.AppendBool(binary.BigEndian.AppendUint64(b, uint64(came.leased)), came.own); !came.at.IsZero() {
+		b = binary.BigEndian.AppendUint64(b, uint64(came.at.UnixNano()))
+	}
+	s.n.disk.storeMark(b)
 }
 
 // restoreCut reads that at the start.
 func (as *arrivals) restoreCut(r *flat.Reader) {
-	put(&as.atCut, r.Key(), cutArrival{had: store.Ref(r.Uint64()), leased: store.Ref(r.Uint64()), own: r.Bool(), stored: true})
+	cut, came := r.Key(), cutArrival{had: store.Ref(r.Uint64()), leased: store.Ref(r.Uint64()), own: r.Bool(), stored: true}
+	if r.Len() > 0 {
+		came.at = time.Unix(0, int64(r.Uint64()))
+	}
+	put(&as.atCut, cut, came)
 }
 
 // passOnCutOff makes evidence of the dates whose signers have been cut, and of those that this node hands over.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"slices"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -29,8 +30,16 @@ func (o *order) agreedBy(device identity.DeviceID) bool {
 	return device == o.entry.signer.device || o.hasConsentOf(device)
 }
 
+// consent is what a Consent says of one erasure. One that releases a led order has no date.
+type consent struct {
+	by identity.DeviceID
+	at time.Time
+}
+
+func (o *order) consents() []consent { return o.entry.scope.erasures.consents[o.entry.id] }
+
 func (o *order) hasConsentOf(device identity.DeviceID) bool {
-	return slices.Contains(o.entry.scope.erasures.consents[o.entry.id], device)
+	return slices.ContainsFunc(o.consents(), func(c consent) bool { return c.by == device })
 }
 
 // agreedByOwners reports whether all the owners' devices agree to an order that this node finds backed.
@@ -44,18 +53,7 @@ func (o *order) agreedByOwners() bool {
 // hidesForOwners reports whether another device's order puts its targets out of sight here, while some owner's device has yet to agree.
 func (o *order) hidesForOwners() bool {
 	sc := o.entry.scope
-	return sc.s.hostless() && slices.ContainsFunc(sc.ownersDevices(), o.agreedBy)
-}
-
-// agreedInTime reports whether an owner's device has agreed, and so had whoever ended the signer's right. A removal that was
-// made without knowing of the order stops it, since the order may have been signed afterwards.
-func (o *order) agreedInTime() bool {
-	sc, signer := o.entry.scope, o.entry.signer
-	if !sc.s.hostless() || !slices.ContainsFunc(sc.ownersDevices(), o.hasConsentOf) {
-		return false
-	}
-	cuts := sc.s.graph.CutsEnding(signer.device, sc.id, authority.Write, signer.grants)
-	return len(cuts) > 0 && !slices.ContainsFunc(cuts, func(id authority.RecordID) bool { return !o.agreedBy(sc.s.graph.Record(id).Signer()) })
+	return sc.s.hostless() && slices.ContainsFunc(sc.ownersDevices(), o.agreedBy) || o.agreedInTime()
 }
 
 // owesConsent is also true of another admin's device once the order hides there, so that a removal by that admin does not undo it.
@@ -65,5 +63,6 @@ func (o *order) owesConsent() bool {
 	if s.host || !s.hostless() || o.stage >= enacted || o.Extent == item.Thinned || o.Extent == item.Missing || o.agreedBy(s.n.self) {
 		return false
 	}
-	return (s.judges() || o.stage == hidden && s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin) && o.backed() && !o.opposed()
+	return (s.judges() || o.stage == hidden && s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin && len(o.cuts()) == 0) &&
+		o.backed() && !o.opposed()
 }

@@ -150,6 +150,38 @@ func (er *Eraser) LooseParts(space authority.SpaceID, scope authority.ScopeID) (
 	return list
 }
 
+// Unclaimed is a document of which a writer has erased versions. Their blobs may lie in items that only an admin can erase.
+type Unclaimed struct {
+	Resource item.ResourceID
+	// Erasure is the latest such order, and Kept are the parts that any order has left in place.
+	Erasure item.ID
+	Kept    []item.ID
+}
+
+// Unclaimed returns those of a scope in which no erasure is under way.
+func (er *Eraser) Unclaimed(space authority.SpaceID, scope authority.ScopeID) (list []Unclaimed) {
+	n := er.node
+	n.lock()
+	defer n.unlock()
+	sc := n.openScope(space, scope)
+	if sc == nil {
+		return nil
+	}
+	for _, d := range sc.documents {
+		u, busy := Unclaimed{Resource: d.id}, false
+		for _, o := range d.orders {
+			if o.Extent == item.Listed && o.stage == destroyed && !o.byAdmin() {
+				u.Erasure = o.entry.id
+			}
+			u.Kept, busy = append(u.Kept, o.Kept...), busy || o.stage >= hidden && o.stage < destroyed
+		}
+		if u.Erasure != (item.ID{}) && !busy && len(d.doubted()) == 0 {
+			list = append(list, u)
+		}
+	}
+	return list
+}
+
 // anyDocument is openDocument for one that may have no version.
 func (n *Node) anyDocument(space authority.SpaceID, resource item.ResourceID) *document {
 	if s := n.spaces[space]; s != nil && s.documents[resource] != nil && s.documents[resource].scope.open() {
@@ -330,7 +362,7 @@ func (sc *scope) noteForErasures(e *entry) {
 
 // withBody reads, at the start, those items of which the index needs more than their meta.
 func (n *Node) withBody(st stored) (_ stored, intact bool, _ error) {
-	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage && st.item.Kind != item.Verdict && !st.mayBeRemark() {
+	if st.item.Kind != item.Erasure && st.item.Kind != item.Salvage && st.item.Kind != item.Verdict && st.item.Kind != item.Consent && !st.mayBeRemark() {
 		return st, true, nil
 	}
 	raw, err := n.cfg.Store.ReadAt(st.ref, 0, int(st.rawSize))

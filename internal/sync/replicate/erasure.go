@@ -25,8 +25,8 @@ import (
 // or while it is being filled and cannot tell. Rules 2 and 3 do not apply to one that has met with a refusal,
 // or that waits for another of its request, as joint.go says.
 //
-// The signer and every host that carried an erasure out can be removed before the rest hear of it. Nobody
-// may then adopt it, so a device that has carried it out lets it lapse when a host offers it a target:
+// The signer and every host that carried an erasure out can be removed before the rest hear of it. Unless erasure_late.go
+// finds it in time, nobody may then adopt it, so a device that has carried it out lets it lapse when a host offers it a target:
 // it takes back what the others have kept. Should a backer turn up after all, the rules apply again.
 
 // stage is how far an erasure has got on this node.
@@ -88,7 +88,8 @@ type erasures struct {
 	reports  map[item.ID][]*entry
 	reported map[*entry][]item.ID
 	// refusals and consents are the devices that have signed one for each erasure.
-	refusals, consents map[item.ID][]identity.DeviceID
+	refusals map[item.ID][]identity.DeviceID
+	consents map[item.ID][]consent
 	// whole are the orders for the whole scope that are hidden or in force.
 	whole []*order
 	// limbo has the items that have left the index, and are still on disk.
@@ -138,7 +139,7 @@ func (x *erasures) index(e *entry, it *item.Item) {
 		sc.s.n.stepped.fire()
 	case item.Consent:
 		for _, id := range it.Needs {
-			put(&x.consents, id, append(x.consents[id], it.Author))
+			put(&x.consents, id, append(x.consents[id], consent{it.Author, it.AnsweredAt()}))
 		}
 	}
 	x.retry.start(sc.s, 0)
@@ -291,7 +292,7 @@ func (o *order) inForce() bool {
 	}
 	adopted := o.reportedBy(byLiveAdmin)
 	if !adopted && !o.signerLive() {
-		return false
+		return o.outlivesItsHosts() && o.salvaged()
 	}
 	begun := adopted || o.reportedBy(byHostEver)
 	if !begun && (o.opposed() || !o.released() || len(o.Rest) > 0 && !o.arrived()) {
@@ -604,13 +605,13 @@ func (s *space) reportsErasures() bool {
 }
 
 // answer signs reports or refusals of some erasures.
-func (sc *scope) answer(kind item.Kind, erasures []item.ID) error {
+func (sc *scope) answer(kind item.Kind, date []byte, erasures []item.ID) error {
 	level := authority.Hold
 	if sc.s.graph.DeviceLevel(sc.s.n.self, sc.id) == authority.Admin {
 		level = authority.Admin
 	}
 	for batch := range slices.Chunk(erasures, item.MaxLinks) {
-		if err := sc.sign(level, item.Body{Kind: kind, Needs: batch}); err != nil {
+		if err := sc.sign(level, item.Body{Kind: kind, Needs: batch, Sealed: date}); err != nil {
 			return err
 		}
 	}
@@ -641,16 +642,16 @@ func (sc *scope) tickErasures() {
 		return
 	}
 	sc.advanceErasures()
-	sc.answerOwed(item.Refusal, (*order).owesRefusal)
-	sc.answerOwed(item.Consent, (*order).owesConsent)
-	sc.answerOwed(item.Consent, (*order).owesRelease)
+	sc.answerOwed(item.Refusal, nil, (*order).owesRefusal)
+	sc.answerOwed(item.Consent, s.answerDate(), (*order).owesConsent)
+	sc.answerOwed(item.Consent, nil, (*order).owesRelease)
 	var done []item.ID
 	for _, o := range x.open {
 		if o.stage == destroyed && o.owesReport() {
 			done = append(done, o.entry.id)
 		}
 	}
-	reported := sc.answer(item.Erased, done) == nil
+	reported := sc.answer(item.Erased, s.answerDate(), done) == nil
 	reviewed := sc.reviewTombs()
 	x.open = slices.DeleteFunc(x.open, func(o *order) bool {
 		if o.closed = o.stage == destroyed && reported; o.closed {

@@ -3,6 +3,7 @@ package replicate
 import (
 	"slices"
 
+	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )
@@ -10,7 +11,7 @@ import (
 // One request can take several orders: for a long history, for comments, and for what a move left in another scope.
 // The last to be signed is their leader, and names the others. Nothing is destroyed unless it comes into force:
 //
-//  1. nobody goes first with a led order until its leader is in force there, or its signer consents, who holds both scopes;
+//  1. nobody goes first with a led order until its leader is in force there, or a member that holds both scopes says so;
 //  2. the orders for the leader's own document are judged as one, and then follow it whatever has come since;
 //  3. a led order hides only while its leader does. Its signer refuses it once the leader is refused, or was never signed.
 
@@ -47,14 +48,24 @@ func (o *order) ledIn(sc *scope, named []item.ID) (led []*order) {
 // released applies rule 1.
 func (o *order) released() bool {
 	leader := o.leader()
-	return !o.Led || leader != nil && leader.stage >= enacted || o.hasConsentOf(o.entry.signer.device)
+	return !o.Led || leader != nil && leader.stage >= enacted || o.hasRelease()
+}
+
+func (o *order) hasRelease() bool {
+	return slices.ContainsFunc(o.consents(), func(c consent) bool { return c.at.IsZero() && o.takesReleaseFrom(c.by) })
+}
+
+func (o *order) takesReleaseFrom(device identity.DeviceID) bool {
+	sc := o.entry.scope
+	return device == o.entry.signer.device || sc.s.graph.IsHost(device) || sc.s.graph.DeviceLevel(device, sc.id) >= authority.Read
 }
 
 // owesRelease reports whether this device should tell those who may not hold the leader that it is in force.
 func (o *order) owesRelease() bool {
 	leader := o.leader()
 	return leader != nil && leader.stage >= enacted && leader.entry.scope != o.entry.scope &&
-		o.entry.own() && o.stage == hidden && !o.hasConsentOf(o.entry.signer.device)
+		o.stage < enacted && !o.hasRelease() && o.takesReleaseFrom(o.entry.scope.s.n.self) && o.backed() && !o.opposed() &&
+		(o.entry.own() || leader.entry.scope.s != o.entry.scope.s) // In one space, those who decide hold both.
 }
 
 // head returns the leader that has this order among its Rest and rests on the same right, or else the order itself.

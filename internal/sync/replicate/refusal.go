@@ -61,18 +61,19 @@ func (o *order) judges() []identity.DeviceID {
 
 func (o *order) owesRefusal() bool {
 	s := o.entry.scope.s
-	return o.Extent != item.Thinned && o.Extent != item.Missing && !o.refusedBy(s.n.self) && (o.entry.own() || s.judges() && o.opposed()) && o.dormant() && !o.awaitsLeader()
+	return o.Extent != item.Thinned && o.Extent != item.Missing && !o.refusedBy(s.n.self) && (o.entry.own() || s.judges() && o.opposed() || o.agreedTooLate()) &&
+		o.dormant() && !o.awaitsLeader()
 }
 
 // answerOwed signs the refusals or the consents that this node owes. Their orders stay open, so a failure is tried again.
-func (sc *scope) answerOwed(kind item.Kind, owes func(*order) bool) {
+func (sc *scope) answerOwed(kind item.Kind, date []byte, owes func(*order) bool) {
 	var owed []item.ID
 	for _, o := range sc.erasures.open {
 		if owes(o) {
 			owed = append(owed, o.entry.id)
 		}
 	}
-	if len(owed) > 0 && sc.answer(kind, owed) == nil {
+	if len(owed) > 0 && sc.answer(kind, date, owed) == nil {
 		sc.s.n.disk.wantSync()
 	}
 }

@@ -292,7 +292,7 @@ func (sc *scope) reviewTombs() bool {
 			owed = append(owed, o.entry.id)
 		}
 	}
-	if sc.answer(item.Erased, owed) != nil {
+	if sc.answer(item.Erased, nil, owed) != nil {
 		x.unreviewed = was
 		return false
 	}

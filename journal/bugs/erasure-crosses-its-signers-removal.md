@@ -1,0 +1,12 @@
+# An erasure that crossed its signer's removal was undone, or could be backdated
+
+- **Found by** a developer, which is a model, by reading an earlier fix. Simulations showed all three cases.
+- **How it showed.** Without hosts, an agreed erasure ended when a device that had not heard of it removed its signer. With hosts, it ended when the owner removed the signer and the hosts together.
+  And someone who had left could erase from a copy of her home, next to an owner's device that had not heard of her leaving.
+- **Cause.** Neither an order nor a record has a date, so "erased, then removed" looked the same as "removed, then erased". A leaver's own signature was taken as proof of the first.
+- **Fix.** Consents and devices' reports are dated, and an owner's device notes when each cut came (`replicate/erasure_late.go`). Without hosts, an owner's device that had the cut first refuses the order.
+  With the hosts gone, the remover carries it out if most of them had, and a writer had followed before the cut.
+- **Options that lost.** Believing any consent would let a removed admin erase next to an owner's forgotten laptop. Believing the dismissed hosts alone would let a removed admin who ran the host destroy the space at any later time.
+- **What remains.** If no writer's device had carried it out, or the hosts were dismissed before the signer, only removed peers speak for the order, and it is not carried out.
+- **Cost.** The two dates come from two devices' clocks. One that is wrong by more than the gap between the erasure and the removal decides wrongly.
+- **Tests.** `sim/erase_late_test.go`.

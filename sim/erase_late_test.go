@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"harborline/internal/content/vault"
+)
+
+func TestWithoutHostsAnAgreedErasureOutlastsARemovalThatHadNotSeenIt(t *testing.T) {
+	for name, end := range map[string]func(n bureau) (away, eraser *peer, cut func()){
+		"an owner's other device": func(n bureau) (*peer, *peer, func()) {
+			return n.owner, n.ada, func() { n.w.must(n.remove(n.owner, n.ada, n.root)) }
+		},
+		"a retirement": func(n bureau) (*peer, *peer, func()) { return n.owner, n.laptop, n.signRetirement },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newHostlessBureau(t)
+			away, eraser, cut := end(n)
+			story := n.save(n.ben, n.root, "story")
+			n.converge(20 * time.Second)
+			w.net.split(away)
+			w.run(time.Minute)
+			n.erase(eraser, story, true)
+			w.run(20 * time.Second)
+			cut()
+			for _, p := range []*peer{away, n.ben} {
+				p.node.Commit()
+				p.restart()
+			}
+			w.net.heal()
+			w.within(2*time.Minute, "it is destroyed", func() bool {
+				if story.readBy(n.ben) == nil {
+					t.Fatal("it came back")
+				}
+				return n.ben.destroyed[story.entry.Version] == n.root && n.owner.destroyed[story.entry.Version] == n.root
+			})
+		})
+	}
+}
+
+// Ada leaves, and then erases from a copy of her disk, next to a device of the owner's that has not heard of her leaving.
+func TestWithoutHostsALeaverCannotBackdateAnErasure(t *testing.T) {
+	w, n := newHostlessBureau(t)
+	story := n.save(n.ben, n.root, "story")
+	n.converge(20 * time.Second)
+	n.ada.node.Commit()
+	before := n.ada.disk.Copy()
+	w.net.split(n.laptop)
+	w.run(time.Minute)
+	w.must(n.remove(n.ada, n.ada, n.root))
+	w.run(20 * time.Second)
+	n.ada.crash()
+	w.net.heal()
+	w.net.split(n.laptop, n.ada)
+	n.ada.replaceDisk(before)
+	n.erase(n.ada, story, true)
+	w.within(time.Minute, "the laptop agrees", func() bool { return story.readBy(n.laptop) != nil })
+	n.owner.node.Commit()
+	n.owner.restart()
+	w.net.heal()
+	if w.run(2 * time.Minute); !story.currentOn(n.owner) || !story.currentOn(n.ben) || !story.currentOn(n.laptop) {
+		t.Error("the story is lost")
+	}
+}
+
+func TestAnErasureThatCameInTimeOutlastsTheRemovalOfItsSignerAndItsHost(t *testing.T) {
+	for _, whole := range []bool{false, true} {
+		d := newDesk(t, 1)
+		first := d.story(d.ann, 60_000)
+		second := d.edited(d.ann, first)
+		d.converge(5 * time.Second)
+		d.w.net.split(d.hosts[0], d.admin, d.bert)
+		d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, first, whole).isConfirmed)
+		d.w.run(5 * time.Second)
+		meant := d.erasures
+		d.replaceHostAndAdmin()
+		d.erasures = meant
+		d.converge(2 * time.Minute)
+		d.restartAll()
+		for _, p := range d.w.peers {
+			if p.node != nil && p.has(d.id, first.entry.Version) {
+				t.Errorf("%s has the erased version", p)
+			}
+		}
+		if !whole {
+			d.mustKeep(second)
+		}
+	}
+}
+
+func TestAnErasureReachesAnOwnerWhoWasAwayWhileItsSignerAndItsHostsLeft(t *testing.T) {
+	w, d := newOffice(t, 3, 3, 3)
+	d.owner.start()
+	story := d.save(d.ben, d.root, "story")
+	w.within(time.Minute, "the owner has it", story.reaches(d.owner))
+	d.owner.node.Commit()
+	d.owner.crash()
+	w.within(time.Minute, "the erasure is confirmed", d.erase(d.ben, story, true).isConfirmed)
+	w.must(d.remove(d.ben, d.ben, d.root))
+	w.run(time.Minute)
+	d.ben = d.ada // Nobody else is left to deliver to meanwhile.
+	d.replaceOthers(3, true)
+	d.owner.start()
+	d.findsHosts(d.owner)
+	w.within(2*time.Minute, "the owner erases it", func() bool { return d.owner.destroyed[story.entry.Version] == d.root })
+}
+
+func TestWhatAWritersErasureLeavesInAnAdminsSalvageGoesToo(t *testing.T) {
+	for _, size := range []int{60_000, 3_000_000} {
+		d := newDesk(t, 3)
+		first := d.story(d.ann, size)
+		d.converge(20 * time.Second)
+		second := d.edited(d.bert, first)
+		last := d.story(d.bert, 1000)
+		d.converge(20 * time.Second)
+		traces := d.traces(second, last)
+		d.w.within(20*time.Second, "the admin's is confirmed", d.erase(d.admin, first, false).isConfirmed)
+		d.converge(20 * time.Second)
+		var parts vault.PartCollector
+		d.w.must(parts.Collect(t.Context(), d.admin.vault, last.entry.Scope, d.w.now))
+		d.w.within(20*time.Second, "the writer's is confirmed", d.erase(d.bert, second, false).isConfirmed)
+		d.converge(20 * time.Second)
+		d.w.must(parts.Collect(t.Context(), d.admin.vault, last.entry.Scope, d.w.now))
+		d.admin.settle()
+		d.converge(time.Minute)
+		d.mustBeGone(traces)
+		d.mustKeep(last)
+	}
+}
