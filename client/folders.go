@@ -28,9 +28,19 @@ func (c *Client) Folders(ctx context.Context) ([]Folder, error) {
 	return get[[]Folder](ctx, c, "/v1/folders", nil)
 }
 
+// GlanceAtFolders is [Client.Folders] for a program that polls, and whose user may not see the questions.
+func (c *Client) GlanceAtFolders(ctx context.Context) ([]Folder, error) {
+	return get[[]Folder](ctx, c, "/v1/folders", params("unseen", flag(true)))
+}
+
 // AllowFile sends the files at or under path that are held with [ProblemHeld].
 func (c *Client) AllowFile(ctx context.Context, path string) (Allowed, error) {
-	return post[Allowed](ctx, c, "/v1/folders/allow", AllowRequest{Path: path})
+	return c.AllowFileWith(ctx, AllowRequest{Path: path})
+}
+
+// AllowFileWith is [Client.AllowFile] for an answer that names its question.
+func (c *Client) AllowFileWith(ctx context.Context, req AllowRequest) (Allowed, error) {
+	return post[Allowed](ctx, c, "/v1/folders/allow", req)
 }
 
 // DiscardFile drops the changes at or under path that are held with [ProblemHeld], so that the

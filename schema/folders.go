@@ -65,6 +65,8 @@ type FolderProblem struct {
 	Message string `json:"message"`
 	// Hold is set for a [ProblemHeld].
 	Hold HoldKind `json:"hold,omitempty"`
+	// Question names what is asked about a file from a place with fewer readers, for [AllowRequest.Answers].
+	Question string `json:"question,omitempty"`
 }
 
 // Folder is a directory that is kept in step with a scope.
@@ -99,6 +101,9 @@ type FolderRequest struct {
 // AllowRequest names a held file, or a directory of them, by its absolute path.
 type AllowRequest struct {
 	Path string `json:"path"`
+	// Answers is the [FolderProblem.Question] that the user allows. Without it, a question that has changed must have been listed since.
+	// A file with another question stays held, and the request fails with [CodeConflict].
+	Answers string `json:"answers,omitempty"`
 }
 
 // Allowed is the result of an answer about held files.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,14 +148,96 @@ func TestASecondOfflineUpdateKeepsTheNameThatTheFirstChose(t *testing.T) {
 	}
 }
 
-func TestAWriterIsWarnedThatAGuestMayHaveCutWhatHeCopies(t *testing.T) {
+func TestAWritersCopyWaitsForAnAdminToTakeInAGuestsCut(t *testing.T) {
+	for name, way := range map[string]func(paper, client.Doc, client.WriteOptions) error{
+		"copy": func(n paper, story client.Doc, o client.WriteOptions) error {
+			return errorOf(n.reporter.Copy(n.Context(), client.Selection{Doc: story}, testnet.Doc("paper:story.md"), o))
+		},
+		"move": func(n paper, story client.Doc, o client.WriteOptions) error {
+			return errorOf(n.reporter.Move(n.Context(), story, testnet.Doc("paper:story.md"), o))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, ctx, story := newPaper(t), t.Context(), testnet.Doc("paper/probe:story.md")
+			ines := testnet.Device(t, "Ines", n.host)
+			n.editor.Write(story.String(), "Ines told us.", client.Replicated)
+			shared := must(n.editor.ShareDocument(ctx, client.ShareRequest{Doc: story, Who: ines.Self.Card, Level: client.Write}))(t)
+			must(ines.Join(ctx, shared.Link))(t)
+			ines.AwaitText(shared.Group+":story.md", "Ines told us.")
+			until(t, "the reporter to know of the share", func() bool { shares, _ := n.reporter.Shares(ctx, story); return len(shares) == 1 })
+			n.editor.Stop()
+			ines.Write(shared.Group+":story.md", "A clerk told us.", client.Replicated)
+			yes := confirmed
+			yes.Timeout = time.Second
+			wantCode(t, way(n, story, yes), client.CodeUnavailable)
+			n.editor.Start()
+			yes.Timeout = testnet.Patience
+			must(0, way(n, story, yes))(t)
+			n.intern.AwaitText("paper:story.md", "A clerk told us.")
+		})
+	}
+}
+
+func TestAShareThatHasEndedHoldsUpNoCopy(t *testing.T) {
 	n, ctx, story := newPaper(t), t.Context(), testnet.Doc("paper/probe:story.md")
-	n.editor.Write(story.String(), "Ines told us.", client.Replicated)
-	must(n.editor.ShareDocument(ctx, client.ShareRequest{Doc: story, Who: testnet.Device(t, "Ines", n.host).Self.Card, Level: client.Write}))(t)
-	until(t, "the reporter to know of the share", func() bool { shares, _ := n.reporter.Shares(ctx, story); return len(shares) == 1 })
-	for p, want := range map[*testnet.Peer]int{n.reporter: 1, n.editor: 0} {
-		if got := heldFor(t, errorOf(p.Copy(ctx, client.Selection{Doc: story}, testnet.Doc("paper:story.md"), unasked))).Warnings; len(got) != want {
-			t.Errorf("%s is warned of %+v", p.Self.Name, got)
+	ines := testnet.Device(t, "Ines", n.host).Self
+	n.editor.Write(story.String(), "A clerk told us.", client.Replicated)
+	shared := must(n.editor.ShareDocument(ctx, client.ShareRequest{Doc: story, Who: ines.Card, Level: client.Write}))(t)
+	must(n.editor.Running.Guests.End(ctx, client.UnshareRequest{Doc: story, Who: ines.Person}))(t)
+	n.reporter.AwaitText(story.String(), "A clerk told us.")
+	until(t, "the admin's last word", func() bool {
+		return len(n.reporter.Running.Door.Vault.Topics(located(t, n.reporter, story.String()).Scope, "share-answered/"+shared.Group)) > 0
+	})
+	n.editor.Stop()
+	must(n.reporter.Copy(ctx, client.Selection{Doc: story}, testnet.Doc("paper:story.md"), confirmed))(t)
+}
+
+func TestWhoeverCopiedOrPublishedIsToldOfACutThatCrossedIt(t *testing.T) {
+	const story, longer, named = "paper/probe:story.md", "paper/probe:longer.md", "Ines told us."
+	for name, send := range map[string]func(paper, string){
+		"copy": func(n paper, doc string) {
+			must(n.editor.Copy(n.Context(), client.Selection{Doc: testnet.Doc(doc)}, testnet.Doc("paper:"+testnet.Doc(doc).Path), confirmed))(n.T)
+		},
+		"publication": func(n paper, doc string) { n.publish(doc) },
+	} {
+		for kind, cut := range map[string]func(paper){
+			"words":   func(n paper) { n.reporter.Write(story, "A clerk told us.", client.Local) },
+			"no text": func(n paper) { n.reporter.Write(story, "\x00\x01", client.Local) },
+			"name": func(n paper) {
+				must(n.reporter.Move(n.Context(), testnet.Doc(story), testnet.Doc("paper/probe:other story.md"), local))(n.T)
+			},
+		} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				n := newPaper(t)
+				told := func(path string) bool {
+					return slices.ContainsFunc(must(n.editor.Status(t.Context()))(t).Spaces[0].Problems, func(line string) bool {
+						return strings.Contains(line, path) && strings.Contains(line, "taken out")
+					})
+				}
+				for _, doc := range []string{longer, story} {
+					n.editor.Write(doc, named, client.Replicated)
+					n.reporter.AwaitText(doc, named)
+				}
+				n.whileAlone(func() {
+					n.reporter.Write(longer, named+" And more.", client.Local)
+					cut(n)
+				})
+				n.editor.Write("paper:back.md", "Back.", client.Replicated)
+				send(n, longer)
+				send(n, story)
+				n.editor.Stop()
+				n.editor.Start()
+				n.reporter.Start()
+				n.editor.AwaitText(longer, named+" And more.")
+				if until(t, "word of the cut", func() bool { return told("story.md") }); told("longer.md") {
+					t.Error("an addition was taken for a cut")
+				}
+				if name == "publication" && kind == "words" {
+					if send(n, story); told("story.md") {
+						t.Error("the word outlasts an update")
+					}
+				}
+			})
 		}
 	}
 }

@@ -74,9 +74,12 @@ func (p *Peer) RemoveFolder(_ context.Context, req schema.FolderRequest) error {
 // Folders lists the synced folders.
 func (p *Peer) Folders() []schema.Folder { return p.folders.List() }
 
+// ShowFolders is Folders for a user, who may then answer their questions.
+func (p *Peer) ShowFolders() []schema.Folder { return p.folders.Show() }
+
 // AllowFile sends files that a folder holds back.
 func (p *Peer) AllowFile(ctx context.Context, req schema.AllowRequest) (schema.Allowed, error) {
-	n, err := p.folders.Allow(ctx, req.Path)
+	n, err := p.folders.Allow(ctx, req.Path, req.Answers)
 	return schema.Allowed{Files: n}, err
 }
 

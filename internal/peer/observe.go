@@ -73,6 +73,7 @@ func (p *Peer) observeVault(e vault.Event) {
 		p.erased.Review(e.Scope.Space)
 	}
 	p.pinned.Handle(e)
+	p.lateCuts.Handle(e)
 	p.folders.HandleVault(e)
 	p.everyday().searching.HandleVault(e)
 	switch e.Kind {

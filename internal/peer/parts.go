@@ -24,6 +24,7 @@ import (
 	"harborline/internal/app/inbox"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
+	"harborline/internal/app/latecuts"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/moves"
@@ -72,6 +73,7 @@ type parts struct {
 	finder      *locate.Finder
 	Progress    *progress.Tracker
 	disclosure  *disclosure.Checker
+	lateCuts    *latecuts.Watcher
 	Door        *door.Door
 	Publishing  *publishing.Service
 	Documents   *documents.Service
@@ -127,6 +129,7 @@ func newParts(guestPauseSlack time.Duration) parts {
 		finder:      new(locate.Finder),
 		Progress:    new(progress.Tracker),
 		disclosure:  new(disclosure.Checker),
+		lateCuts:    latecuts.NewWatcher(),
 		Door:        new(door.Door),
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
@@ -264,9 +267,10 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Door: p.Door, Publishing: p.Publishing, Guests: p.Guests, Handouts: p.handouts,
 	}
+	p.lateCuts.Table, p.lateCuts.Catalog, p.lateCuts.Life = kept.sent, p.catalog, p.life
 	*p.Door = door.Door{
 		Node: p.node, Vault: p.vault, Finder: p.finder, Settler: p.Documents.Settler(), Guard: p.disclosure.Guard, Guests: p.Guests,
-		Hear: door.Hosts{Waiter: p.Arrival}.Hear,
+		Hear: door.Hosts{Waiter: p.Arrival}.Hear, LateCuts: p.lateCuts,
 	}
 	p.departures = moves.Departures{Table: kept.departures, Service: p.Documents.Moves()}
 	*p.Comments = comments.Service{
@@ -315,6 +319,6 @@ func (p *Peer) wireParts(kept tables) {
 		Device: p.device, Endpoint: p.endpoint, Mesh: p.mesh, Counters: p.counters, Node: p.node, Role: p.role,
 		Settling: p.settling, Store: p.store, Vault: p.vault,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Reach: p.reach, Arrival: p.Arrival, Joining: p.Joining,
-		Names: p.Names, Access: p.Access, Devices: p.Devices, Invitations: p.Invitations, Monitor: p.Monitor, FolderProblems: p.folderProblems, NeverPublic: p.Publishing.NeverPublic, Free: p.freeBytes,
+		Names: p.Names, Access: p.Access, Devices: p.Devices, Invitations: p.Invitations, Monitor: p.Monitor, FolderProblems: p.folderProblems, NeverPublic: p.Publishing.NeverPublic, LateCuts: p.lateCuts.Problems, Free: p.freeBytes,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"harborline/internal/app/home"
 	"harborline/internal/app/invitations"
 	"harborline/internal/app/joining"
+	"harborline/internal/app/latecuts"
 	"harborline/internal/app/links"
 	"harborline/internal/app/moves"
 	"harborline/internal/app/publishing"
@@ -25,6 +26,7 @@ type tables struct {
 	departures  home.Table[item.ResourceID, moves.Departure]
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	unreleased  home.Table[item.ResourceID, publishing.Unreleased]
+	sent        latecuts.Table
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -38,6 +40,9 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.unreleased, err = home.LoadTable[item.ResourceID, publishing.Unreleased](h, "unreleased.json"); err != nil {
+		return t, err
+	}
+	if t.sent, err = home.LoadTable[item.ResourceID, []latecuts.Sent](h, "sent.json"); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

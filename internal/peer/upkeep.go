@@ -17,6 +17,7 @@ import (
 // runUpkeep does a device's background work: after each change, and at intervals.
 func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
+	p.life.Go(p.lateCuts.Run)
 	p.life.Go(p.neighbours.Update)
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)

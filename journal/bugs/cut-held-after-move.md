@@ -6,6 +6,6 @@
 
 **Cause.** The cut had the bytes of the file that had left the narrower folder, so it seemed to come from there.
 
-**Fix.** Bytes that a file's own document has had come from no other scope.
+**Fix.** Bytes that a file's own document has had come from no other scope, if they only take words out or every reader can open that version. A tester found that without this condition a closed group's file reached a reader without history.
 
-**Tests.** `TestACutBackToTheTextThatWasMovedIsSent`.
+**Tests.** `TestACutBackToTheTextThatWasMovedIsSent`, `TestAClosedFileIsHeldThoughTheDocumentHadItsBytesBeforeAReaderCame`.

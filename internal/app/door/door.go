@@ -16,6 +16,7 @@ import (
 	"io"
 
 	"harborline/internal/app/audience"
+	"harborline/internal/app/latecuts"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/settle"
 	"harborline/internal/content/vault"
@@ -32,6 +33,8 @@ type Door struct {
 	Settler settle.Settler
 	Guard   func() audience.Guard
 	Guests  Guests
+	// LateCuts must be given each text whose copy will not follow its original.
+	LateCuts *latecuts.Watcher
 	// Hear is [Hosts.Hear].
 	Hear func(context.Context, vault.Scope) error
 }
@@ -40,8 +43,8 @@ type Door struct {
 type Guests interface {
 	// GroupsToTakeIn returns the groups of a document's shares that this device tends.
 	GroupsToTakeIn(vault.Doc) []vault.Scope
-	// MayHaveUnseenEdits reports whether a document has a guest who may write, and whose copy this device cannot read.
-	MayHaveUnseenEdits(vault.Doc) bool
+	// AskAdmins has their devices take in the copies that this one cannot read. The result reports whether that is done.
+	AskAdmins(vault.Doc) (met func() bool, _ error)
 	// TakeIn fails unless the document then has all that its guests have written.
 	TakeIn(context.Context, vault.Doc) error
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/app/input"
+	"harborline/internal/app/latecuts"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
@@ -35,9 +37,13 @@ func (s Settled) State() string {
 	return fmt.Sprint(s.Entry.Version, s.Current.Heads, s.leftBehind, s.Doubts)
 }
 
+// Sent describes a text that goes now, for [Door.LateCuts].
+func (s Settled) Sent(public bool) latecuts.Sent {
+	return latecuts.Sent{Original: vault.Doc{Scope: s.Entry.Scope, Resource: s.Entry.Resource}, Version: s.Entry.Version, Seen: s.Current.Heads, Public: public, At: time.Now()}
+}
+
 var (
 	sideBySide = schema.Warning{Kind: schema.WarnHidden, Field: "a clash", Value: "it may have what a colleague took out of another version, and nobody has decided between the two"}
-	notTakenIn = schema.Warning{Kind: schema.WarnHidden, Field: "a guest", Value: "it may have what its guest has taken out, which only an admin's device can tell"}
 	notCarried = schema.Warning{Kind: schema.WarnHidden, Field: "a move", Value: "it may have what a colleague took out where it was before it was moved"}
 )
 
@@ -99,7 +105,7 @@ func (d *Door) settleHere(ctx context.Context, doc vault.Doc, version item.ID) (
 func (d *Door) takeInGuests(ctx context.Context, doc vault.Doc) error {
 	groups := d.Guests.GroupsToTakeIn(doc)
 	if len(groups) == 0 {
-		return nil
+		return d.awaitAdmins(ctx, doc)
 	}
 	for _, group := range groups {
 		if err := d.Hear(ctx, group); err != nil {
@@ -107,6 +113,20 @@ func (d *Door) takeInGuests(ctx context.Context, doc vault.Doc) error {
 		}
 	}
 	return d.Guests.TakeIn(ctx, doc)
+}
+
+// awaitAdmins fails unless a document has no guest who may have written something that only an admin's device can take in.
+func (d *Door) awaitAdmins(ctx context.Context, doc vault.Doc) error {
+	met, err := d.Guests.AskAdmins(doc)
+	if err != nil {
+		return err
+	}
+	r, _ := ctx.Value(request{}).(request)
+	if d.Finder.Life.Poll(ctx, r.patience, met); met() || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return schema.Errorf(schema.CodeUnavailable, "its guest may have taken something out, which only an admin's device can tell, and none has answered").
+		WithHint("nothing was done; try again while an admin is online")
 }
 
 // join makes the join that is due. A device that may only read waits for a writer's.
@@ -161,9 +181,6 @@ func (d *Door) choose(ctx context.Context, doc vault.Doc, version item.ID) (text
 	}
 	for _, former := range d.formerPlaces(doc) {
 		text.leftBehind = append(text.leftBehind, d.Vault.LeftBehind(former.Scope, former.Resource)...)
-	}
-	if d.Guests.MayHaveUnseenEdits(doc) {
-		text.Doubts = append(text.Doubts, notTakenIn)
 	}
 	if len(text.leftBehind) > 0 {
 		text.Doubts = append(text.Doubts, notCarried)

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"harborline/internal/app/audience"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/door"
+	"harborline/internal/app/latecuts"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -125,15 +127,24 @@ func (f *folder) passDoor(ctx context.Context, roots set[key]) error {
 		}
 	}
 	ctx = door.Begin(ctx, 0)
+	sent := map[*door.Door][]latecuts.Sent{}
 	for r, before := range shown {
 		if err := f.Holder(f.scope.Space).Door.Hear(ctx, f.scope); err != nil {
 			return err
 		}
 		// Any other refusal is of a document that has ended or is in dispute. The file is the user's own all the same.
-		if _, err := f.Holder(r.From.Space).Door.Settle(ctx, vault.Doc{Scope: r.From, Resource: r.Hold.Of}); door.IsUnheard(err) || schema.CodeOf(err) == schema.CodeUnavailable {
+		way := f.Holder(r.From.Space).Door
+		if text, err := way.Settle(ctx, vault.Doc{Scope: r.From, Resource: r.Hold.Of}); door.IsUnheard(err) || schema.CodeOf(err) == schema.CodeUnavailable {
 			return err
 		} else if now, _ := state(r); now != before {
 			return door.ErrChanged(r.Name)
+		} else if err == nil {
+			sent[way] = append(sent[way], text.Sent(false))
+		}
+	}
+	for way, texts := range sent {
+		if err := way.LateCuts.Watch(texts...); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
@@ -156,4 +167,17 @@ func subjectOf(q *revival.Question) []byte {
 		return []byte(q.Reason)
 	}
 	return q.Resource[:]
+}
+
+// textOfOriginal names the present text of the document that a file comes from, since each further cut there makes another question.
+func (f *folder) textOfOriginal(u *upload, from vault.Scope) []byte {
+	of := u.heldOf
+	if u.original.record != nil {
+		of = cmp.Or(of, u.original.Resource)
+	}
+	if from.ID == (authority.ScopeID{}) {
+		return nil
+	}
+	now, _ := f.Holder(from.Space).Vault.Stat(from, of, item.ID{}) // one that is gone changes no more
+	return now.Version[:]
 }

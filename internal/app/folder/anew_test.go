@@ -1,6 +1,7 @@
 package folder_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -34,7 +35,7 @@ func TestAHeldFilesQuestionFollowsWhatHappensMeanwhile(t *testing.T) {
 			n, ann, bob, _ := withHeld(t)
 			happen(n)
 			ann.awaitFolder("the question to tell of it", func(f client.Folder) bool {
-				return slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return strings.Contains(p.Message, told) })
+				return slices.ContainsFunc(f.Problems, func(p client.FolderProblem) bool { return strings.Contains(strings.Split(p.Message, "`")[0], told) })
 			})
 			ann.allow("story.md")
 			settle(story(withName), ann, bob)
@@ -107,5 +108,56 @@ func TestAHeldFileIsNotSentWithoutWordFromTheHosts(t *testing.T) {
 	if _, err := ann.AllowFile(t.Context(), ann.path("story.md")); client.CodeOf(err) != client.CodeUnavailable {
 		t.Fatalf("got %v", err)
 	}
+	ann.awaitHolds(holds{"story.md": client.HoldReaders})
+}
+
+func TestAnAnswerCountsOnlyForAQuestionThatWasShown(t *testing.T) {
+	n, ann, bob, _ := withHeld(t)
+	question := func() string {
+		for _, p := range must(ann.GlanceAtFolders(t.Context())) {
+			if p.Dir == ann.dir && len(p.Problems) > 0 {
+				return p.Problems[0].Question
+			}
+		}
+		return ""
+	}
+	last := ""
+	awaitAnother := func() (before string) {
+		before = last
+		testnet.Eventually(t, "another question", func() error {
+			if last = question(); last == "" || last == before {
+				return errors.New("none yet")
+			}
+			return nil
+		})
+		return before
+	}
+	awaitAnother()
+	for _, happen := range []func(){
+		func() {
+			n.ann.Write("news/second:story.md", strings.Replace(withName, "The board met.", "", 1), client.Saved)
+		},
+		func() { n.ann.Write("news/second:story.md", withoutName, client.Saved) },
+		func() { n.member("Cat", client.Read, false) },
+	} {
+		happen()
+		for _, answers := range []string{awaitAnother(), ""} {
+			if _, err := ann.AllowFileWith(t.Context(), client.AllowRequest{Path: ann.dir, Answers: answers}); client.CodeOf(err) != client.CodeConflict {
+				t.Fatalf("the answer to %q got %v", answers, err)
+			}
+		}
+	}
+	ann.allow("story.md") // The refusal has shown the question.
+	settle(story(withName), ann, bob)
+}
+
+func TestAClosedFileIsHeldThoughTheDocumentHadItsBytesBeforeAReaderCame(t *testing.T) {
+	n, ann, bob, narrow := withSecond(t, story(withName), false)
+	ann.Write("news/second:story.md", withName, client.Saved)
+	settle(story(withName), narrow)
+	ann.save(story(withoutName))
+	settle(story(withoutName), ann, bob)
+	n.admitWithoutHistory()
+	ann.save(story(withName))
 	ann.awaitHolds(holds{"story.md": client.HoldReaders})
 }

@@ -18,8 +18,8 @@ const (
 	sentBeforeMarker  = "it went back to an earlier version, which has been sent, and may have been part of a backup"
 )
 
-// Allow sends the held files at or under a path, and returns how many there were.
-func (m *Manager) Allow(ctx context.Context, path string) (int, error) {
+// Allow sends the held files at or under a path, and returns how many there were. answers is [schema.AllowRequest.Answers].
+func (m *Manager) Allow(ctx context.Context, path, answers string) (int, error) {
 	location, err := locate(path)
 	if err != nil {
 		return 0, err
@@ -31,7 +31,12 @@ func (m *Manager) Allow(ctx context.Context, path string) (int, error) {
 			}
 		}
 	}
-	return m.answer(ctx, path, (*folder).allow)
+	return m.answer(ctx, path, func(f *folder, roots set[key]) (int, error) {
+		if err := f.checkShown(roots, answers); err != nil {
+			return 0, err
+		}
+		return f.allow(roots), nil
+	})
 }
 
 // Discard drops the held changes at or under a path, so that the files are again what the scope has. It returns how many there were.
@@ -89,7 +94,7 @@ func (f *folder) askedUnder(roots set[key]) []*record {
 	return slices.DeleteFunc(keys(f.index.asked), func(r *record) bool { return r.Asked == "" || !within(roots, f.Naming.key(r.Name)) })
 }
 
-func (f *folder) allow(roots set[key]) (n int, _ error) {
+func (f *folder) allow(roots set[key]) (n int) {
 	for _, r := range keys(f.index.asked) {
 		if f.asksOfDropped(r) && within(roots, f.Naming.key(r.Name)) {
 			f.settleDropped(r)
@@ -109,7 +114,7 @@ func (f *folder) allow(roots set[key]) (n int, _ error) {
 			n++
 		}
 	}
-	return n, nil
+	return n
 }
 
 func (f *folder) discard(roots set[key]) (n int, err error) {

@@ -12,8 +12,10 @@ import (
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
@@ -32,6 +34,8 @@ type hold struct {
 	Of item.ResourceID `cbor:"5,keyasint,omitzero"`
 	// Terms is a sum of what an answer agrees to, if the file has new readers. The reason will not do, since it names only some of them.
 	Terms sum `cbor:"6,keyasint,omitzero"`
+	// Renewed is set if those have changed since the file was first held.
+	Renewed bool `cbor:"7,keyasint,omitzero"`
 }
 
 // heldError keeps a file back until the user allows it.
@@ -59,7 +63,7 @@ func (f *folder) holdBack(batch []*upload) {
 	for _, u := range batch {
 		if why, isHeld := errors.AsType[heldError](u.err); isHeld {
 			old := f.index.records[held][u.key]
-			if f.hold(u, why); old == nil || old.Sum != u.sum || old.Hold.Reason != why.reason {
+			if f.hold(u, why); old == nil || old.Sum != u.sum || old.Hold.Reason != why.reason || old.Hold.Terms != why.terms {
 				f.OnHold(f.scope)
 			}
 		}
@@ -98,7 +102,7 @@ func (f *folder) judge(batch []*upload) {
 		}
 		u.from = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return !isNarrower(from) || from == f.elsewhere() && u.asked != nil })
 		u.from = append(u.from, guard.Origins(u.first, f.scope, u.target())...)
-		if u.undoes { // Its own document has had these bytes, wherever else they have been.
+		if u.undoes && f.showsNothingNew(u) { // Its own document has had these bytes, wherever else they have been.
 			u.from, u.original = slices.DeleteFunc(u.from, func(from vault.Scope) bool { return from != f.scope }), original{}
 		}
 		if len(u.from) > 0 || f.Guard.Examines(f.scope) || u.was == nil && len(f.Former) > 0 {
@@ -112,7 +116,7 @@ func (f *folder) judge(batch []*upload) {
 		if guarded, isHeld := errors.AsType[heldError](u.err); u.asked != nil && isHeld { // One answer settles both.
 			u.err = heldError{
 				from: guarded.from, reason: guarded.reason + also + u.asked.Reason, quoting: guarded.reason + also + u.asked.String(),
-				terms: sumOf(guarded.terms[:], subjectOf(u.asked)),
+				terms: sumOf(guarded.terms[:], subjectOf(u.asked), f.textOfOriginal(u, guarded.from)),
 			}
 		} else if u.asked != nil && u.err == nil {
 			why := heldError{reason: u.asked.Reason, quoting: u.asked.String(), undoes: true}
@@ -125,6 +129,23 @@ func (f *folder) judge(batch []*upload) {
 			u.back = &reversal{Resource: u.asked.Resource}
 		}
 	}
+}
+
+// showsNothingNew reports whether a file that goes back only takes words out, or is a version that all the scope's readers can open.
+func (f *folder) showsNothingNew(u *upload) bool {
+	earlier, err := f.node().Reader.Item(f.scope.Space, f.findVersion(u.was.Resource, item.ID{}, u.snapshot, maxOldVersions))
+	return err == nil && allMayOpen(f.revival(), earlier.Heads) ||
+		!f.revival().Adds(f.ctx, &revival.File{Size: u.stamp.Size, Content: func() []byte { return u.data }}, u.was.Resource, u.parent())
+}
+
+// allMayOpen reports whether every reader of a scope gets the versions that were written at some authority heads.
+func allMayOpen(scope revival.Scope, heads []authority.RecordID) (open bool) {
+	_ = scope.Node.Graph(scope.In.Space, func(g *authority.Graph) { // Of an unknown space nothing is shown.
+		open = !slices.ContainsFunc(g.Readers(scope.In.ID), func(reader identity.Chain) bool {
+			return !g.MayOpen(reader.Device(), scope.In.ID, heads, false) && !g.MayOpen(reader.Device(), scope.In.ID, g.Heads(), true)
+		})
+	})
+	return open
 }
 
 // target returns the document that an upload is a version of.
@@ -171,6 +192,9 @@ func (f *folder) hold(u *upload, why heldError) {
 		r.Hold.Of = cmp.Or(u.heldOf, u.original.Resource)
 	}
 	old := f.index.records[held][u.key]
+	r.Hold.Renewed = slices.ContainsFunc(append([]*record{old}, u.wasHeldAs...), func(was *record) bool {
+		return was != nil && was.Hold.Terms != sum{} && (was.Hold.Renewed || was.Hold.Terms != why.terms)
+	})
 	if old != nil && old.Sum == u.sum && old.Stamp == u.stamp && old.Hold.Gone == 0 && old.Hold.Reason == why.reason && old.Hold.Of == r.Hold.Of && old.Hold.Terms == why.terms {
 		return
 	} else if old != nil && old.Sum != u.sum {

@@ -19,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,8 @@ type folder struct {
 	inbox    inbox
 	locks    locks
 	status   atomic.Pointer[schema.Folder]
+	// shown has, by key, the question about each held file that the user was last given.
+	shown sync.Map
 	// incoming is nil until the first pass has ended.
 	incoming atomic.Pointer[incoming]
 

@@ -84,7 +84,8 @@ func (r report) add(kind schema.ProblemKind, name, message string) {
 
 func (r report) held(about schema.HoldKind, name, message string) {
 	r.add(schema.ProblemHeld, name, message)
-	r.out.Problems[len(r.out.Problems)-1].Hold = about
+	last := &r.out.Problems[len(r.out.Problems)-1]
+	last.Hold, last.Question = about, r.index.records[held][r.Naming.key(name)].question()
 }
 
 func (r report) failure(name string, err error) {

@@ -11,9 +11,11 @@ import (
 
 // tended returns those of a document's shares whose copies this device keeps in step.
 func (s *Service) tended(doc vault.Doc) []link {
-	return slices.DeleteFunc(s.linksOf(locate.Document(doc)), func(l link) bool {
-		return !s.mayTend(l.team) || s.Catalog.Deleted(l.group) || s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
-	})
+	return slices.DeleteFunc(s.linksOf(locate.Document(doc)), func(l link) bool { return !s.mayTend(l.team) || s.hasNoCopy(l) })
+}
+
+func (s *Service) hasNoCopy(l link) bool {
+	return s.Catalog.Deleted(l.group) || s.Node.Eraser.WasErased(l.team.Space, l.group.ID, l.copyID())
 }
 
 // GroupsToTakeIn returns the groups in which guests may have written something that a document lacks.
@@ -22,13 +24,6 @@ func (s *Service) GroupsToTakeIn(doc vault.Doc) (groups []vault.Scope) {
 		groups = append(groups, l.group)
 	}
 	return groups
-}
-
-// MayHaveUnseenEdits reports whether a document has a guest who may write, and whose copy this device cannot read.
-func (s *Service) MayHaveUnseenEdits(doc vault.Doc) bool {
-	return !s.mayTend(doc.Scope) && slices.ContainsFunc(s.linksOf(locate.Document(doc)), func(l link) bool {
-		return len(s.grantsOf(l)) > 0 && s.guestCouldWrite(l)
-	})
 }
 
 // TakeIn gives a document all that its guests have written, without waiting for a pause in their typing.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ type Keeper struct {
 	// watched has each share under its group, its original, and whatever that has become through moves.
 	watched map[item.ResourceID][]link
 	due     map[link]time.Time
+	// asked are those of them about which another device has made a request.
+	asked map[link]bool
 	// changed has the time at which each shared document, or copy, last got a version.
 	changed map[item.ResourceID]time.Time
 	// writes has the scopes in which this device is no admin, and so has no work that another could do first.
@@ -34,7 +37,7 @@ type Keeper struct {
 
 // NewKeeper returns a keeper. Pass it every event of the vault through Handle, and call Run. Slack lengthens the pause in typing that it waits for.
 func NewKeeper(s *Service, slack time.Duration) *Keeper {
-	return &Keeper{service: s, slack: slack, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, changed: map[item.ResourceID]time.Time{}, writes: map[vault.Scope]bool{}}
+	return &Keeper{service: s, slack: slack, wake: await.NewBell(), watched: map[item.ResourceID][]link{}, due: map[link]time.Time{}, asked: map[link]bool{}, changed: map[item.ResourceID]time.Time{}, writes: map[vault.Scope]bool{}}
 }
 
 // Review looks for shares in a space whose records or notes have changed.
@@ -74,6 +77,13 @@ func (s *Service) mayTend(team vault.Scope) bool {
 func (k *Keeper) Handle(e vault.Event) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if name, asked := strings.CutPrefix(e.Topic, askedTopic); asked { // Someone waits, so no device gives way.
+		group, _ := item.ParseResourceID(name) // zero has no share
+		for _, l := range k.watched[group] {
+			k.asked[l] = true
+			k.schedule(l, 0)
+		}
+	}
 	for _, l := range slices.Concat(k.watched[e.Resource], k.watched[item.ResourceID(e.Scope.ID)]) {
 		k.schedule(l, 0)
 		if e.Kind == vault.Readable {
@@ -95,7 +105,7 @@ func (k *Keeper) justChanged(l link, side item.ResourceID) bool {
 
 // schedule needs the lock. The share's maker goes first, and any other device only once all is quiet. That spares most duplicate work.
 func (k *Keeper) schedule(l link, wait time.Duration) {
-	if me := k.service.Device.ID(); me != l.maker && !k.writes[l.team] {
+	if me := k.service.Device.ID(); me != l.maker && !k.writes[l.team] && !k.asked[l] {
 		wait += giveWay + giveWay*time.Duration(me[0])/256
 	}
 	k.due[l] = time.Now().Add(wait)
@@ -126,6 +136,9 @@ func (k *Keeper) Run(ctx context.Context) {
 			if err == nil {
 				err = errors.Join(k.service.tellOfOthers(l, all), k.service.tellOfName(l))
 			}
+			if err == nil || errors.Is(err, errTyping) {
+				err = errors.Join(err, k.service.answerRequests(ctx, l))
+			}
 			if err == nil || ctx.Err() != nil {
 				continue
 			}
@@ -148,6 +161,7 @@ func (k *Keeper) takeDue() (due []link) {
 		} else {
 			due = append(due, l)
 			delete(k.due, l)
+			delete(k.asked, l)
 		}
 	}
 	return due

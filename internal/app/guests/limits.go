@@ -17,6 +17,8 @@ const (
 	cutsWait = 15 * time.Second
 	// maxReadyEnds is how many revocations fit a note. A share has one grant, unless an admin has added others by hand.
 	maxReadyEnds = 4
+	// maxAnswered is how many requests, and how many heads, an answer has room for.
+	maxAnswered = 32
 	// maxCompared is the longest held version in which the copy's text is looked for.
 	maxCompared = 8 << 20
 	// maxSums caps the versions whose sums are kept in memory.

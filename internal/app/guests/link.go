@@ -18,9 +18,9 @@ import (
 // takenTopic, with a group's ID, holds the latest versions of its copy that have been taken into the original.
 const takenTopic = "share-taken/"
 
-// IsProgress reports whether a note only says how far a copy is in step, which gives no device work.
+// IsProgress reports whether a note only says how far a copy is in step, which gives no work but a [Keeper]'s.
 func IsProgress(topic string) bool {
-	return strings.HasPrefix(topic, takenTopic) || strings.HasPrefix(topic, note.HeldTopic)
+	return slices.ContainsFunc([]string{takenTopic, note.HeldTopic, askedTopic, answeredTopic}, func(kind string) bool { return strings.HasPrefix(topic, kind) })
 }
 
 // link ties a document to its copy.

@@ -168,6 +168,9 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	}
 	if err == nil && !out.Held {
 		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), passed, made))
+		if from.Scope != public {
+			s.Life.LogFailure("watching for late cuts", s.Door.LateCuts.Watch(passed.Sent(true)))
+		}
 	}
 	if err == nil {
 		err = s.answer(intent, made)

@@ -70,6 +70,8 @@ type Reporter struct {
 	FolderProblems func() (lines []string)
 	// NeverPublic has a line for each publication that came down before it went up.
 	NeverPublic func(authority.SpaceID) (lines []string)
+	// LateCuts has a line for each copy or publication that a cut has crossed.
+	LateCuts func(authority.SpaceID) []string
 }
 
 // Report reports on the peer and on every space.
@@ -197,6 +199,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	}
 	out.Problems = append(out.Problems, r.waitsForProof(status)...)
 	out.Problems = append(out.Problems, r.NeverPublic(space)...)
+	out.Problems = append(out.Problems, r.LateCuts(space)...)
 	if n := r.Invitations.Paused(space); n > 0 {
 		problem("%d invitations are paused, since this device was put back from a backup and you may have withdrawn them; see `harborline invite list`, and `invite keep` or `invite withdraw` each", n)
 	}

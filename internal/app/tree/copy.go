@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/describe"
 	"harborline/internal/app/door"
 	"harborline/internal/app/input"
+	"harborline/internal/app/latecuts"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
@@ -172,6 +173,7 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 		return err
 	}
 	taken, planned := make(map[string]*schema.Document, len(there)), map[string]bool{}
+	sent := map[*door.Door][]latecuts.Sent{}
 	for i := range there {
 		taken[there[i].Path] = &there[i]
 	}
@@ -185,6 +187,8 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 			text, err := c.pass(ctx, o, c.asked.consent())
 			if err := c.asked.add(o.to, o.to, text, err); err != nil {
 				return err
+			} else if way, going := c.sides[o.Scope].Door, text.Sent(false); way.Widens(door.Exit{From: going.Original, To: c.target.scope}) {
+				sent[way] = append(sent[way], going)
 			}
 		} else if text, err := c.pass(ctx, o, schema.Consent{Confirmed: true, KeepMetadata: c.opts.KeepMetadata}); err != nil { // It is only compared.
 			return err
@@ -192,7 +196,13 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 			return errTaken("copied", o.to)
 		}
 	}
-	return c.asked.check(name)
+	err = c.asked.check(name)
+	for way, texts := range sent {
+		if err == nil {
+			err = way.LateCuts.Watch(texts...)
+		}
+	}
+	return err
 }
 
 func (c copying) sideOf(o original) (side Side, err error) {

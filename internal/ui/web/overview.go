@@ -54,7 +54,7 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 	if o.SetAside, err = s.peer.SetAside(ctx, ""); err != nil {
 		return o, err
 	}
-	if o.Folders, err = s.peer.Folders(ctx); err != nil {
+	if o.Folders, err = s.peer.GlanceAtFolders(ctx); err != nil {
 		return o, err
 	}
 	if o.Devices, err = s.peer.Devices(ctx); err != nil {

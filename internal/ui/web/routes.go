@@ -121,9 +121,7 @@ func (s *Server) documentOperations() Operations {
 		"decline": call(func(ctx context.Context, r versionRequest) (client.Written, error) {
 			return c.Decline(ctx, r.Doc, r.Version, local())
 		}),
-		"allow": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
-			return c.AllowFile(ctx, r.Path)
-		}),
+		"allow": call(c.AllowFileWith),
 		"discard": call(func(ctx context.Context, r client.AllowRequest) (client.Allowed, error) {
 			return c.DiscardFile(ctx, r.Path)
 		}),

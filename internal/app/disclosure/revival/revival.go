@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"slices"
 	"time"
 
@@ -326,4 +327,24 @@ func (s Scope) IsLike(ctx context.Context, version, other vault.Entry) bool {
 	mine, _ := s.textOf(ctx, version.Resource, version.Version) // What cannot be read has no words.
 	theirs, _ := s.textOf(ctx, other.Resource, other.Version)
 	return len(theirs.words) > 0 && mine.hasMostOf(theirs)
+}
+
+// TakesOut reports whether a version may lack something that one of its parents has, and so has a text that was sent. Its name counts too.
+func (s Scope) TakesOut(ctx context.Context, version, sent vault.Entry) bool {
+	there := s
+	there.In = sent.Scope
+	out, _ := there.textOf(ctx, sent.Resource, sent.Version) // What cannot be read is not known.
+	mine, _ := s.textOf(ctx, version.Resource, version.Version)
+	return slices.ContainsFunc(version.Parents, func(parent item.ID) bool {
+		before, err := s.Vault.Stat(s.In, version.Resource, parent)
+		old, _ := s.textOf(ctx, version.Resource, parent)
+		if before.Deleted {
+			return false
+		} else if err != nil || version.Deleted || path.Base(before.Path) != path.Base(version.Path) || !old.known || !mine.known || old.opaque || old.partial {
+			return true
+		}
+		gone := old.inserted(mine)
+		return len(gone) > 0 && !out.known || slices.ContainsFunc(out.words, func(word string) bool { return gone[word] }) ||
+			slices.ContainsFunc(old.details, func(detail uint64) bool { return !mine.hasDetail(detail) })
+	})
 }

@@ -141,6 +141,8 @@ func TestAFileMovedToAWiderFolderWaitsForConsent(t *testing.T) {
 	testnet.Eventually(t, "the file", func() error { return os.Rename(filepath.Join(narrow, "tip.md"), filepath.Join(wide, "tip.md")) })
 	b.click("Review")
 	b.see("tip.md would reach more people")
+	n.editor.Write("Courier/Investigations:tip.md", "Nothing.", client.Saved)
+	b.see("bring back")
 	b.click("Share it with")
 	n.reporter.AwaitText("Courier:tip.md", story)
 }

@@ -120,9 +120,9 @@ const heldQuestions = {
   sent: [' may have undone later work', 'Keep it so', 'Take that back'],
 };
 
-/** @param {{folder: {dir: string, scope: string}, path: string, message: string, hold: string}} held */
-function heldCard({ folder, path, message, hold }) {
-  const answer = (/** @type {string} */ how) => () => call(how, { path: `${folder.dir}/${path}` }).then(changed);
+/** @param {{folder: {dir: string, scope: string}, path: string, message: string, hold: string, question?: string}} held */
+function heldCard({ folder, path, message, hold, question }) {
+  const answer = (/** @type {string} */ how) => () => call(how, { path: `${folder.dir}/${path}`, answers: question }).finally(changed);
   if (heldQuestions[hold]) {
     const [title, allow, discard] = heldQuestions[hold];
     const confirm = () => dialog({
@@ -139,7 +139,7 @@ function heldCard({ folder, path, message, hold }) {
   return card([named(path), toSource ? ' would reach a source as it is' : ' would reach more people'],
     h('p', 'It was put in the folder ', named(folder.dir), toSource
       ? [', and has not been sent. ', explain({ message }), ' To send a cleaned copy, use Send files under Conversation.']
-      : ' from a place with fewer readers, and has not been sent. To keep it private, move it back.'),
+      : [' from a place with fewer readers, and has not been sent. ', explain({ message }), ' To keep it private, move it back.']),
     link(scopeHref(folder.scope, 'access'), 'Who would see it', '.button'),
     primary(['Share it with ', named(place(folder.scope))], answer('allow')));
 }
