@@ -7,9 +7,25 @@ Now `merge.Cuts` records what each edit took out, and `takeContent` in package s
 | Option | Result |
 |---|---|
 | Count only words that are written like names | Misses `robinquill` |
-| Count every word | "The" or "him" makes short texts clash. So about 130 common English words are left out. "Said" and "big" then still made plain rewordings clash, so 350 everyday words count only between the same neighbours, or with a capital. Other languages clash more often, which is the safe side |
+| Count every word | "The" or "him" makes short texts clash |
+| Leave out a list of 480 English words | Used at first. It missed a source called "hope" or "Baker", and did nothing for other languages |
+| Leave out any word that another replaces one for one | Misses `robinquill` when it becomes "someone" |
+| Leave out words of up to four small letters, unless several words took their place | Chosen. See below |
 | Only words that are gone everywhere | Misses a name that is cut as the source and stays as the port's director. So a word also counts with its two neighbours |
 | Count what a join lacks as cut | A wording that only lost a clash could never be chosen again |
-| Count each save of typing as it is | "car" on the way to "care" is a cut. So a word that only grows is none |
+| Count each save of typing as it is | "car" on the way to "care" is a cut. So a word that only gains letters is none |
 
 It costs one reading of each version on a branch. The results are kept in memory as hashes.
+
+## Which words may be names
+
+No rule is exact. "It left" becoming "It hit" and "ask kim" becoming "ask him" are the same edit to anything that does not know the language. In every language the words that everyone uses are short, and a name has a capital if its script has any. The rule goes by that, and in doubt there is a clash, which loses nothing.
+
+These are the clashes in 2,000 merges of Newton's *Opticks* and of the GPL, from `experiments/cutnames`:
+
+| Rule | 1 word cut, 3 added | 3 cut, 20 added | 20 cut, 47 added |
+|---|---|---|---|
+| The English list | 2, 1 | 16, 30 | 273, 273 |
+| No list | 2, 3 | 26, 36 | 364, 345 |
+
+So English clashes about a third more often. A name of up to four small letters is still missed at a new place, if it was only deleted or one word replaced it.

@@ -73,7 +73,7 @@ One side cuts words from a text of 470, and the other adds the source's next wor
 | Also a word that was written like a name | 1, 1 | 11, 17 | 187, 163 |
 | Any word | 3, 1 | 26, 36 | 388, 361 |
 
-The second was chosen at first, and let a handle in small letters back in. Now any word counts but for everyday English ones. See [the last check](last-check.md).
+The second was chosen at first, and let a handle in small letters back in. Now any word counts but for short ones in small letters. See [the last check](last-check.md).
 
 ## Who merges
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/tools/testnet"
@@ -139,4 +140,60 @@ func TestACutThatMayNotFollowAMoveIsBlankedThere(t *testing.T) {
 	n, cut := blankedByMove(t)
 	must(n.ana.Accept(t.Context(), client.Doc{Scope: "news", Resource: cut.Resource}, cut.Version, agreed))(t)
 	n.ana.AwaitText("news/ready:story.md", "One.\n\nIt came from a clerk.\n")
+}
+
+func TestAWinnerWhoseOwnWordsAreBlankedIsKeptWhole(t *testing.T) {
+	const hers, his = "The mayor claimed it. The bill is massive.\n\nA massive crowd came.\n", "The mayor stated it.\n\nA large crowd came. Police stated nothing.\n"
+	n := newColleagues(t)
+	base := n.begin("The mayor stated it.\n\nA massive crowd came.\n")
+	n.fork(n.ana, base, hers)
+	n.fork(n.ana, base, his)
+	n.awaitJoined(n.ana, "news:story.md", "[...]")
+	kept := map[string]bool{}
+	for _, doc := range must(n.ana.List(t.Context(), "news", client.ListOptions{}))(t) {
+		kept[string(must(n.ana.ReadAll(t.Context(), testnet.Doc("news:"+doc.Path), ""))(t))] = true
+	}
+	if !kept[hers] || !kept[his] {
+		t.Errorf("the story and its copies are %v", kept)
+	}
+}
+
+// Ben's device is gone again before it can merge, and no other has the base.
+func TestACutHoldsThoughNobodyHasItsThinnedBase(t *testing.T) {
+	n := newColleagues(t)
+	origin := n.begin("One.\n\nNotes:\n")
+	doc, base := client.Doc{Scope: "news", Resource: n.stat(n.ana, "news:story.md").Resource}, origin
+	save := func(text string) {
+		base = must(n.ana.SaveTyped(t.Context(), client.TypedSave{Doc: doc, Base: []string{base}, Origin: origin, Whole: true, Text: text, Update: []byte(text), Since: time.Now()}))(t).Version
+	}
+	text := "One. It came from Petrov.\n\nNotes:"
+	save(text)
+	shared := base
+	n.ben.AwaitText("news:story.md", text)
+	cut := n.inTurn(func() {
+		for i := range 12 {
+			text += fmt.Sprint(" firm", i)
+			save(text)
+		}
+		until(t, "the base to be thinned", func() bool {
+			_ = n.ana.Running.Retention.Sweep(t.Context(), time.Now().Add(2*time.Hour)) // It is tried again.
+			_, gone := n.ana.ReadAll(t.Context(), doc, shared)
+			return gone != nil
+		})
+		n.ana.Write("news:story.md", text+"\n\nWritten later.\n", client.Replicated)
+	}, func() client.Written {
+		return n.ben.Write("news:story.md", "One. It came from a clerk.\n\nNotes:", client.Local)
+	})
+	n.awaitVersion(n.ana.Start(), cut.Version)
+	must(n.ana.Settle(t.Context(), doc, local))(t)
+	if now := n.awaitJoined(n.ana, "news:story.md", "Written later"); strings.Contains(now, "Petrov") {
+		t.Errorf("the story reads %q", now)
+	}
+	var all string
+	for _, doc := range must(n.ana.List(t.Context(), "news", client.ListOptions{}))(t) {
+		all += string(must(n.ana.ReadAll(t.Context(), testnet.Doc("news:"+doc.Path), ""))(t))
+	}
+	if !strings.Contains(all, "firm11") || !strings.Contains(all, "a clerk") {
+		t.Errorf("the story and its copies read %q", all)
+	}
 }

@@ -7,5 +7,3 @@ Typing that only added words was combined letter by letter, and the order of two
 Typing that was done apart is now merged by paragraphs if one side made a line end next to the other's change, or typed a word that the other cut.
 
 Test: `TestASentenceStaysOutOfAParagraphThatWasBegunThereApart`.
-
-**What was undone.** Typing was also settled by its texts if one side had added a word that the other had cut. Three people who typed at one point then got a conflict copy, once in three runs. By reading, half-typed words counted as cuts, so that rule is gone.

@@ -6,6 +6,6 @@ Her device was meant to keep the thinned base for 45 s, but only if her saves we
 
 Her device now keeps the base whenever it has built on it unseen. Devices without the base wait 15 s longer. If they must join, they blank what the versions that are left show to have been cut.
 
-That last join cannot see the cut of a word that was typed in the thinned saves and taken out in the first save after them. It happens if her device sends its work and is gone within about 6 s.
+That last join could not see the cut of a word that was typed in the thinned saves and taken out in the first save after them. It happened if her device sent its work and was gone within about 6 s. The first version after the gap now stands in for the base: whatever it has and her text lacks is blanked, and both texts get a conflict copy. That also blanks what the colleague typed later in the same spell.
 
-Test: `TestANameThatWasCutOfflineStaysOutThoughItsBaseWasThinned`.
+Tests: `TestANameThatWasCutOfflineStaysOutThoughItsBaseWasThinned`, `TestACutHoldsThoughNobodyHasItsThinnedBase`.

@@ -68,7 +68,7 @@ func (j *joiner) cuts(side, base, other *draft) (merge.Cuts, error) {
 		cuts.Add(since)
 	}
 	cuts.Spare(now)
-	cuts.Add(merge.CutsOf(began, now, false))
+	cuts.Add(merge.CutsOf(began, now, len(side.Edits) > 0))
 	return cuts, errors.Join(errBase, err)
 }
 

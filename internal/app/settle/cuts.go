@@ -151,22 +151,24 @@ func (c claim) beats(other claim) bool {
 }
 
 // clash decides between joined and a version that does not merge with it, and reports whether that one has taken its place.
-func (j *joiner) clash(joined, base, next *draft, done []item.ID) (replaced bool, _ error) {
+// It also returns the winner as it was before any of it was blanked.
+func (j *joiner) clash(joined, base, next *draft, done []item.ID) (whole *draft, replaced bool, _ error) {
 	nextInPart, errNext := j.isTakenInPart([]item.ID{next.Version}, done)
 	doneInPart, errDone := j.isTakenInPart(done, []item.ID{next.Version})
 	ours, errOurs := j.claim(joined, base, next, nextInPart)
 	theirs, errTheirs := j.claim(next, base, joined, doneInPart)
 	loser := *next
 	if err := cmp.Or(errNext, errDone, errOurs, errTheirs); err != nil {
-		return false, err
+		return nil, false, err
 	} else if replaced = theirs.beats(ours); replaced {
 		ours, loser = theirs, *joined
 	}
+	whole = new(ours.draft)
 	err := j.blankWithoutBase(&ours.draft, &loser)
 	if joined.adopt(&ours.draft); ours.words == 0 || err != nil {
-		return replaced, err
+		return whole, replaced, err
 	}
-	return replaced, j.blank(joined, base, &loser)
+	return whole, replaced, j.blank(joined, base, &loser)
 }
 
 // blank is for a clash whose winner has words that the loser took out. It takes them out of the winner too, if that is prose.

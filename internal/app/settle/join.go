@@ -118,7 +118,7 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 	return joined, losers, nil
 }
 
-// add applies the rules to one more version, and returns those that have lost by it: none, that one, or the ones taken so far.
+// add applies the rules to one more version, and returns those that have lost by it: none, that one, the ones taken so far, or all.
 func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (lost []*draft, _ error) {
 	done := joined.tips()
 	base, err := j.base(done, next.Version, depth)
@@ -134,13 +134,39 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 	case kept || err != nil:
 		return nil, err
 	case j.overrules(done, []item.ID{next.Version}):
-		return []*draft{next}, j.blankWithoutBase(joined, next)
+		whole := *joined
+		if err := j.blankWithoutBase(joined, next); err != nil {
+			return nil, err
+		}
+		return j.losers([]*draft{next}, taken, &whole, joined, base)
 	}
 	joined.adopt(&before)
-	if replaced, err := j.clash(joined, base, next, done); replaced || err != nil {
-		return taken, err
+	whole, replaced, err := j.clash(joined, base, next, done)
+	if err != nil {
+		return nil, err
+	} else if replaced {
+		return j.losers(taken, []*draft{next}, whole, joined, base)
 	}
-	return []*draft{next}, nil
+	return j.losers([]*draft{next}, taken, whole, joined, base)
+}
+
+// losers returns the versions that need a conflict copy. The winners do too, if their own words have been blanked.
+func (j *joiner) losers(lost, won []*draft, whole, blanked, base *draft) ([]*draft, error) {
+	if same, err := j.same(whole, blanked); same || err != nil {
+		return lost, err
+	}
+	var texts []string
+	for _, d := range append([]*draft{whole, blanked, base}, lost...) {
+		text, _, err := j.wording(d)
+		if err != nil {
+			return nil, err
+		}
+		texts = append(texts, text)
+	}
+	if merge.HidesOwnWords(texts[0], texts[1], texts[2:]...) {
+		return slices.Concat(lost, won), nil
+	}
+	return lost, nil
 }
 
 // addDistinct adds to some versions those of more whose content none of them has.

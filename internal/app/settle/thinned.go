@@ -2,9 +2,9 @@ package settle
 
 import (
 	"context"
-	"errors"
 	"slices"
 
+	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -39,21 +39,30 @@ func (j *joiner) baseWasThinned(a, b []item.ID) bool {
 }
 
 // blankWithoutBase is [joiner.blank] for two sides whose base has been thinned, and otherwise does nothing.
-// What an earlier version has, and the loser lacks, has been cut at some time.
+// The base lay between the versions on the two sides of the winner's gap. What any of them has, and the loser lacks, the loser may have cut.
 func (j *joiner) blankWithoutBase(winner, loser *draft) error {
 	if !j.baseWasThinned(winner.tips(), loser.tips()) {
 		return nil
 	}
-	earlier := noBase()
-	var err error
-	if bases := j.history.Bases(winner.tips(), loser.tips()); len(bases) > 0 {
-		if earlier, err = j.load(bases[0]); isLost(err) {
-			earlier, err = noBase(), nil
+	cuts, err := j.cuts(loser, noBase(), winner)
+	if err != nil {
+		return err
+	}
+	theirs := j.branch(loser.tips(), winner.tips()).afterGaps
+	afterBase := slices.DeleteFunc(j.branch(winner.tips(), loser.tips()).afterGaps, func(id item.ID) bool {
+		return len(j.Node.Eraser.SharedGhost(j.scope.Space, j.scope.ID, j.resource, []item.ID{id}, theirs)) == 0
+	})
+	for _, id := range append(j.history.Bases(winner.tips(), loser.tips()), afterBase...) {
+		var since merge.Cuts
+		bound, err := j.load(id)
+		if err == nil {
+			since, err = j.cuts(loser, bound, winner)
 		}
+		if err != nil && !isLost(err) {
+			return err
+		}
+		cuts.Add(since)
 	}
-	cuts, errCuts := j.cuts(loser, earlier, winner)
-	if err = errors.Join(err, errCuts); err == nil {
-		_, err = j.keepOut(winner, cuts)
-	}
+	_, err = j.keepOut(winner, cuts)
 	return err
 }

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"harborline/internal/app/ancestry"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 // compare judges two versions by their texts. If those cannot be compared, they clash.
@@ -31,6 +34,25 @@ func (s *Story) clash(a, b *version) bool { return s.compare(a, b).Clash }
 
 // strays reports whether two versions were typed apart, at places where one's words could land in the other's paragraph.
 func (s *Story) strays(a, b *version) bool { return s.mayBeApart(a, b) && s.compare(a, b).Borders }
+
+// revives reports whether two versions were typed apart, and one has added a word that the other cut.
+func (s *Story) revives(a, b *version) bool {
+	return s.mayBeApart(a, b) && (s.addsCutOf(a, b) || s.addsCutOf(b, a))
+}
+
+// addsCutOf leaves versions that cannot be read to [Story.clash].
+func (s *Story) addsCutOf(side, cutter *version) bool {
+	cuts, of := merge.Cuts{}, vault.Doc{Scope: s.Current.Scope, Resource: s.Current.Resource}
+	var bases []string
+	for _, base := range s.find(s.history.Bases([]item.ID{side.ID}, []item.ID{cutter.ID})) {
+		since, _ := s.settler.CutSince(context.Background(), of, base.ID, cutter.ID)
+		text, _ := s.textOf(base)
+		cuts.Add(since)
+		bases = append(bases, string(text))
+	}
+	now, _ := s.textOf(side)
+	return cuts.AddedTo(string(now), bases...)
+}
 
 // mayBeApart reports whether either of two versions has typing that the other's author may not have seen in time.
 // It allows other devices' clocks no room, since a mistake costs only a merge of the texts.

@@ -164,7 +164,7 @@ func (s *Story) heads() []*version {
 //  3. A revision made apart, or a plain version, is settled, which checks each sentence.
 //  4. But not if that would make a conflict of 1 or 2, while the revision itself clashes with nothing.
 //  5. Someone who restores a version while others type is together with them. Settling would let the next keystroke undo it.
-//  6. Whatever was typed apart is settled if combining it could put words in another paragraph.
+//  6. Whatever was typed apart is settled if combining it could put words in another paragraph, or bring cut ones back.
 func (s *Story) judge(heads []*version) verdict {
 	if len(heads) == 1 {
 		return join
@@ -186,7 +186,7 @@ func (s *Story) judge(heads []*version) verdict {
 	switch {
 	case unseen && !anyPair(heads, s.clash): // 3, 4
 		return toSettle
-	case anyPair(heads, s.strays): // 6
+	case anyPair(heads, s.strays), anyPair(heads, s.revives): // 6
 		return toSettle
 	case overlap: // 2
 		return joinAndTell

@@ -1,103 +1,85 @@
 package merge
 
 import (
-	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
 
-// Cuts is what edits have taken out of a text: words that it then had nowhere, and words that it no longer had between
-// the same neighbours. Any of them may tell who someone is. It holds only hashes, which mean nothing to another process.
+// Cuts is what edits have taken out of a text. Any of it may tell who someone is, so no other text may have it again, as [word] says.
+// It holds only hashes, which mean nothing to another process.
 type Cuts map[mark]bool
 
-// mark stands for a word, or for a word and its neighbours.
-type mark uint64
-
-var markSeed = maphash.MakeSeed()
-
-func markOf(before, word, after string) mark {
-	return mark(maphash.Comparable(markSeed, [3]string{before, word, after}))
-}
-
-// anywhere stands for any neighbour. No word equals it.
-const anywhere = "*"
-
-// marked is a word of a text, in lower case.
-type marked struct {
-	word string
-	// token is its index among the text's [words].
-	token int
-	marks []mark
-}
-
-// markWords returns the words among some tokens that may tell something. Neighbours are those of one line.
-func markWords(tokens []string) []marked {
-	var all []marked
-	for i, token := range tokens {
-		if isWord(token) {
-			all = append(all, marked{word: strings.ToLower(token), token: i})
-		} else if strings.HasSuffix(token, "\n") {
-			all = append(all, marked{})
-		}
-	}
-	all = slices.Concat([]marked{{}}, all, []marked{{}})
-	for i := 1; i < len(all)-1; i++ {
-		before, word, after := all[i-1].word, all[i].word, all[i+1].word
-		first, size := utf8.DecodeRuneInString(word)
-		switch {
-		case word == "" || commonWords[word] > 0 && !isNameAt(tokens, all[i].token):
-		case !inWord(first): // In a script without spaces, a name is some characters in a row.
-			all[i].marks = []mark{markOf(before, word, after)}
-			if before != "" {
-				all[i].marks = append(all[i].marks, markOf(before, word, anywhere))
-			}
-			if after != "" {
-				all[i].marks = append(all[i].marks, markOf(anywhere, word, after))
-			}
-		case size == len(word), isEveryday(tokens[all[i].token]), len(word) < minNumber && !strings.ContainsFunc(word, unicode.IsLetter):
-			all[i].marks = []mark{markOf(before, word, after)}
-		default:
-			all[i].marks = []mark{markOf(before, word, after), markOf(anywhere, word, anywhere)}
-		}
-	}
-	return slices.DeleteFunc(all, func(m marked) bool { return m.marks == nil })
-}
-
-// isNameAt reports whether a word has a capital in the middle of a sentence, as in "Mr He".
-func isNameAt(tokens []string, i int) bool {
-	return i >= 2 && len(tokens[i]) > 1 && tokens[i] != strings.ToLower(tokens[i]) && tokens[i-1] == " " && isWord(tokens[i-2])
-}
-
-// CutsOf returns what an edit has taken out. If that was typed, a word which has only grown longer is no cut.
+// CutsOf returns what an edit has taken out. If that was typed, a word which has only gained letters is no cut.
 func CutsOf(before, after string, typed bool) Cuts {
-	old, now := markWords(words(before)), markWords(words(after))
+	old, now := wordsAmong(words(before)), wordsAmong(words(after))
 	gain := map[string]int{}
-	for _, word := range lowerWords(before) {
-		gain[word]--
+	for _, w := range old {
+		gain[w.text]--
 	}
-	for _, word := range lowerWords(after) {
-		gain[word]++
+	for _, w := range now {
+		gain[w.text]++
 	}
-	var gained []string
-	for word, n := range gain {
-		if typed && n > 0 {
-			gained = append(gained, word)
+	near := pairsOf(now) // neighbours that now have one new word between them, or none
+	for _, w := range now {
+		if gain[w.text] > 0 && w.form != asName {
+			near[[2]string{w.before, w.after}] = true
 		}
 	}
-	slices.Sort(gained)
-	cuts := Cuts{}
-	for _, m := range old {
-		if i, _ := slices.BinarySearch(gained, m.word); gain[m.word] < 0 && (i == len(gained) || !strings.HasPrefix(gained[i], m.word)) {
-			for _, mark := range m.marks {
-				cuts[mark] = true
-			}
+	cuts, keys := Cuts{}, typing{}
+	if typed {
+		keys = typingOf(old, now)
+	}
+	for _, w := range old {
+		if gain[w.text] >= 0 || keys.wentInto(w) {
+			continue
+		}
+		paraphrased := gain[w.before] >= 0 && gain[w.after] >= 0 && !near[[2]string{w.before, w.after}]
+		for _, mark := range w.marksIfCut(paraphrased) {
+			cuts[mark] = true
 		}
 	}
 	cuts.spare(now)
 	return cuts
+}
+
+func pairsOf(text []word) phrases {
+	pairs := phrases{}
+	for _, w := range text {
+		pairs[[2]string{w.before, w.text}], pairs[[2]string{w.text, w.after}] = true, true
+	}
+	return pairs
+}
+
+// typing has each beginning of a new word with the word before it, and each ending with the word after it.
+type typing map[mark]bool
+
+func typingOf(old, now []word) typing {
+	keys, had := typing{}, map[mark]int{}
+	for _, w := range old {
+		had[markOf(w.before, w.text, w.after)]++
+	}
+	for _, w := range now {
+		if same := markOf(w.before, w.text, w.after); had[same] > 0 {
+			had[same]--
+			continue
+		}
+		for n := 1; n <= min(len(w.text), maxHalfTyped); n++ {
+			keys[markOf(w.before, w.text[:n], string(anywhere))], keys[markOf(string(anywhere), w.text[len(w.text)-n:], w.after)] = true, true
+		}
+	}
+	return keys
+}
+
+// wentInto reports whether a word is gone only because keys were typed at one point of it.
+func (keys typing) wentInto(w word) bool {
+	for caret := range min(len(w.text), maxHalfTyped) + 1 {
+		left, right := w.text[:caret], w.text[caret:]
+		if (left == "" || keys[markOf(w.before, left, string(anywhere))]) && (right == "" || keys[markOf(string(anywhere), right, w.after)]) {
+			return true
+		}
+	}
+	return false
 }
 
 // ChangedLines returns two texts without the lines that both begin and end with.
@@ -128,13 +110,13 @@ func (c Cuts) Drop(others Cuts) { maps.DeleteFunc(c, func(m mark, _ bool) bool {
 // Spare drops what a later text of the cutter's has, since that was put back knowingly.
 func (c Cuts) Spare(text string) {
 	if len(c) > 0 {
-		c.spare(markWords(words(text)))
+		c.spare(wordsAmong(words(text)))
 	}
 }
 
-func (c Cuts) spare(text []marked) {
-	for _, m := range text {
-		for _, mark := range m.marks {
+func (c Cuts) spare(text []word) {
+	for _, w := range text {
+		for _, mark := range append(w.marksIfCut(true), w.markAs(unlessSlight)) {
 			delete(c, mark)
 		}
 	}
@@ -142,9 +124,9 @@ func (c Cuts) spare(text []marked) {
 
 // find returns the indexes of the tokens that were cut.
 func (c Cuts) find(tokens []string) (found []int) {
-	for _, m := range markWords(tokens) {
-		if slices.ContainsFunc(m.marks, func(mark mark) bool { return c[mark] }) {
-			found = append(found, m.token)
+	for _, w := range wordsAmong(tokens) {
+		if c.has(w) {
+			found = append(found, w.token)
 		}
 	}
 	return found
@@ -158,10 +140,29 @@ func (c Cuts) In(text string) int {
 	return len(c.find(words(text)))
 }
 
+// AddedTo reports whether a text has a word that was cut, and has it more often than any of the texts that it was made from.
+// A slight one does not count, since it may be the start of another.
+func (c Cuts) AddedTo(text string, bases ...string) bool {
+	if len(c) == 0 {
+		return false
+	}
+	now, had := countWords(text), map[string]int{}
+	for _, base := range bases {
+		for word, n := range countWords(base) {
+			had[word] = max(had[word], n)
+		}
+	}
+	return slices.ContainsFunc(wordsAmong(words(text)), func(w word) bool { return !w.slight() && now[w.text] > had[w.text] && c.has(w) })
+}
+
+func (c Cuts) has(w word) bool {
+	return slices.ContainsFunc(w.marks(), func(m mark) bool { return c[m] })
+}
+
 // HasNameIn reports whether a text has a word that was cut, and that has a capital in the middle of a sentence.
 func (c Cuts) HasNameIn(text string) bool {
 	tokens := words(text)
-	return slices.ContainsFunc(c.find(tokens), func(i int) bool { return isNameAt(tokens, i) })
+	return slices.ContainsFunc(c.find(tokens), func(i int) bool { return formAt(tokens, i) == asName })
 }
 
 // Blanked returns a text with a [Blank] in the place of what was cut.

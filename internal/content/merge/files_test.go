@@ -91,7 +91,7 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 func TestEditsToSeparateParagraphsMerge(t *testing.T) {
 	check(t,
 		example{"a.md", "The port was sold.\n\nWorkers struck.\n", "The port was leased.\n\nWorkers struck.\n", "The port was sold.\n\nNobody struck.\n", "The port was leased.\n\nNobody struck.\n"},
-		example{"a.md", "It left the dock.\n\nPolice came.", "It hit the dock.\n\nPolice came.", "It left the dock.\n\nPolice went.", "It hit the dock.\n\nPolice went."},
+		example{"a.md", "It left the dock.\n\nPolice came.", "It hit the dock.\n\nPolice came.", "It left the dock.\n\nPolice left.", "It hit the dock.\n\nPolice left."},
 		example{"a.md", "He denied it.\n\nPolice came.", "She denied it.\n\nPolice came.", "He denied it.\n\nPolice left.", "She denied it.\n\nPolice left."},
 		example{"a.md", "He met investors.\n\nPolice came.", "She met investors.\n\nPolice came.", "He met investors.\n\nPolice left.", "She met investors.\n\nPolice left."},
 		example{"a.md", "He met a man.\n\nThe police came.", "She met a man.\n\nThe police came.", "He met a man.\n\nThe police left.", "She met a man.\n\nThe police left."},

@@ -7,6 +7,10 @@ const (
 	maxSettings = 256 << 10
 	// minNumber is the length from which a number may tell who someone is. A year does not.
 	minNumber = 5
+	// maxSlight is how many small letters a slight word has at most. With a capital it has maxSlightOpening, as "It" has and "Kim" has not.
+	maxSlight, maxSlightOpening = 4, 2
+	// maxHalfTyped is how many bytes a word that is being typed may have on either side of the caret.
+	maxHalfTyped = 64
 	// maxIndent is how far into a line the start of a block is looked for.
 	maxIndent = 64
 	// maxSharers is how many new paragraphs may have a word that is still to tell which of them rewords an old one.

@@ -1,6 +1,9 @@
 package merge
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Blank stands in a text for words that someone has taken out, until a person has chosen the wording.
 const Blank = "[...]"
@@ -92,4 +95,13 @@ func blanked(tokens []string, goes []bool) string {
 		}
 	}
 	return join(out)
+}
+
+// HidesOwnWords reports whether blanking has cost a text a word that none of some others has beside either of its neighbours.
+func HidesOwnWords(text, blanked string, others ...string) bool {
+	had, left := countWords(text), countWords(blanked)
+	known := pairsOf(wordsAmong(words(strings.Join(append(others, blanked), "\n"))))
+	return slices.ContainsFunc(wordsAmong(words(text)), func(w word) bool {
+		return left[w.text] < had[w.text] && !known[[2]string{w.before, w.text}] && !known[[2]string{w.text, w.after}]
+	})
 }
