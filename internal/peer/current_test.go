@@ -24,21 +24,23 @@ func (c *colleagues) inTurn(ana func(), ben func() client.Written) client.Writte
 	return last
 }
 
-func TestWithNoWriterOnlineEveryAnswerIsTheHeadThatLacksTheName(t *testing.T) {
-	for name, edit := range map[string]string{"the other adds": namedStory + lastWords, "the other rewords": strings.Replace(namedStory, "Three", "Third", 1)} {
+func TestWithNoWriterOnlineEveryAnswerLacksTheName(t *testing.T) {
+	for name, c := range map[string]struct{ edit, want string }{
+		"the other adds":    {namedStory + lastWords, cutStory},
+		"the other rewords": {strings.Replace(namedStory, "Three", "Third", 1), strings.Replace(cutStory, "Three", "Third", 1)},
+	} {
 		t.Run(name, func(t *testing.T) {
 			n := newColleagues(t)
 			rae := testnet.Device(t, "Rae", n.host)
 			n.ana.Share(rae, "news", client.Read)
 			n.begin(namedStory)
 			cut := n.inTurn(func() {
-				n.ana.Write("news:story.md", edit, client.Replicated)
+				n.ana.Write("news:story.md", c.edit, client.Replicated)
 				rae.Stop()
 			}, func() client.Written { return n.ben.Write("news:story.md", cutStory, client.Local) })
 			n.awaitVersion(rae.Start(), cut.Version)
-			until(t, "both heads", func() bool { return len(n.stat(rae, "news:story.md").Concurrent) == 1 })
-			n.awaitTexts(rae, cutStory)
-			rae.AwaitText("news:story.md", cutStory)
+			n.awaitTexts(rae, c.want)
+			rae.AwaitText("news:story.md", c.want)
 		})
 	}
 }

@@ -227,6 +227,9 @@ func (p *Peer) openStore() (err error) {
 		Harm: func(of vault.Doc, head, other item.ID) (vault.Harm, error) {
 			return p.settler().Harm(p.life.Ctx, of, head, other)
 		},
+		Foresee: func(of vault.Doc, heads []item.ID) ([]byte, []item.ID, error) {
+			return p.settler().Foresee(p.life.Ctx, of, heads)
+		},
 		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
 	})
 	p.settling = p.newSettleWatcher()

@@ -197,3 +197,34 @@ func TestACutHoldsThoughNobodyHasItsThinnedBase(t *testing.T) {
 		t.Errorf("the story and its copies read %q", all)
 	}
 }
+
+// cutAcrossErasure has Ana cut Petrov and erase the version with him, while Ben saves some texts on that. It returns what the story comes to.
+func cutAcrossErasure(t *testing.T, story string, his ...string) string {
+	n := newColleagues(t)
+	base := n.begin(story)
+	last := n.inTurn(func() {
+		n.ana.Write("news:story.md", strings.Replace(story, "Petrov", "a clerk", 1), client.Replicated)
+		must(n.ana.Erase(t.Context(), eraseOf("news:story.md", base)))(t)
+	}, func() (last client.Written) {
+		for _, text := range his {
+			last = n.ben.Write("news:story.md", text, client.Local)
+		}
+		return last
+	})
+	n.awaitVersion(n.ana.Start(), last.Version)
+	return n.awaitJoined(n.ana, "news:story.md", "a clerk")
+}
+
+func TestACutHoldsThoughItsBaseWasErased(t *testing.T) {
+	const handle = "The tip came from Petrov.\n\nThe files came from robinquill.\n"
+	for name, texts := range map[string][]string{
+		"in the first save": {twoNames, strings.Replace(twoNames, "Quill", "a pilot", 1)},
+		"in a later one":    {handle, handle + lastWords, strings.Replace(handle, "robinquill", "a pilot", 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if now := cutAcrossErasure(t, texts[0], texts[1:]...); !strings.HasSuffix(now, "The files came from [...].\n") {
+				t.Errorf("the story reads %q", now)
+			}
+		})
+	}
+}

@@ -101,7 +101,7 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 	docs, authorOf := make([]schema.Document, 0, len(entries)), s.Catalog.AuthorsIn(in.Space)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Path, opts.Prefix) {
-			doc := s.Finder.DescribeDocument(entry, authorOf)
+			doc := s.Finder.DescribeDocument(s.listed(entry), authorOf)
 			doc.OnlySetAside = entry.OnlySetAside()
 			doc.Undecided = opts.Undecided && s.Settler().Undecided(s.Life.Ctx, entry)
 			docs = append(docs, doc)
@@ -162,7 +162,7 @@ func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
 	if err != nil {
 		return schema.Document{}, locate.About(doc, err)
 	}
-	return s.Finder.DescribeDocument(entry, s.Catalog.AuthorsIn(at.Scope.Space)), nil
+	return s.Finder.DescribeDocument(s.listed(entry), s.Catalog.AuthorsIn(at.Scope.Space)), nil
 }
 
 // Get opens a version of a document, or the current one if version is empty.
@@ -172,6 +172,9 @@ func (s *Service) Get(doc schema.Doc, version string) (*locate.Content, error) {
 		return nil, err
 	}
 	r, err := s.Vault.Open(at.Scope, at.Resource, id)
+	if err == nil {
+		r, err = s.withoutCuts(r)
+	}
 	if err != nil {
 		return nil, locate.About(doc, err)
 	}

@@ -85,14 +85,13 @@ func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Ty
 	if err != nil {
 		return schema.Typed{}, locate.About(req.Doc, err)
 	}
-	// An editor that cannot settle, as a reader's, stays with one head until someone has.
 	if settled, err := story.Settle(ctx); err == nil {
 		story = settled
 	} else if !errors.Is(err, vault.ErrForbidden) && !errors.Is(err, vault.ErrNoKey) && ctx.Err() == nil {
 		s.Life.LogFailure("settling concurrent versions", err)
 	}
 	authorOf := s.Catalog.AuthorsIn(at.Scope.Space)
-	typed, err := story.CatchUp(req, authorOf)
+	typed, err := story.CatchUp(req, s.listed(story.Current), authorOf)
 	typed.Erasures = s.Node.Eraser.CountFor(at.Scope.Space, at.Scope.ID, at.Resource)
 	typed.Document = s.Finder.DescribeDocument(story.Current, authorOf)
 	if typed.Document.Moved && len(typed.Base) == 1 { // What matters to the editor is how safe its own text is.

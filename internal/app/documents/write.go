@@ -207,7 +207,7 @@ func (s *Service) chooseParents(in vault.Scope, w *vault.Write, opts schema.Writ
 		if base, err = s.baseOf(in, *w, current, opts.Base); err != nil {
 			return err
 		}
-		if !exists { // deleted or renamed since
+		if !exists || current.UndoesCuts { // deleted, renamed or joined since
 			current, err = s.Vault.Stat(in, base.Resource, item.ID{})
 		}
 		if current.Version != base.Version && !opts.Fork {
@@ -250,7 +250,9 @@ func (s *Service) chooseParents(in vault.Scope, w *vault.Write, opts schema.Writ
 // left the path since, and another may have taken it.
 func (s *Service) baseOf(in vault.Scope, w vault.Write, current vault.Entry, text string) (vault.Entry, error) {
 	at := locate.Document{Scope: in, Resource: cmp.Or(w.Resource, current.Resource)}
-	if id, err := item.ParseID(text); err == nil && w.Resource == (item.ResourceID{}) {
+	if id, err := item.ParseID(text); err == nil && vault.IsInterim(id) && current.Resource != (item.ResourceID{}) {
+		return s.joinOf(current, id)
+	} else if err == nil && w.Resource == (item.ResourceID{}) {
 		if it, err := s.Node.Latest.Item(in.Space, id); err == nil {
 			at.Resource = it.Resource
 		}

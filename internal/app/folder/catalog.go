@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -129,7 +130,16 @@ func listedOf(e vault.Entry) *listed {
 	if e.Deleted {
 		return nil
 	}
-	return &listed{e.Resource, e.Version, e.Path, e.Size, e.Since, len(e.Heads) > 1}
+	return &listed{e.Resource, e.Version, e.Path, e.Size, e.Since, len(e.Heads) > 1 || vault.IsInterim(e.Version)}
+}
+
+// toShow describes what a document's file is to have. A writer's folder needs no interim text, since it makes the join itself.
+func (f *folder) toShow(resource item.ResourceID) (vault.Entry, error) {
+	entry, err := f.vault().Stat(f.scope, resource, item.ID{})
+	if err != nil || f.level >= authority.Write {
+		return entry, err
+	}
+	return f.vault().ForReading(entry)
 }
 
 // refresh reads the documents that have changed, and queues their files. One
@@ -137,7 +147,7 @@ func listedOf(e vault.Entry) *listed {
 func (f *folder) refresh(news []item.ResourceID) {
 	docs, errs := make([]*listed, len(news)), make([]error, len(news))
 	await.Range(len(news), workers, func(i int) {
-		entry, err := f.vault().Stat(f.scope, news[i], item.ID{})
+		entry, err := f.toShow(news[i])
 		switch {
 		case err == nil && entry.Locked:
 			errs[i] = vault.ErrNoKey // what can be read is out of date

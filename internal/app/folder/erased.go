@@ -22,8 +22,13 @@ func (h *hold) mayBeErased() bool {
 }
 
 // fate returns what erasures have done to a file's version, and its nearest ancestor that is left.
+// No history has an interim text, so that is as good as thinned.
 func (f *folder) fate(r *record) (replicate.Fate, item.ID) {
-	return f.node().Eraser.Fate(f.scope.Space, f.scope.ID, r.Resource, r.Version)
+	fate, ancestor := f.node().Eraser.Fate(f.scope.Space, f.scope.ID, r.Resource, r.Version)
+	if vault.IsInterim(r.Version) && fate == replicate.Untouched {
+		return replicate.Thinned, f.sureAncestor(r)
+	}
+	return fate, ancestor
 }
 
 // rebase deals with an upload whose record's version is gone, and reports whether there is nothing more to find out about it.

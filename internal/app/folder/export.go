@@ -24,7 +24,7 @@ func ExportNames(docs []schema.Document, place func(path string) string) (files 
 			leftOut = append(leftOut, doc)
 			continue
 		}
-		if doc.Damaged { // The listed version may be an earlier one. Asked for the current one, the peer refuses or gives the right text.
+		if doc.Damaged || len(doc.Concurrent) > 0 && !doc.Undecided { // The listed version may be an earlier one, or undo a cut. Asked for the current one, the peer refuses or gives the right text.
 			doc.Version = ""
 		}
 		files = append(files, Export{doc, name})

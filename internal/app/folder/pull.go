@@ -168,7 +168,7 @@ func (f *folder) plan(resource item.ResourceID) (*removal, *download, error) {
 
 // isOvertaken reports whether the catalog has an earlier version than a file's only because the store has gone on since it was read, as one that is being fetched back does.
 func (f *folder) isOvertaken(doc *listed, r *record) bool {
-	now, err := f.vault().Stat(f.scope, r.Resource, item.ID{})
+	now, err := f.toShow(r.Resource)
 	if err == nil && now.Version == doc.version || !ancestry.Of(&f.node().Reader, f.scope.Space, r.Resource).Includes([]item.ID{r.Version}, []item.ID{doc.version}) {
 		return false
 	}

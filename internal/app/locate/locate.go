@@ -295,6 +295,8 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 	}
 	if entry.Previewed {
 		doc.State = describe.State(replicate.Saved) // A host has it.
+	} else if vault.IsInterim(entry.Version) {
+		doc.State = describe.State(f.Node.Writes.State(entry.Scope.Space, entry.Parents[0]))
 	}
 	for _, head := range entry.Heads {
 		if head != entry.Version {

@@ -186,7 +186,7 @@ func (c *collection) refresh(libraries []Library, readable map[vault.Scope]Libra
 }
 
 func (c *collection) review(sh *shelf, resource item.ResourceID) {
-	entry, err := sh.library.Vault.Stat(sh.scope, resource, item.ID{})
+	entry, err := sh.stat(resource)
 	if delete(sh.damaged, resource); errors.Is(err, replicate.ErrDamaged) {
 		sh.damaged[resource] = struct{}{}
 	}

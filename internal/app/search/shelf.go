@@ -55,8 +55,17 @@ func (sh *shelf) wants(doc *document) bool {
 
 // current returns a document's current version, unless it is deleted, erased, set aside or may not be read.
 func (sh *shelf) current(resource item.ResourceID) (vault.Entry, bool) {
-	entry, err := sh.library.Vault.Stat(sh.scope, resource, item.ID{})
+	entry, err := sh.stat(resource)
 	return entry, err == nil && !entry.Deleted
+}
+
+// stat describes the text that people read.
+func (sh *shelf) stat(resource item.ResourceID) (vault.Entry, error) {
+	entry, err := sh.library.Vault.Stat(sh.scope, resource, item.ID{})
+	if err != nil {
+		return entry, err
+	}
+	return sh.library.Vault.ForReading(entry)
 }
 
 // isCurrent reports whether a row is of that version. For most documents it reads nothing.
@@ -90,6 +99,7 @@ func (sh *shelf) missing() (entries []vault.Entry, _ error) {
 
 // list adds an unread document.
 func (sh *shelf) list(entry vault.Entry) place {
+	entry, _ = sh.library.Vault.ForReading(entry) // After a failure it is not current, and gives no hit.
 	if sh.listing == nil || sh.listing.live == 0 || len(sh.listing.Rows) == listingRows {
 		sh.listing = new(batch)
 		sh.batches = append(sh.batches, sh.listing)

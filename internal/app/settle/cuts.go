@@ -95,7 +95,9 @@ func (s Settler) Harm(ctx context.Context, of vault.Doc, head, other item.ID) (h
 	j := s.joiner(ctx, of.Scope, of.Resource)
 	d, errHead := j.load(head)
 	cutter, errOther := j.load(other)
-	if lost, _ := j.lostBase([]item.ID{head}, []item.ID{other}); lost || errHead != nil || errOther != nil {
+	if j.baseWasThinned([]item.ID{head}, []item.ID{other}) { // Either may have cut anything.
+		return vault.UndoesWords, nil
+	} else if lost, _ := j.lostBase([]item.ID{head}, []item.ID{other}); lost || errHead != nil || errOther != nil {
 		return harm, cmp.Or(errHead, errOther, errBaseGone)
 	}
 	for _, id := range j.history.Bases(d.tips(), cutter.tips()) {

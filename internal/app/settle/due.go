@@ -37,6 +37,21 @@ func (s Settler) JoinDue(ctx context.Context, doc vault.Doc) error {
 	return nil
 }
 
+// Foresee is [vault.Config.Foresee]. It writes nothing.
+func (s Settler) Foresee(ctx context.Context, of vault.Doc, heads []item.ID) (text []byte, losers []item.ID, err error) {
+	if s.Combined != nil {
+		if text, err = s.Combined(ctx, of); text != nil || err != nil {
+			return text, nil, err
+		}
+	}
+	first := min(len(heads), MaxHeads)
+	joined, lost, err := s.joiner(ctx, of.Scope, of.Resource).join(heads[:first], 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	return joined.text, append(versionsOf(lost), heads[first:]...), nil
+}
+
 // SideBySide reports whether a document's current version has a concurrent one with another text.
 func (s Settler) SideBySide(ctx context.Context, current vault.Entry) (bool, error) {
 	j := s.joiner(ctx, current.Scope, current.Resource)

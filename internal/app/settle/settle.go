@@ -30,6 +30,8 @@ type Settler struct {
 	Device identity.DeviceID
 	// Combine, if set, joins heads by the edits that were typed, and reports whether it has. It comes before any merge of texts.
 	Combine func(context.Context, vault.Scope, item.ResourceID) (bool, error)
+	// Combined, if set, returns the text that Combine would give all the heads, or nil.
+	Combined func(context.Context, vault.Doc) ([]byte, error)
 }
 
 // Heads returns the concurrent versions of a document that one [Settler.Join] takes.

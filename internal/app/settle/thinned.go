@@ -2,6 +2,7 @@ package settle
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"harborline/internal/content/merge"
@@ -38,30 +39,39 @@ func (j *joiner) baseWasThinned(a, b []item.ID) bool {
 	})
 }
 
-// blankWithoutBase is [joiner.blank] for two sides whose base has been thinned, and otherwise does nothing.
-// The base lay between the versions on the two sides of the winner's gap. What any of them has, and the loser lacks, the loser may have cut.
+// blankWithoutBase is [joiner.blank] for two sides whose base is gone, and otherwise does nothing.
+// The base lay between the versions on the two sides of the winner's gap. What those have and the loser lacks, the loser may have cut.
 func (j *joiner) blankWithoutBase(winner, loser *draft) error {
-	if !j.baseWasThinned(winner.tips(), loser.tips()) {
+	if lost, _ := j.lostBase(winner.tips(), loser.tips()); !lost {
 		return nil
 	}
+	now, known, errNow := j.wording(loser)
 	cuts, err := j.cuts(loser, noBase(), winner)
-	if err != nil {
+	if err = errors.Join(errNow, err); err != nil || !known {
 		return err
 	}
 	theirs := j.branch(loser.tips(), winner.tips()).afterGaps
-	afterBase := slices.DeleteFunc(j.branch(winner.tips(), loser.tips()).afterGaps, func(id item.ID) bool {
+	bounds := slices.DeleteFunc(j.branch(winner.tips(), loser.tips()).afterGaps, func(id item.ID) bool {
 		return len(j.Node.Eraser.SharedGhost(j.scope.Space, j.scope.ID, j.resource, []item.ID{id}, theirs)) == 0
 	})
-	for _, id := range append(j.history.Bases(winner.tips(), loser.tips()), afterBase...) {
-		var since merge.Cuts
+	thinned := j.baseWasThinned(winner.tips(), loser.tips())
+	if thinned {
+		bounds = append(bounds, j.history.Bases(winner.tips(), loser.tips())...)
+	}
+	for _, id := range bounds {
+		var text string
 		bound, err := j.load(id)
 		if err == nil {
-			since, err = j.cuts(loser, bound, winner)
+			text, _, err = j.wording(bound)
 		}
-		if err != nil && !isLost(err) {
+		switch {
+		case err != nil && !isLost(err):
 			return err
+		case thinned:
+			cuts.Add(merge.CutsOf(text, now, false))
+		default: // The wording that an eraser has put in the place of the erased one must stay.
+			cuts.Add(merge.NamesCutOf(text, now))
 		}
-		cuts.Add(since)
 	}
 	_, err = j.keepOut(winner, cuts)
 	return err

@@ -29,6 +29,21 @@ func Combining(plain settle.Settler, slack time.Duration) settle.Settler {
 		}
 		return s.combine(ctx)
 	}
+	combining.Combined = func(ctx context.Context, of vault.Doc) ([]byte, error) {
+		s, err := Load(plain, of.Scope, of.Resource, time.Now(), slack)
+		if err != nil {
+			return nil, err
+		}
+		heads := s.heads()
+		if len(heads) < 2 || !slices.ContainsFunc(heads, s.followsTyping) || s.judge(heads) == toSettle {
+			return nil, nil
+		}
+		text, ok, err := s.combined(ctx, heads)
+		if !ok {
+			return nil, err
+		}
+		return text, err
+	}
 	return combining
 }
 

@@ -10,13 +10,19 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )
 
 var errTooLong = errors.New("the recorded edits are too many to follow")
 
-// CatchUp returns what an editor lacks, but for the description of the document.
-func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID) string) (schema.Typed, error) {
+// CatchUp returns what an editor lacks, but for the description of the document. Listed is what this device lists for it.
+func (s *Story) CatchUp(req schema.TypedRequest, listed vault.Entry, authorOf func(identity.DeviceID) string) (schema.Typed, error) {
+	if vault.IsInterim(listed.Version) && s.judge(s.heads()) == toSettle {
+		return s.showInterim(req, listed)
+	} else if origin, _ := item.ParseID(req.Origin); vault.IsInterim(origin) {
+		req.Base = nil
+	}
 	base, origin, err := s.held(req.Base, req.Origin)
 	gone := errors.Is(err, vault.ErrNotFound) // which means a reset
 	if err != nil && !gone {
@@ -33,12 +39,25 @@ func (s *Story) CatchUp(req schema.TypedRequest, authorOf func(identity.DeviceID
 	}
 	// Edits that cannot be read must not keep anyone from the text. A missing key is worth waiting for, in an open editor.
 	if req.Afresh || err != nil && (len(base) == 0 || !errors.Is(err, vault.ErrNoKey)) {
-		id := current.ID.String()
-		out, err = schema.Typed{Base: []string{id}, Origin: id, Reset: true, Whole: true, Steps: []schema.TypedStep{{Version: id}}}, nil
+		out, err = beginAt(current.ID.String()), nil
 	}
 	out.BaseGone = gone
 	if sum := sha256.Sum256(text); !s.Current.Deleted {
 		out.Sum = hex.EncodeToString(sum[:])
+	}
+	return out, err
+}
+
+func beginAt(version string) schema.Typed {
+	return schema.Typed{Base: []string{version}, Origin: version, Reset: true, Whole: true, Steps: []schema.TypedStep{{Version: version}}}
+}
+
+// showInterim gives an editor that cannot settle, as a reader's, the text that settling will give.
+func (s *Story) showInterim(req schema.TypedRequest, interim vault.Entry) (schema.Typed, error) {
+	text, err := s.textOf(&version{Revision: replicate.Revision{ID: interim.Version}, entry: &interim})
+	out, sum := beginAt(interim.Version.String()), sha256.Sum256(text)
+	if out.Sum = hex.EncodeToString(sum[:]); slices.Equal(req.Base, out.Base) && !req.Afresh {
+		out.Reset, out.Steps = false, []schema.TypedStep{}
 	}
 	return out, err
 }

@@ -43,6 +43,21 @@ func CutsOf(before, after string, typed bool) Cuts {
 	return cuts
 }
 
+// NamesCutOf is [CutsOf] for only the words that are written as names. It has none if after lacks most of before, and so is another text.
+func NamesCutOf(before, after string) Cuts {
+	old, cuts := wordsAmong(words(before)), Cuts{}
+	if 2*CutsOf(before, after, false).In(before) > len(old) {
+		return cuts
+	}
+	for _, w := range old {
+		if w.form == asName {
+			cuts[w.markAs(withCapital)] = true
+		}
+	}
+	cuts.Spare(after)
+	return cuts
+}
+
 func pairsOf(text []word) phrases {
 	pairs := phrases{}
 	for _, w := range text {

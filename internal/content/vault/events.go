@@ -65,6 +65,7 @@ func (v *Vault) Handle(e replicate.Event) {
 			v.config.Observe(Event{Kind: Changed, Scope: id, Resource: e.Resource})
 		}
 	case replicate.ItemsErased, replicate.SalvageWanted:
+		v.interims.Purge()
 		if v.itemsErased(id, e.Resource) && e.Kind == replicate.ItemsErased {
 			if s, err := v.scope(id); err == nil {
 				s.lookForGaps(e.Resource)

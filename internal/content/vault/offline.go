@@ -64,7 +64,9 @@ func (s *scope) beginFetch(ver *version) error {
 
 // AvailableOffline reports whether all the content of a listed version is on this device.
 func (v *Vault) AvailableOffline(entry Entry) bool {
-	if !entry.Partial && !IsConflictName(entry.Path) || entry.Previewed {
+	if IsInterim(entry.Version) {
+		return true
+	} else if !entry.Partial && !IsConflictName(entry.Path) || entry.Previewed {
 		return !entry.Partial
 	}
 	s, ver, _, err := v.pickContent(entry.Scope, entry.Resource, entry.Version)

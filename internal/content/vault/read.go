@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -77,22 +78,32 @@ func (v *Vault) WriterOf(e Entry) (writer identity.DeviceID, passedOn bool) {
 
 // Stat describes a version, or the current one if version is zero. It may be a deletion.
 func (v *Vault) Stat(in Scope, resource item.ResourceID, version item.ID) (Entry, error) {
+	if IsInterim(version) {
+		found, err := v.findInterim(Doc{in, resource}, version)
+		return found.Entry, err
+	}
 	_, _, entry, err := v.pick(in, resource, version)
 	return entry, err
 }
 
 // Reader streams one version. It is not goroutine-safe.
 type Reader struct {
-	*document.Reader
+	stream
 	Entry Entry
-	s     *scope
-	ver   *version
+	// s and ver are nil for an interim text.
+	s   *scope
+	ver *version
+}
+
+type stream interface {
+	io.ReadSeeker
+	io.WriterTo
 }
 
 // WriteTo implements io.WriterTo. From the start of a long version, it decrypts on several cores.
 func (r *Reader) WriteTo(w io.Writer) (int64, error) {
-	if offset, _ := r.Seek(0, io.SeekCurrent); offset > 0 || r.Entry.Size <= item.TargetPayload {
-		return r.Reader.WriteTo(w)
+	if offset, _ := r.Seek(0, io.SeekCurrent); offset > 0 || r.ver == nil || r.Entry.Size <= item.TargetPayload {
+		return r.stream.WriteTo(w)
 	}
 	written, err := r.ver.CopyTo(w, func() document.Source { return r.s.runs(r.ver) })
 	_, _ = r.Seek(written, io.SeekStart) // only a negative offset fails
@@ -103,7 +114,13 @@ var errDeleted = fmt.Errorf("%w: it was deleted", ErrNotFound)
 
 // Open reads a version, or the current one if version is zero.
 func (v *Vault) Open(in Scope, resource item.ResourceID, version item.ID) (*Reader, error) {
-	if s, err := v.scope(in); err == nil && version == (item.ID{}) {
+	if IsInterim(version) {
+		found, err := v.findInterim(Doc{in, resource}, version)
+		if err != nil {
+			return nil, err
+		}
+		return &Reader{stream: bytes.NewReader(found.text), Entry: found.Entry}, nil
+	} else if s, err := v.scope(in); err == nil && version == (item.ID{}) {
 		s.fetchContenders(resource)
 	}
 	s, ver, entry, err := v.pick(in, resource, version)

@@ -10,6 +10,7 @@ import (
 )
 
 // Until a writer's device has joined a document's heads, the current one is that which undoes least of what the others took out.
+// If that still undoes some, people read an interim text in its place (interim.go).
 
 // Harm is what a version has of the words that a concurrent one took out.
 type Harm uint8
@@ -50,8 +51,8 @@ func (s *scope) harm(doc replicate.Document, head item.ID, others []item.ID, fet
 	return worst, failure
 }
 
-// safest returns the first of some heads that does least harm. A device that may not read their base goes by the inventory.
-func (s *scope) safest(doc replicate.Document, heads []*version, fetch bool) *version {
+// safest returns the first of some heads that does least harm, and that harm. A device that may not read their base goes by the inventory.
+func (s *scope) safest(doc replicate.Document, heads []*version, fetch bool) (*version, Harm) {
 	ids := make([]item.ID, len(heads))
 	for i, ver := range heads {
 		ids[i] = ver.item.ID
@@ -67,12 +68,12 @@ func (s *scope) safest(doc replicate.Document, heads []*version, fetch bool) *ve
 			continue
 		}
 		if harm == Harmless {
-			return ver
+			return ver, Harmless
 		} else if harm < least {
 			best, least = ver, harm
 		}
 	}
-	return best
+	return best, least
 }
 
 // contenders returns the heads whose words decide which is current, beginning with the one that is so by its rank.
@@ -90,8 +91,10 @@ func (s *scope) contenders(shown *view, open []*version) []*version {
 // fetchContenders comes before a read of the current text, which may wait for content as a listing may not.
 func (s *scope) fetchContenders(resource item.ResourceID) {
 	if doc, _ := s.v.node.Latest.Document(s.Space, resource); doc.Partial && len(doc.Heads) > 1 {
-		if shown, err := s.showOwn(doc); err == nil && len(shown.contenders) > 1 && s.safest(doc, shown.contenders, true) != shown.version {
-			s.touch(resource)
+		if shown, err := s.showOwn(doc); err == nil && len(shown.contenders) > 1 {
+			if best, harm := s.safest(doc, shown.contenders, true); best != shown.version || harm != shown.harm {
+				s.touch(resource)
+			}
 		}
 	}
 }

@@ -64,6 +64,8 @@ type Config struct {
 	Undecided func(Entry) bool
 	// Harm, if set, compares a head with another. It is called with locks held, so it may read versions only by their IDs.
 	Harm func(of Doc, head, other item.ID) (Harm, error)
+	// Foresee, if set, returns the text that a join of some heads will have, and those that will lose. It is nil if a head stays whole.
+	Foresee func(of Doc, heads []item.ID) (text []byte, losers []item.ID, _ error)
 	// HideFileTimes dates every version by when it is written. A file's own time
 	// says when a source copied it.
 	HideFileTimes bool
@@ -83,12 +85,13 @@ type Vault struct {
 	mu     sync.RWMutex
 	spaces map[authority.SpaceID][]*scope
 
-	recent  recent
-	proofs  proofs
-	harms   *lru.Cache[comparison, Harm]
-	writing await.Locks[turn]
-	chores  chores
-	rereads rereads
+	recent   recent
+	proofs   proofs
+	harms    *lru.Cache[comparison, Harm]
+	interims *lru.Cache[interimKey, interim]
+	writing  await.Locks[turn]
+	chores   chores
+	rereads  rereads
 	// unfinished has the resource of each edit under way that has stored parts.
 	unfinished sync.Map
 	// indexBytes is the size of all indexes, and clock orders their uses.
@@ -108,6 +111,7 @@ func New(config Config) *Vault {
 	}
 	v := &Vault{config: config, node: config.Node, me: config.Device.ID(), spaces: map[authority.SpaceID][]*scope{}}
 	v.harms, _ = lru.New[comparison, Harm](maxComparisons) // only a size below 1 fails
+	v.interims, _ = lru.New[interimKey, interim](maxInterims)
 	v.chores.wake = await.NewBell()
 	return v
 }
@@ -225,6 +229,7 @@ func (v *Vault) drop(id Scope) {
 	}
 	v.mu.Unlock()
 	v.recent.drop(id)
+	v.interims.Purge()
 	if s != nil {
 		s.shed()
 	}

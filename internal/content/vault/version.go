@@ -55,6 +55,8 @@ type Entry struct {
 	// Disputed are the set-aside versions that a person must decide on before the document can be read, the latest first.
 	// It is set only if no version was asked for.
 	Disputed []item.ID
+	// UndoesCuts is set if each of Heads has words that another took out. [Vault.ForReading] has none of those.
+	UndoesCuts bool
 	// Partial is set if some blobs of the document, in any of its versions, are not on this device.
 	Partial, Pinned bool
 	// Previewed is set while its history is on its way. Until then it is not on this device's disk.
@@ -137,8 +139,9 @@ type view struct {
 	belated []item.ID
 	// crossed and leftBehind are the heads that had not seen an erasure, or the document's end (crossing.go).
 	crossed, leftBehind []item.ID
-	// contenders are the heads that were compared by their words (safest.go).
+	// contenders are the heads that were compared by their words, and harm is what the one that is shown does to the rest (safest.go).
 	contenders []*version
+	harm       Harm
 	// uncovered are the versions that stand for the heads which have crossed an erasure.
 	uncovered []item.ID
 	// unread is why a version that might be the one to show could not be read from the store.
@@ -289,7 +292,7 @@ func (s *scope) pick(shown *view, heads []*version, deletions []item.ID) {
 	if shown.version == nil || len(heads) < 2 {
 		return
 	} else if shown.contenders = s.contenders(shown, open); len(shown.contenders) > 1 {
-		shown.version = s.safest(shown.doc, shown.contenders, false)
+		shown.version, shown.harm = s.safest(shown.doc, shown.contenders, false)
 	}
 	if !shown.Deleted {
 		return
@@ -322,6 +325,7 @@ func (w *view) entry() Entry {
 	if w.setAside || !w.Deleted {
 		e.Disputed = w.doc.Disputed
 	}
+	e.UndoesCuts = w.harm != Harmless
 	e.Partial, e.Pinned, e.Previewed = w.doc.Partial, w.doc.Pinned, w.doc.Previewed
 	if w.movedAway() && !w.setAside {
 		e.Heads = []item.ID{e.Version}

@@ -1,0 +1,45 @@
+package documents
+
+import (
+	"slices"
+
+	"harborline/internal/app/ancestry"
+	"harborline/internal/authority"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+)
+
+// listed returns what a listing shows for a current version. A writer is shown the version itself, which can be built on, and is about to be joined.
+func (s *Service) listed(current vault.Entry) vault.Entry {
+	if !current.UndoesCuts {
+		return current
+	} else if level, _ := s.Catalog.LevelIn(current.Scope); level >= authority.Write {
+		return current
+	}
+	shown, _ := s.Vault.ForReading(current) // A failure is for whoever reads the text to meet.
+	return shown
+}
+
+// withoutCuts returns a reader of the current version, or of the interim text in its place.
+func (s *Service) withoutCuts(current *vault.Reader) (*vault.Reader, error) {
+	shown, err := s.Vault.ForReading(current.Entry)
+	if err != nil || shown.Version == current.Entry.Version {
+		return current, err
+	}
+	return s.Vault.Open(shown.Scope, shown.Resource, shown.Version)
+}
+
+// joinOf returns the version that an interim text stood for, so that an edit of that text can build on it. It makes the join if need be.
+func (s *Service) joinOf(current vault.Entry, interim item.ID) (vault.Entry, error) {
+	of := vault.Doc{Scope: current.Scope, Resource: current.Resource}
+	if read, err := s.Vault.Stat(of.Scope, of.Resource, interim); err == nil && s.Settler().JoinDue(s.Life.Ctx, of) == nil {
+		for r := range ancestry.Of(&s.Node.Reader, of.Scope.Space, of.Resource).NewestFirst() {
+			if !slices.Contains(r.Parents, read.Parents[0]) {
+				continue
+			} else if join, err := s.Vault.Stat(of.Scope, of.Resource, r.ID); err == nil && s.Settler().SameBytes(s.Life.Ctx, join, read) {
+				return join, nil
+			}
+		}
+	}
+	return vault.Entry{}, s.Conflict(current, changedSince)
+}
