@@ -447,14 +447,15 @@ func TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart(t *testing.T) {
 		ben   func(*colleagues)
 		path  string
 		paths int
+		text  string
 	}{
 		"a rename": {func(c *colleagues) {
 			must(c.ben.Move(c.Context(), testnet.Doc("news:story.md"), testnet.Doc("news:final.md"), local))(c.T)
-		}, "news:final.md", 1},
+		}, "news:final.md", 1, anasEdit},
 		"two edits": {func(c *colleagues) { // so that his side is the longer
 			c.ben.Write("news:story.md", draft+"More follows.\n", client.Local)
 			c.ben.Write("news:story.md", bensEdit, client.Local)
-		}, "news:story.md", 2},
+		}, "news:story.md", 2, strings.Replace(anasEdit, "waited", "[...]", 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newColleagues(t)
@@ -466,7 +467,7 @@ func TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart(t *testing.T) {
 				log, _ := n.cat.Log(t.Context(), testnet.Doc(c.path))
 				return slices.ContainsFunc(log, func(v client.Version) bool { return len(v.Parents) > 1 })
 			})
-			n.cat.AwaitText(c.path, anasEdit)
+			n.cat.AwaitText(c.path, c.text)
 			until(t, "a conflict copy only of new words", func() bool {
 				listed, err := n.cat.List(t.Context(), "news", client.ListOptions{})
 				return err == nil && len(listed) == c.paths

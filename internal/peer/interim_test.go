@@ -111,8 +111,7 @@ func TestAnErasureTakesTheInterimText(t *testing.T) {
 	c := newCrossedCuts(t, twoNames)
 	interim := c.wantEverywhere(withoutEither).Origin
 	c.ana.Config.NoSettling = true
-	c.ana.Start().AwaitText("news:story.md", withoutEither)
-	must(c.ana.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("news:story.md")}))(t)
+	must(c.ana.Start().Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("news:story.md")}))(t)
 	c.awaitFiles("")
 	if text, err := c.rae.ReadAll(t.Context(), client.Doc{Scope: "news", Resource: c.story.Resource}, interim); err == nil {
 		t.Errorf("Rae still reads %q", text)
@@ -129,17 +128,18 @@ func TestAnErasureTakesTheInterimText(t *testing.T) {
 }
 
 func TestAnEditOfTheInterimTextBuildsOnTheJoin(t *testing.T) {
-	c := newCrossedCuts(t, twoNames)
+	const title = "Tips\r\n\n" // No editor opens it, so a read does not settle it.
+	c := newCrossedCuts(t, title+twoNames)
 	c.cat.Config.NoSettling = true
-	c.cat.Start().AwaitText("news:story.md", withoutEither)
+	c.cat.Start().AwaitText("news:story.md", title+withoutEither)
 	read := must(c.cat.Get(t.Context(), testnet.Doc("news:story.md"), ""))(t)
 	defer read.Close()
 	edit := func() error {
-		_, err := c.cat.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(withoutEither+lastWords), client.WriteOptions{Base: read.Version})
+		_, err := c.cat.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(title+withoutEither+lastWords), client.WriteOptions{Base: read.Version})
 		return err
 	}
 	if first, second := edit(), edit(); first != nil || client.CodeOf(second) != client.CodeConflict {
 		t.Fatalf("the edit gives %v, and a second on the same base %v", first, second)
 	}
-	c.wantEverywhere(withoutEither + lastWords)
+	c.wantEverywhere(title+withoutEither + lastWords)
 }

@@ -2,8 +2,10 @@ package documents
 
 import (
 	"slices"
+	"time"
 
 	"harborline/internal/app/ancestry"
+	"harborline/internal/app/typing"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -11,17 +13,29 @@ import (
 
 // listed returns what a listing shows for a current version. A writer is shown the version itself, which can be built on, and is about to be joined.
 func (s *Service) listed(current vault.Entry) vault.Entry {
-	if !current.UndoesCuts {
-		return current
-	} else if level, _ := s.Catalog.LevelIn(current.Scope); level >= authority.Write {
+	if !current.UndoesCuts || s.mayJoin(current.Scope) {
 		return current
 	}
 	shown, _ := s.Vault.ForReading(current) // A failure is for whoever reads the text to meet.
 	return shown
 }
 
-// withoutCuts returns a reader of the current version, or of the interim text in its place.
+func (s *Service) mayJoin(in vault.Scope) bool {
+	level, _ := s.Catalog.LevelIn(in)
+	return level >= authority.Write
+}
+
+// withoutCuts replaces a current version that undoes cuts. A writer's device settles as its editor would. Failing that, there is an interim text.
 func (s *Service) withoutCuts(current *vault.Reader) (*vault.Reader, error) {
+	if in, resource := current.Entry.Scope, current.Entry.Resource; current.Entry.UndoesCuts && s.mayJoin(in) {
+		story, err := typing.Load(s.Settler(), in, resource, time.Now(), s.TypingSlack)
+		if err == nil {
+			_, _ = story.Settle(s.Life.Ctx) // The watcher reports a join that fails.
+		}
+		if current, err = s.Vault.Open(in, resource, item.ID{}); err != nil {
+			return nil, err
+		}
+	}
 	shown, err := s.Vault.ForReading(current.Entry)
 	if err != nil || shown.Version == current.Entry.Version {
 		return current, err
