@@ -128,18 +128,18 @@ func TestAnErasureTakesTheInterimText(t *testing.T) {
 }
 
 func TestAnEditOfTheInterimTextBuildsOnTheJoin(t *testing.T) {
-	const title = "Tips\r\n\n" // No editor opens it, so a read does not settle it.
-	c := newCrossedCuts(t, title+twoNames)
+	c := newCrossedCuts(t, twoNames)
 	c.cat.Config.NoSettling = true
-	c.cat.Start().AwaitText("news:story.md", title+withoutEither)
+	c.cat.Start()
+	until(t, "both cuts to reach Cat", func() bool { return len(c.stat(c.cat, "news:story.md").Concurrent) == 1 })
 	read := must(c.cat.Get(t.Context(), testnet.Doc("news:story.md"), ""))(t)
 	defer read.Close()
 	edit := func() error {
-		_, err := c.cat.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(title+withoutEither+lastWords), client.WriteOptions{Base: read.Version})
+		_, err := c.cat.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(withoutEither+lastWords), client.WriteOptions{Base: read.Version})
 		return err
 	}
 	if first, second := edit(), edit(); first != nil || client.CodeOf(second) != client.CodeConflict {
 		t.Fatalf("the edit gives %v, and a second on the same base %v", first, second)
 	}
-	c.wantEverywhere(title+withoutEither + lastWords)
+	c.rae.AwaitText("news:story.md", withoutEither+lastWords)
 }

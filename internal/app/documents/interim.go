@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborline/internal/app/ancestry"
-	"harborline/internal/app/typing"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -25,13 +24,16 @@ func (s *Service) mayJoin(in vault.Scope) bool {
 	return level >= authority.Write
 }
 
-// withoutCuts replaces a current version that undoes cuts. A writer's device settles as its editor would. Failing that, there is an interim text.
-func (s *Service) withoutCuts(current *vault.Reader) (*vault.Reader, error) {
-	if in, resource := current.Entry.Scope, current.Entry.Resource; current.Entry.UndoesCuts && s.mayJoin(in) {
-		story, err := typing.Load(s.Settler(), in, resource, time.Now(), s.TypingSlack)
-		if err == nil {
-			_, _ = story.Settle(s.Life.Ctx) // The watcher reports a join that fails.
-		}
+// joinWait is how long a writer's read waits for a join that is due. It outlasts a pause in typing and every device's turn.
+const joinWait = 9 * time.Second
+
+// withoutCuts replaces a current version that undoes cuts: with the join if this device is about to make it, or else with an interim text.
+func (s *Service) withoutCuts(current *vault.Reader) (_ *vault.Reader, err error) {
+	if in, resource := current.Entry.Scope, current.Entry.Resource; current.Entry.UndoesCuts && s.mayJoin(in) && s.Node.Freshness(in.Space, in.ID).State.Current() {
+		s.Life.Poll(s.Life.Ctx, joinWait, func() bool {
+			now, _ := s.Vault.Stat(in, resource, item.ID{}) // Open meets its failure.
+			return !now.UndoesCuts
+		})
 		if current, err = s.Vault.Open(in, resource, item.ID{}); err != nil {
 			return nil, err
 		}

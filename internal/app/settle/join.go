@@ -155,10 +155,15 @@ func (j *joiner) losers(lost, won []*draft, whole, blanked, base *draft) ([]*dra
 	if same, err := j.same(whole, blanked); same || err != nil {
 		return lost, err
 	}
+	if first := j.branch(versionsOf(lost), versionsOf(won)).afterGaps; base.Deleted && len(first) > 0 {
+		if nearest, err := j.load(first[len(first)-1]); err == nil { // Without it there is only one copy more.
+			base = nearest
+		}
+	}
 	var texts []string
 	for _, d := range append([]*draft{whole, blanked, base}, lost...) {
 		text, _, err := j.wording(d)
-		if err != nil {
+		if err != nil && !isLost(err) {
 			return nil, err
 		}
 		texts = append(texts, text)
