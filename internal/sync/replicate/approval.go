@@ -136,7 +136,12 @@ func (e *entry) restsOnLateWork() bool {
 func (e *entry) hidesOthersWork() bool {
 	d := e.doc
 	return !e.supported && !e.dormant && e.ruledOut() && slices.ContainsFunc(d.dormant, func(version *entry) bool { return !version.merged }) &&
-		!slices.ContainsFunc(d.heads, func(head *entry) bool { return head.knowledgeOf(e.signer) == aware })
+		!d.wentOnWithout(e.signer)
+}
+
+// wentOnWithout reports whether a head is by someone who knew that a signer was cut.
+func (d *document) wentOnWithout(sg *signer) bool {
+	return slices.ContainsFunc(d.heads, func(head *entry) bool { return head.knowledgeOf(sg) == aware })
 }
 
 // DisputeLateWork disputes a document's late versions, so that it has no text until a person has chosen.

@@ -19,6 +19,7 @@ import (
 // A peer that has shown a version takes it for disputed until the first verdict on it comes, and so never goes back to an older text by itself.
 // If none comes, it signs the dispute.
 // A dispute makes nothing current. So any member's counts, also once that member has gone.
+// But its author could sign such versions without end, so the author's own word takes a document's text away only until its first review.
 
 // verdict is what a Verdict item says of a version.
 type verdict struct {
@@ -57,7 +58,41 @@ func (sc *scope) noteVerdict(it *item.Item) {
 }
 
 func (e *entry) ruledDisputed() bool {
-	return slices.ContainsFunc(e.scope.verdicts.on[e.id], func(v verdict) bool { return v.Disputed })
+	all := e.scope.verdicts.on[e.id]
+	return slices.ContainsFunc(all, func(v verdict) bool { return v.Disputed && !e.disputedByAuthor(v) }) ||
+		slices.ContainsFunc(all, e.disputedByAuthor) && !e.authorWasHeard()
+}
+
+// disputedByAuthor reports whether a verdict is a dispute that rests on the word of this version's author.
+func (e *entry) disputedByAuthor(v verdict) bool {
+	g := e.scope.s.graph
+	author, _ := g.PersonOf(e.signer.device) // An item's author is always known.
+	return v.Disputed && slices.ContainsFunc([]identity.DeviceID{v.Holder, v.judge}, func(device identity.DeviceID) bool {
+		person, known := g.PersonOf(device)
+		return known && person == author
+	})
+}
+
+// authorWasHeard reports whether a person has already decided on a version of the document that was disputed on this author's word.
+func (e *entry) authorWasHeard() bool {
+	sc := e.scope
+	if !e.doc.wentOnWithout(e.signer) {
+		return false
+	}
+	for id, all := range sc.verdicts.on {
+		if !slices.ContainsFunc(all, e.disputedByAuthor) {
+			continue
+		} else if other := sc.s.item(id); other != nil && other.doc == e.doc && other.supported && !other.namedInVouch() {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *entry) namedInVouch() bool {
+	return slices.ContainsFunc(e.scope.entries, func(vouch *entry) bool {
+		return vouch.kind == item.Vouch && vouch.speaks() && slices.Contains(ids(vouch.links), e.id)
+	})
 }
 
 func (e *entry) awaitsVerdict() bool {
@@ -101,7 +136,7 @@ func (sc *scope) noteShown() {
 // showed, or lacked when it made the cut, and that the hosts, if any, have not ruled on in good time, and those that have only the vouch of someone who has gone.
 func (sc *scope) disputeUndated() bool {
 	s, deadlinesOf := sc.s, deadlines()
-	var versions []*entry
+	var versions, vouches []*entry
 	overdue, waits := s.n.reached(sc.verdicts.dueBy), false
 	for _, e := range sc.entries {
 		if e.signer.live {
@@ -109,8 +144,9 @@ func (sc *scope) disputeUndated() bool {
 		}
 		switch awaits := e.awaitsVerdict() || e.missedByRemover(deadlinesOf); {
 		case len(e.unproven()) == 0:
-		case e.kind == item.Vouch && s.judges() && len(deadlinesOf(e)) > 0,
-			awaits && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
+		case e.kind == item.Vouch && s.judges() && len(deadlinesOf(e)) > 0:
+			vouches = append(vouches, e)
+		case awaits && (overdue || s.hostless() || slices.ContainsFunc(deadlinesOf(e), func(d deadline) bool { return d.hostless })):
 			versions = append(versions, e.unproven()...)
 		case awaits:
 			waits = true
@@ -124,7 +160,13 @@ func (sc *scope) disputeUndated() bool {
 	if sc.owesVouches = waits; waits && s.recounts.at.IsZero() {
 		s.recounts.at = s.wakeIn(sc.verdicts.dueBy.Sub(s.n.now))
 	}
-	return sc.rule(item.Finding{Disputed: true, Holder: s.n.self}, slices.DeleteFunc(versions, func(e *entry) bool {
+	return !slices.ContainsFunc(vouches, func(e *entry) bool { return !sc.dispute(e.signer.device, e.unproven()) }) && sc.dispute(s.n.self, versions)
+}
+
+// dispute does so on one peer's word, for the versions that need it, and reports whether it could.
+func (sc *scope) dispute(holder identity.DeviceID, versions []*entry) bool {
+	s := sc.s
+	return sc.rule(item.Finding{Disputed: true, Holder: holder}, slices.DeleteFunc(versions, func(e *entry) bool {
 		return slices.ContainsFunc(sc.verdicts.on[e.id], func(v verdict) bool { return v.Disputed && (!e.supported || v.judge == s.n.self) })
 	}))
 }
