@@ -137,3 +137,20 @@ func TestAMoveUnawaresTakesNoLateWordsAlong(t *testing.T) {
 	c.ana.AwaitText("news:moved.md", draft)
 	c.awaitPaths(c.ana, "news", "moved.md")
 }
+
+func TestAcceptingALateEditDoesNotMakeAColleaguesChangeTwice(t *testing.T) {
+	const added = "\nWe asked Robin Example for comment.\n"
+	for name, since := range map[string]string{"he has cut it": "", "he has added to it": added + "\nShe declined.\n"} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			late := c.lateEditReachesBen(func() { c.ben.Write("news:story.md", anasEdit+added, client.Local) })
+			c.awaitTexts(c.ben, draft+added)
+			c.ben.Write("news:story.md", draft+since, client.Saved)
+			c.awaitTexts(c.ana, draft+since)
+			review(t, c.ana, c.awaitSetAside(late.Version), true)
+			story := located(t, c.ana, "news:story.md")
+			until(t, "his first version to be merged", func() bool { return len(c.ana.Running.Documents.Settler().Heads(story.Scope, story.Resource)) == 1 })
+			c.awaitTexts(c.ana, anasEdit+since)
+		})
+	}
+}

@@ -61,6 +61,8 @@ type joiner struct {
 	wordings *lru.Cache[item.ID, string]
 	// crossed returns [vault.Entry.Crossed].
 	crossed func() []item.ID
+	// repeats has, for a version that was built on late work, the one that repeats it without that. It is nil until it is needed.
+	repeats map[item.ID]item.ID
 }
 
 type sum [sha256.Size]byte
@@ -259,7 +261,7 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 		base.Path = other.Path
 		return base, cmp.Or(errBase, errOther)
 	}
-	bases := codec.SortIDs(j.history.Bases(done, []item.ID{next}))
+	bases := codec.SortIDs(j.history.Bases(j.withRepeats(done), j.withRepeats([]item.ID{next})))
 	// A wrong base could undo a change. None at all gives a conflict copy.
 	none := noBase()
 	switch lost, _ := j.lostBase(done, []item.ID{next}); {

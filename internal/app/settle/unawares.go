@@ -2,6 +2,7 @@ package settle
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"harborline/internal/content/merge"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -66,36 +68,14 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 
 // redoOn returns the version that has one's own changes on top of another, and whether those are all of them.
 func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision, allKept bool) (_ item.ID, whole bool, _ error) {
-	onto, errOnto := j.load(parent)
-	edit, errEdit := j.load(r.Version)
-	if err := errors.Join(errOnto, errEdit); err != nil || onto.Deleted {
+	wanted, whole, err := j.ownChanges(parent, r)
+	if wanted == nil {
 		return parent, false, err
+	} else if there, err := j.findOn(parent, wanted, log); there != (item.ID{}) || err != nil {
+		return there, whole, err
 	}
-	wanted := edit
-	if !edit.Deleted {
-		base, _, err := j.join(r.Parents, 0)
-		if err != nil || base.Deleted || !edit.Marks.Has(document.Mergeable) {
-			return parent, false, err
-		}
-		wanted = &draft{Entry: onto.Entry, standsFor: r.Parents}
-		if whole, err = j.take(wanted, base, edit, true); err == nil && !whole {
-			err = j.blank(wanted, base, edit)
-		}
-		if err != nil {
-			return parent, false, err
-		}
-	}
-	for _, other := range log {
-		if other.Version != parent && (other.Standing.SetAside() || !slices.Equal(other.Parents, []item.ID{parent})) {
-			continue
-		} else if there, err := j.load(other.Version); err != nil {
-			return parent, false, err
-		} else if same, err := j.sameState(there, wanted); same || err != nil || there.Deleted && wanted.Deleted && there.Successor == wanted.Successor {
-			return other.Version, whole, err
-		}
-	}
-	if edit.Action == document.MovedAway && allKept { // Otherwise a colleague's change would be undone too.
-		if err := j.undoWhereMoved(edit, onto); err != nil {
+	if r.Action == document.MovedAway && allKept { // Otherwise a colleague's change would be undone too.
+		if err := j.undoWhereMoved(wanted, parent); err != nil {
 			return parent, false, err
 		}
 	}
@@ -103,15 +83,97 @@ func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision, 
 	return made.Version, whole, err
 }
 
+// ownChanges returns a version's own changes on top of another, or nil, and whether those are all of them.
+func (j *joiner) ownChanges(parent item.ID, r vault.Revision) (_ *draft, whole bool, _ error) {
+	onto, errOnto := j.load(parent)
+	edit, errEdit := j.load(r.Version)
+	if err := errors.Join(errOnto, errEdit); err != nil || onto.Deleted {
+		return nil, false, err
+	} else if edit.Deleted {
+		return edit, true, nil
+	}
+	base, _, err := j.join(r.Parents, 0)
+	if err != nil || base.Deleted || !edit.Marks.Has(document.Mergeable) {
+		return nil, false, err
+	}
+	wanted := &draft{Entry: onto.Entry, standsFor: r.Parents}
+	if whole, err = j.take(wanted, base, edit, true); err == nil && !whole {
+		err = j.blank(wanted, base, edit)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return wanted, whole, nil
+}
+
+// findOn returns a version, or a child of it, that equals a draft. It returns zero if there is none.
+func (j *joiner) findOn(parent item.ID, wanted *draft, log []vault.Revision) (item.ID, error) {
+	for _, other := range log {
+		if other.Version != parent && (other.Standing.SetAside() || !slices.Equal(other.Parents, []item.ID{parent})) {
+			continue
+		} else if there, err := j.load(other.Version); err != nil {
+			return item.ID{}, err
+		} else if same, err := j.sameState(there, wanted); same || err != nil || there.Deleted && wanted.Deleted && there.Successor == wanted.Successor {
+			return other.Version, err
+		}
+	}
+	return item.ID{}, nil
+}
+
+// withRepeats adds to some versions those that repeat their ancestors without late work. Once that work has been approved, the
+// original counts beside its repeat, and has all that is in it. A merge that knew nothing of that would make the change twice.
+func (j *joiner) withRepeats(tips []item.ID) []item.ID {
+	if j.repeats == nil {
+		j.findRepeats()
+	}
+	all := slices.Clip(tips)
+	for original, again := range j.repeats {
+		if j.history.Includes(tips, []item.ID{original}) {
+			all = append(all, again)
+		}
+	}
+	return all
+}
+
+// findRepeats retraces [joiner.redo], and writes nothing.
+func (j *joiner) findRepeats() {
+	j.repeats = map[item.ID]item.ID{}
+	late := j.Node.Reader.RuledOut(j.scope.Space, j.resource)
+	if len(late) == 0 {
+		return
+	}
+	log, _ := j.Vault.Log(j.scope, j.resource) // Without it the merge fails too.
+	clean, removed := map[item.ID]item.ID{}, map[identity.DeviceID]bool{}
+	for _, r := range log {
+		if len(r.Parents) == 0 {
+			continue
+		}
+		onto, onLateWork := clean[r.Parents[0]]
+		switch isMerge := r.Action == document.Joined || r.Action == document.Conflicted; {
+		case slices.Contains(late, r.Version):
+			clean[r.Version], removed[r.Author] = cmp.Or(onto, r.Parents[0]), true
+		case isMerge && slices.ContainsFunc(r.Parents, func(id item.ID) bool { return clean[id] != item.ID{} }), onLateWork && removed[r.Author]:
+			clean[r.Version] = cmp.Or(onto, r.Parents[0])
+		case onLateWork:
+			if wanted, _, _ := j.ownChanges(onto, r); wanted != nil { // What cannot be read was not repeated.
+				if again, err := j.findOn(onto, wanted, log); again != (item.ID{}) && err == nil {
+					clean[r.Version], j.repeats[r.Version] = again, again
+				}
+			}
+		}
+	}
+}
+
 // undoWhereMoved takes the late work out of the text that a move took along. Where there are new readers it only blanks
 // the late words, since those readers were never given the ones that these replaced.
-func (j *joiner) undoWhereMoved(moved, clean *draft) error {
+func (j *joiner) undoWhereMoved(moved *draft, without item.ID) error {
 	there, found := j.Vault.Successor(moved.Entry)
 	if !found || there.Deleted || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
 		return nil
 	}
-	taken, err := j.load(moved.Parents[0])
-	if err != nil {
+	taken, errTaken := j.load(moved.Parents[0])
+	clean, err := j.load(without)
+	if err := errors.Join(errTaken, err); err != nil {
 		return err
 	}
 	text := &draft{Entry: there, standsFor: []item.ID{moved.Version}}

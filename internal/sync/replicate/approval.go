@@ -155,10 +155,15 @@ func (n *Node) DisputeLateWork(space authority.SpaceID, resource item.ResourceID
 	}))
 }
 
+// judged returns the versions that have a verdict.
+func (sc *scope) judged() []*entry {
+	return sc.s.entries(codec.SortIDs(slices.Collect(maps.Keys(sc.verdicts.on))))
+}
+
 // recallRuledOut follows a recount of some documents. It brings back from the archive the versions
 // that may have lost their support by rule 3, and reports whether there were any.
 func (sc *scope) recallRuledOut(docs []*document) (some bool) {
-	for _, e := range sc.s.entries(codec.SortIDs(slices.Collect(maps.Keys(sc.verdicts.on)))) {
+	for _, e := range sc.judged() {
 		if e.archived && e.unapproved() && slices.Contains(docs, e.doc) && e.ruledOut() {
 			count, _ := e.doc.past.recall(e.doc.extentOf(e.id).content, math.MaxInt)
 			some = some || count > 0
@@ -190,4 +195,16 @@ func (rd *Reader) Unapproved(space authority.SpaceID, version item.ID) bool {
 	defer n.unlock()
 	s := n.spaces[space]
 	return s != nil && s.items[version] != nil && s.items[version].unapproved()
+}
+
+// RuledOut returns a document's versions that a judge has found late or disputed, and for which nobody has vouched, whatever a writer has made of them since.
+func (rd *Reader) RuledOut(space authority.SpaceID, resource item.ResourceID) []item.ID {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil {
+		return nil
+	}
+	return ids(slices.DeleteFunc(d.scope.judged(), func(e *entry) bool { return e.doc != d || !e.ruledOut() || e.namedInVouch() }))
 }
