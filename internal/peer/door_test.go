@@ -95,7 +95,7 @@ func TestAGroupsStoryThatIsPublishedOfflineIsKeptFromTheRestOfTheSpace(t *testin
 			n.reporter.AwaitText(probeStory, "A story.")
 			n.whileAlone(func() {
 				link = n.publishUnseen(probeStory, "Ines told us.").Link
-				if copies := must(n.reporter.Publications(t.Context(), ""))(t); len(copies) > 0 {
+				if copies := must(n.reporter.List(t.Context(), "paper/@public", client.ListOptions{}))(t); len(copies) > 0 {
 					t.Errorf("the space's readers will get %+v", copies)
 				}
 				if want == "" {
@@ -239,5 +239,83 @@ func TestWhoeverCopiedOrPublishedIsToldOfACutThatCrossedIt(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAPublicationThatWaitsIsOnNoHost(t *testing.T) {
+	n := twoPublishers(t)
+	n.whileAlone(func() {
+		link := n.publishUnseen("paper:story.md", "Ines told us.").Link
+		space := must(n.reporter.Running.Names.Space("paper"))(t)
+		if written := n.reporter.Running.Hosting.Node.Reader.Documents(space, space.Public()); len(written) > 0 {
+			t.Errorf("the hosts will get %d public documents", len(written))
+		}
+		if listed := must(n.reporter.Publications(t.Context(), ""))(t); len(listed) != 1 || listed[0].Link != link || listed[0].State != client.Local {
+			t.Errorf("its author sees %+v", listed)
+		}
+	})
+}
+
+func TestAWithdrawalEndsAPublicationThatWaits(t *testing.T) {
+	const story = "paper:story.md"
+	withdraw := func(n paper, doc string) {
+		must(n.reporter.Withdraw(n.Context(), client.WithdrawRequest{Doc: testnet.Doc(doc), Wait: client.Local, Timeout: client.Duration(time.Second)}))(n.T)
+	}
+	for name, c := range map[string]struct {
+		wasPublic     bool
+		before, after func(paper)
+	}{
+		"by its public name":           {after: func(n paper) { withdraw(n, "paper/@public:story.md") }},
+		"an update by its public name": {wasPublic: true, after: func(n paper) { withdraw(n, "paper/@public:story.md") }},
+		"after a pending withdrawal":   {true, func(n paper) { withdraw(n, story) }, func(n paper) { withdraw(n, story) }},
+		"though its file is put back": {after: func(n paper) {
+			table := n.reporter.Running.Publishing.Unreleased
+			backup := table.Get()
+			withdraw(n, story)
+			for resource, waiting := range backup {
+				must(0, table.Put(resource, waiting))(n.T)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, link := twoPublishers(t), ""
+			if c.wasPublic {
+				n.publishForBoth("story.md", "A story.")
+			}
+			n.whileAlone(func() {
+				if c.before != nil {
+					c.before(n)
+				}
+				link = n.publishUnseen(story, "Ines told us.").Link
+				c.after(n)
+			})
+			n.reporterReturns()
+			until(t, "nothing to wait", func() bool {
+				return !slices.ContainsFunc(must(n.reporter.Publications(t.Context(), ""))(t), func(p client.Publication) bool { return p.Link == link })
+			})
+			n.serves(link, "")
+		})
+	}
+}
+
+func TestAStoryWhoseChosenNameIsLostDoesNotGoUpUnderItsOwn(t *testing.T) {
+	story := testnet.Doc("paper:Ines.md")
+	for name, lose := range map[string]func(paper){
+		"its copy is erased": func(n paper) { must(n.editor.Erase(n.Context(), eraseOf("paper/@public:port.md", "")))(n.T) },
+		"its publisher has left": func(n paper) {
+			must(n.editor.Revoke(n.Context(), client.RevokeRequest{Who: n.reporter.Self.Person, Scope: "paper"}))(n.T)
+			must(n.editor.Withdraw(n.Context(), client.WithdrawRequest{Doc: story}))(n.T)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := twoPublishers(t)
+			n.reporter.Write(story.String(), "The port paid.", client.Replicated)
+			must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: story, As: "port.md", Wait: client.Replicated}))(t)
+			until(t, "the editor to know of it", func() bool { copied, _ := n.editor.PublicCopy(t.Context(), story); return copied.Path == "port.md" })
+			lose(n)
+			if again, err := n.editor.Publish(t.Context(), client.PublishRequest{Doc: story}); again.Path != "port.md" {
+				wantCode(t, err, client.CodeInvalid)
+			}
+		})
 	}
 }

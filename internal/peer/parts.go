@@ -257,7 +257,7 @@ func (p *Peer) wireParts(kept tables) {
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },
 	}
 	*p.Publishing = publishing.Service{
-		Home: p.home, Unreleased: kept.unreleased, Node: p.node, Vault: p.vault,
+		Home: p.home, Unreleased: kept.unreleased, Node: p.node, Store: p.store, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Door: p.Door, Review: p.originals.Review,
 		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },

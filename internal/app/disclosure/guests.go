@@ -57,8 +57,8 @@ func (c *Checker) guestsGiven(file handouts.Origin) (people []identity.PersonID)
 		file.Version = current.Version
 	}
 	for _, guest := range c.Catalog.GuestsOf(file.Doc) {
-		holds := c.Catalog.HoldChanges(file.Scope, guest.Group) // Nothing says which versions an earlier hold was of.
-		if (holds == 0 || holds%2 == 0 && file.Version == current.Version) && c.followsShare(file, guest) {
+		holds := c.Catalog.HoldChanges(file.Scope, guest.Group) // Nothing says which of the versions between were passed on.
+		if (file.Version == guest.Terms.Version || holds%2 == 0 && file.Version == current.Version) && c.followsShare(file, guest) {
 			people = append(people, guest.Person)
 		}
 	}

@@ -2,8 +2,10 @@ package publication
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -12,8 +14,7 @@ import (
 
 // Recall writes one.
 func (r Register) Recall(doc Doc) error {
-	_, latest := r.recalls(doc)
-	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), binary.BigEndian.AppendUint64(nil, latest+1))
+	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), binary.BigEndian.AppendUint64(nil, r.LatestRecall(doc)+1))
 	return err
 }
 
@@ -21,6 +22,17 @@ func (r Register) Recall(doc Doc) error {
 func (r Register) Recalled(link Link) bool {
 	inForce, _ := r.recalls(link.Original)
 	return inForce > link.Recalls
+}
+
+// RecalledAlong is Recalled, for each place on that original's trail.
+func (r Register) RecalledAlong(link Link, trail vault.Trail) bool {
+	return r.Recalled(link) || slices.ContainsFunc(trail.Docs[1:], func(doc Doc) bool { return r.Recalled(Link{Original: doc}) })
+}
+
+// LatestRecall returns the [Terms.Recalls] of a publication that is made now.
+func (r Register) LatestRecall(doc Doc) uint64 {
+	_, latest := r.recalls(doc)
+	return latest
 }
 
 // recalls returns the number of a document's latest recall that is in force, and of the latest of all. That of

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"harborline/internal/app/catalog"
 	"harborline/internal/app/door"
+	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/trails"
@@ -19,9 +21,8 @@ import (
 	"harborline/schema"
 )
 
-// Hosts serve only a copy's latest version, so a provisional one would take down a copy that is up.
-// And all the space's readers can read a provisional copy, even of a group's story.
-// In those cases a device that cannot hear from the hosts writes nothing. It stores the request, and repeats it once it can.
+// Hosts and all of a space's readers can read whatever is written in its public scope.
+// So a device that cannot hear from the hosts writes nothing there. It stores the request, and repeats it once it can.
 
 // Deferred is such a publication.
 type Deferred struct {
@@ -30,20 +31,19 @@ type Deferred struct {
 	Over []item.ID `json:"over"`
 	// Seed fixes the link of a new copy.
 	Seed [32]byte `json:"seed,omitzero"`
+	Size int64    `json:"size,omitempty"`
+	// Recalls is [publication.Terms.Recalls].
+	Recalls uint64 `json:"recalls,omitempty"`
+	// Store names the incarnation of this device's store. In another the home may be a backup, from before the request was withdrawn.
+	Store string `json:"store"`
 }
 
-// mustDefer reports whether a publication cannot be provisional.
-func (s *Service) mustDefer(from, public vault.Scope, places []vault.Write) bool {
-	return s.Disclosure.Guard().Gain(from, catalog.RootOf(public.Space)).Any() || slices.ContainsFunc(places, func(w vault.Write) bool {
-		before, err := s.Vault.Stat(public, w.Resource, item.ID{})
-		return err == nil && !before.Deleted && !s.Vault.IsProvisional(before)
-	})
-}
+func (s *Service) storeName() string { return fmt.Sprintf("%x", s.Store.Incarnation()) }
 
 // deferredOf returns a story's deferred publication, or nil.
 func (s *Service) deferredOf(original vault.Doc) *Deferred {
 	for _, u := range s.Unreleased.Get() {
-		if u.Deferred != nil && u.Down.IsZero() && s.Vault.Trail(u.Original).Last() == original {
+		if u.isWaiting() && s.Vault.Trail(u.Original).Last() == original {
 			return u.Deferred
 		}
 	}
@@ -61,23 +61,27 @@ func (s *Service) seedFor(original vault.Doc) [32]byte {
 // deferRequest stores a publication in place of any earlier one, and describes it in out.
 func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, seen []item.ID, req schema.PublishRequest, out *schema.Published) error {
 	req.As, req.Version, req.Wait, req.Timeout = place.Path, out.From, schema.Local, 0
+	deferred := &Deferred{Request: req, Over: place.Parents, Seed: place.Seed, Size: out.Size, Recalls: s.Publications().LatestRecall(original), Store: s.storeName()}
+	u := Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: deferred}
 	if err := s.expectNoMore(original); err != nil {
 		return err
-	} else if err := s.Unreleased.Put(public.Resource, Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: &Deferred{req, place.Parents, place.Seed}}); err != nil {
+	} else if err := s.Unreleased.Put(public.Resource, u); err != nil {
 		return err
 	}
-	out.Publication = s.describePublication(vault.Entry{Scope: public.Scope, Resource: public.Resource, Path: place.Path, Size: out.Size})
-	out.Version, out.State = "", schema.Local
+	out.Publication = s.describeDeferred(public.Resource, u)
 	s.Review(public.Scope.Space)
 	return nil
 }
 
+func (s *Service) describeDeferred(resource item.ResourceID, u Unreleased) schema.Publication {
+	out := s.describePublication(vault.Entry{Scope: u.Public, Resource: resource, Path: u.Deferred.Request.As, Size: u.Deferred.Size})
+	out.Version, out.State = "", schema.Local
+	return out
+}
+
 // publishDeferred makes a space's deferred publications, but gives up each whose story or public copy has changed.
 func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) (failed error) {
-	for resource, u := range s.Unreleased.Get() {
-		if u.Deferred == nil || u.Public.Space != space || !u.Down.IsZero() {
-			continue
-		}
+	for resource, u := range s.waitingIn(publication.ScopeOf(space)) {
 		err := trails.ErrTooEarly
 		if s.knowsAll(u.Original.Scope, u.Public) {
 			err = s.resume(ctx, u)
@@ -94,6 +98,10 @@ func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) 
 // resume repeats a deferred publication, wherever its story is now.
 func (s *Service) resume(ctx context.Context, u Unreleased) error {
 	req := u.Deferred.Request
+	if asked := (publication.Link{Original: u.Original, Terms: publication.Terms{Recalls: u.Deferred.Recalls}}); u.Deferred.Store != s.storeName() ||
+		s.Publications().RecalledAlong(asked, s.Vault.Trail(u.Original)) {
+		return door.ErrChanged(req.As)
+	}
 	source, _ := item.ParseID(req.Version) // the zero version is not found
 	u, source, found, err := s.afterMoves(u, source)
 	if !found {
@@ -122,15 +130,72 @@ func (s *Service) noteDown(resource item.ResourceID, ended Unreleased) error {
 	})
 }
 
-// cancelDeferred withdraws a first publication that has yet to be made.
-func (s *Service) cancelDeferred(ctx context.Context, original vault.Doc) error {
-	unlock, err := s.lockPublic(ctx, publication.ScopeOf(original.Scope.Space))
+// isWaiting reports whether a deferred publication may still go up.
+func (u Unreleased) isWaiting() bool { return u.Deferred != nil && u.Down.IsZero() }
+
+// waitingIn returns the deferred publications of a public scope, by their public documents.
+func (s *Service) waitingIn(public vault.Scope) map[item.ResourceID]Unreleased {
+	all := maps.Clone(s.Unreleased.Get())
+	maps.DeleteFunc(all, func(_ item.ResourceID, u Unreleased) bool { return !u.isWaiting() || u.Public != public })
+	return all
+}
+
+// findToWithdraw also finds the story of a first copy that is listed, and has yet to be written.
+func (s *Service) findToWithdraw(doc schema.Doc) (locate.Document, error) {
+	in, _ := s.Names.Scope(doc.Scope) // Find reports a failure.
+	for resource, u := range s.waitingIn(in) {
+		if len(u.Deferred.Over) == 0 && (doc.Resource == resource.String() || doc.Resource == "" && doc.Path == u.Deferred.Request.As) {
+			return locate.Document(s.Vault.Trail(u.Original).Last()), nil
+		}
+	}
+	return s.Finder.Find(doc)
+}
+
+// cancelDeferred ends the deferred publication of a story, or of a public document. It returns that, or nil.
+func (s *Service) cancelDeferred(ctx context.Context, doc vault.Doc) (*Deferred, error) {
+	public := publication.ScopeOf(doc.Scope.Space)
+	unlock, err := s.lockPublic(ctx, public)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer unlock()
-	if slices.ContainsFunc(s.Publications().Copies(original), publication.Copy.Up) {
-		return schema.Errorf(schema.CodeConflict, "it has just been published").WithHint("withdraw it again")
+	for resource, u := range s.waitingIn(public) {
+		story := s.Vault.Trail(u.Original).Last()
+		if resource != doc.Resource && story != doc {
+			continue
+		} else if register := s.Publications(); !slices.ContainsFunc(register.Copies(story), publication.Copy.Up) { // Otherwise their withdrawal tells the space.
+			err = register.Recall(story)
+		}
+		return u.Deferred, errors.Join(err, s.Unreleased.Delete(resource))
 	}
-	return s.expectNoMore(original)
+	return nil, nil
+}
+
+// awaitDeferred waits, if that is asked for, until a deferred publication has been made or given up. It brings out up to date.
+func (s *Service) awaitDeferred(ctx context.Context, public vault.Doc, opts schema.WriteOptions, out *schema.Published) error {
+	if opts.Wait == schema.Pending || opts.Wait == schema.Local {
+		return nil
+	}
+	before, _ := s.Vault.Stat(public.Scope, public.Resource, item.ID{}) // a new copy has none
+	var u Unreleased
+	s.Life.Poll(ctx, cmp.Or(opts.Timeout, schema.DefaultTimeout), func() bool {
+		u = s.Unreleased.Get()[public.Resource]
+		return !u.isWaiting()
+	})
+	if ctx.Err() != nil || u.isWaiting() {
+		return nil //nolint:nilerr // It stands, and its state tells how far it has come.
+	}
+	now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{})
+	if err != nil || !u.Down.IsZero() || now.Deleted && now.Version == before.Version {
+		return errOvertaken(out.Path)
+	} else if !now.Deleted {
+		_, err = s.awaitCopies(ctx, opts, []edition{{Entry: now}}, out)
+		s.Life.LogFailure("waiting for a publication", err)
+	}
+	return nil
+}
+
+func errOvertaken(name string) error {
+	return schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or changed while this device was away", input.Clip(name)).
+		WithHint("look at it as it is now, and publish it again if it should be public")
 }

@@ -11,10 +11,13 @@ import (
 
 // publicName returns what a story's copy is to be called, given the story's name, and its earlier copy or else the zero entry.
 // A copy that is up keeps its name. A withdrawn one keeps it only if it was chosen for the copy, and is not one that the story has lost.
-func (s *Service) publicName(old vault.Entry, story string, req schema.PublishRequest) (string, error) {
+func (s *Service) publicName(doc vault.Doc, old vault.Entry, story string, req schema.PublishRequest) (string, error) {
 	switch {
 	case req.As != "":
 		return req.As, nil
+	case old.Path == "" && !req.DryRun && s.Publications().MayHaveHadOtherName(doc, story):
+		return "", schema.Errorf(schema.CodeInvalid, "%q may last have been public under another name, which is no longer known", input.Clip(story)).
+			WithHint("choose its public name with --as NAME")
 	case old.Path == "" || old.Path == story:
 		return story, nil
 	case !old.Deleted:

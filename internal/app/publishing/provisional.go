@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,9 +16,8 @@ import (
 	"harborline/schema"
 )
 
-// Hosts cannot tell what a public document is a copy of, so they cannot know that its story has been withdrawn or deleted.
-// A device that cannot hear from them therefore puts nothing up: it signs the copy for members only.
-// Once it has caught up, it withdraws the copy or signs it for everyone.
+// Releases up to 0.6.0 signed a first copy for members only, if they made it offline.
+// Once its device has caught up, it withdraws such a provisional copy or signs it for everyone.
 
 // clear takes a story through the door. If the hosts cannot be heard from, it says so, and the text must stay private for now.
 func (s *Service) clear(ctx context.Context, exit door.Exit) (_ door.Cleared, heard bool, _ error) {
@@ -125,15 +123,4 @@ func (s *Service) release(ctx context.Context, held publication.Standing) error 
 		return err
 	}
 	return s.Life.Insist("linking a public copy", func() error { return inherit(register, public.Version, &link, final) })
-}
-
-// awaitRelease returns what has become of a provisional version, once that is decided or the time is up.
-func (s *Service) awaitRelease(ctx context.Context, public vault.Entry, timeout time.Duration) vault.Entry {
-	s.Life.Poll(ctx, cmp.Or(timeout, schema.DefaultTimeout), func() bool {
-		if now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{}); err == nil {
-			public = now
-		}
-		return !s.Vault.IsProvisional(public)
-	})
-	return public
 }

@@ -32,6 +32,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 	"harborline/schema"
 )
 
@@ -39,6 +40,7 @@ import (
 type Service struct {
 	Home  *home.Home
 	Node  *replicate.Node
+	Store *store.Store
 	Vault *vault.Vault
 
 	Life       *lifetime.Lifetime
@@ -118,7 +120,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	}
 	s.resumed.Do(s.undoUnanswered)
 	var made []edition
-	var first vault.Entry
+	var resource item.ResourceID
 	var intent intentFiles
 	deferred := false
 	err = func() error {
@@ -128,46 +130,52 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		}
 		defer unlock()
 		places, err := s.placeCopies(from, public, path.Base(passed.Current.Path), req)
-		if err != nil {
+		if resumed != nil && len(resumed.Deferred.Over) == 0 { // Its link has been given out, whatever others have published meanwhile.
+			places = []vault.Write{{Path: req.As, New: true}}
+		} else if err != nil {
 			return err
 		}
 		before, _ := s.Vault.Stat(public, places[0].Resource, item.ID{}) // a new copy has none
 		out.Update = len(places[0].Parents) > 0 && !before.Deleted
 		out.Publication = schema.Publication{Scope: public.ID.String(), Path: places[0].Path, Size: passed.Size}
-		resource := places[0].Resource
+		resource = places[0].Resource
 		if places[0].New && !out.Held {
 			places[0].Seed = s.seedFor(from.Doc())
 			if resource, err = s.Vault.PublicID(public, places[0].Seed); err != nil {
 				return err
 			}
 		}
-		switch deferred = !heard && s.mustDefer(from.Scope, public, places); {
+		switch {
 		case out.Held && resumed == nil:
 			return nil
 		case resumed != nil && !heard:
 			return trails.ErrTooEarly
 		case resumed != nil && (out.Held || s.Unreleased.Get()[resource].Deferred != resumed.Deferred || !slices.Equal(places[0].Parents, resumed.Deferred.Over)):
 			return door.ErrChanged(places[0].Path)
-		case deferred:
+		case !heard:
+			deferred = true
 			return s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], passed.Current.Heads, req, &out)
 		}
 		if intent, err = s.intend(public, places); err == nil {
-			made, err = s.writeCopies(ctx, passed, heard, public, places)
+			made, err = s.writeCopies(ctx, passed, public, places)
 		}
 		return err
 	}()
 	if deferred {
+		if err == nil {
+			err = s.awaitDeferred(ctx, vault.Doc{Scope: public, Resource: resource}, wait, &out)
+		}
 		return out, locate.About(req.Doc, err)
 	}
 	if err == nil && !out.Held {
-		first, err = s.awaitCopies(ctx, wait, made, &out)
+		_, err = s.awaitCopies(ctx, wait, made, &out)
 		err = cmp.Or(err, ctx.Err())
 	}
 	if err == nil && !out.Held && out.State != schema.Pending {
 		err = s.Node.Sync(ctx) // Without its link, a copy would outlast its original.
 	}
 	if err == nil && !out.Held {
-		s.Life.LogFailure("noting a publication", s.expect(from.Doc(), passed, made))
+		s.Life.LogFailure("noting a publication", s.expectNoMore(from.Doc()))
 		if from.Scope != public {
 			s.Life.LogFailure("watching for late cuts", s.Door.LateCuts.Watch(passed.Sent(true)))
 		}
@@ -178,18 +186,6 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	if err != nil && !s.undo(intent, made) {
 		return out, schema.Errorf(schema.CodeInDoubt, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
 			WithHint("free some disk space if that is short, and withdraw it if `harborline publish list` then shows it")
-	}
-	if err == nil && out.State.Reached(schema.Saved) && s.Vault.IsProvisional(first) {
-		switch now := s.awaitRelease(ctx, first, wait.Timeout); {
-		case now.Deleted:
-			return out, schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or changed while this device was away", input.Clip(req.Doc.String())).
-				WithHint("look at it as it is now, and publish it again if it should be public")
-		case s.Vault.IsProvisional(now):
-			out.State = schema.Local
-		default:
-			_, failure := s.awaitCopies(ctx, wait, []edition{{Entry: now}}, &out)
-			s.Life.LogFailure("waiting for a publication", failure) // It stands, and its state tells how far it has come.
-		}
 	}
 	return out, locate.About(req.Doc, err)
 }
@@ -217,7 +213,7 @@ func (s *Service) awaitCopies(ctx context.Context, opts schema.WriteOptions, mad
 		}
 	}
 	if !found {
-		return first, schema.Errorf(schema.CodeNotFound, "%q was not published: it was withdrawn or erased before it was saved", input.Clip(made[0].Path)).
+		return first, schema.Errorf(schema.CodeNotFound, "%q has been withdrawn or erased while this waited, and may have been public until then", input.Clip(made[0].Path)).
 			WithHint("publish it again if it should be public")
 	}
 	return first, nil
@@ -231,7 +227,7 @@ type edition struct {
 }
 
 // writeCopies writes a version of each public document, and links it to its original. It returns those that it wrote, even with an error.
-func (s *Service) writeCopies(ctx context.Context, text door.Cleared, heard bool, public vault.Scope, places []vault.Write) (made []edition, err error) {
+func (s *Service) writeCopies(ctx context.Context, text door.Cleared, public vault.Scope, places []vault.Write) (made []edition, err error) {
 	register, original, content := s.Publications(), text.Entry, io.Reader(text)
 	for i, w := range places {
 		if i > 0 {
@@ -241,16 +237,18 @@ func (s *Service) writeCopies(ctx context.Context, text door.Cleared, heard bool
 		}
 		e := edition{before: linkBefore(register, w)}
 		w.NewRun = w.NewRun && original.Scope != public // That would part it from its original.
-		if w.Signing = vault.Provisional; heard {
-			w.Signing = vault.Final
-		}
+		w.Signing = vault.Final
 		if e.Entry, err = s.Vault.Put(ctx, public, w, content); err != nil {
 			return made, err
 		}
 		made = append(made, e)
 		s.unanswered.Store(e.Version, public.Space)
 		if original.Scope != public {
-			err = cmp.Or(register.MarkCopy(public.Space, e.Version, metadata.Edition), register.Record(vault.Doc{Scope: original.Scope, Resource: original.Resource}, original.Version, e.Entry))
+			err = cmp.Or(
+				register.MarkCopy(public.Space, e.Version, metadata.Edition),
+				register.Record(vault.Doc{Scope: original.Scope, Resource: original.Resource}, original.Version, e.Entry),
+				register.NoteName(original.Scope, e.Resource, e.Path == path.Base(text.Current.Path)),
+			)
 		}
 		if err != nil {
 			return made, err
@@ -300,9 +298,14 @@ func (s *Service) placeCopies(from locate.Document, public vault.Scope, name str
 	if old.Path == document.NoName {
 		old.Path = ""
 	}
-	name, err := s.publicName(old, name, req)
+	name, err := s.publicName(from.Doc(), old, name, req)
 	if err != nil {
 		return nil, err
+	}
+	for _, u := range s.waitingIn(public) {
+		if u.Deferred.Request.As == name && s.Vault.Trail(u.Original).Last() != from.Doc() {
+			return nil, schema.Errorf(schema.CodeExists, "another document waits to be published as %q", input.Clip(name)).WithHint("choose a name with --as NAME, or withdraw that one")
+		}
 	}
 	first, err := s.placeCopy(old, public, name, req)
 	places := []vault.Write{first}
@@ -395,6 +398,11 @@ func (s *Service) List(space string) ([]schema.Publication, error) {
 	}
 	list := []schema.Publication{}
 	for _, space := range spaces {
+		for resource, u := range s.waitingIn(publication.ScopeOf(space)) {
+			if now, err := s.Vault.Stat(u.Public, resource, item.ID{}); err != nil || now.Deleted {
+				list = append(list, s.describeDeferred(resource, u))
+			}
+		}
 		if !s.Vault.HoldsPublic(space) || len(s.Node.Reader.Documents(space, space.Public())) == 0 {
 			continue
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/door"
 	"harborline/internal/app/input"
 	"harborline/internal/app/publication"
 	"harborline/internal/authority"
@@ -27,17 +26,6 @@ type Unreleased struct {
 	Deferred *Deferred `json:"deferred,omitempty"`
 	// Down is when this device found it withdrawn.
 	Down time.Time `json:"down,omitzero"`
-}
-
-// expect notes which of some new public versions are provisional. They take the place of what was noted for their original.
-func (s *Service) expect(original vault.Doc, text door.Cleared, made []edition) error {
-	err := s.expectNoMore(original)
-	for _, e := range made {
-		if err == nil && s.Vault.IsProvisional(e.Entry) {
-			err = s.Unreleased.Put(e.Resource, Unreleased{Public: e.Scope, Original: original, Question: text.Question, Seen: text.Current.Heads})
-		}
-	}
-	return err
 }
 
 // expectNoMore forgets a public document, or the copies of a private one.

@@ -21,7 +21,16 @@ import (
 // Withdraw deletes a public document, or all that were copied from a private one.
 // Asking again waits again. A wait that runs out shows only in the result.
 func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (schema.Written, error) {
-	at, err := s.Finder.Find(req.Doc)
+	at, err := s.findToWithdraw(req.Doc)
+	if err != nil {
+		return schema.Written{}, err
+	}
+	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
+	wait, err := progress.NewWait(opts)
+	if err != nil {
+		return schema.Written{}, err
+	}
+	waiting, err := s.cancelDeferred(ctx, at.Doc())
 	if err != nil {
 		return schema.Written{}, err
 	}
@@ -38,14 +47,12 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
 		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
 	})
-	if waiting := s.deferredOf(at.Doc()); len(copies) == 0 && waiting != nil { // No host has heard of it.
-		return schema.Written{Path: waiting.Request.As, State: schema.Replicated, Takedown: &schema.Takedown{Path: waiting.Request.As, Withdrawn: true, Confirmed: true}}, s.cancelDeferred(ctx, at.Doc())
+	if len(copies) == 0 && waiting != nil { // No host has heard of it.
+		return schema.Written{Path: waiting.Request.As, State: schema.Replicated, Takedown: &schema.Takedown{Path: waiting.Request.As, Withdrawn: true, Confirmed: true}}, nil
 	} else if len(copies) == 0 {
 		return schema.Written{}, errNoPublicCopy(req.Doc)
 	}
-	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
-	wait, err := progress.NewWait(opts)
-	if err == nil && copies[0].Up() {
+	if copies[0].Up() {
 		err = s.AfterTakeDown(at.Doc(), s.withdrawAll(ctx, at, copies))
 	}
 	if err != nil {
