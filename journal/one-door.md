@@ -10,7 +10,7 @@ Publishing, sharing, copying, moving and granting without history each had check
 | Trust the device's state | It says "in sync" for some seconds after a link has died |
 | Ask only the primary host | That host may lack what most have saved. During a request the device compares with all the hosts that it reaches |
 | Require a direct answer from most hosts | A phone may reach only one. That host must then be in step with most, and have their word from after the request began |
-| Make every offline publication a provisional version | Hosts serve only the latest version, so an update would take the copy down. And all of a space's readers can read it, even if the story is a group's. Those requests are stored and repeated |
+| Make every offline publication a provisional version | Hosts serve only the latest version, so an update would take the copy down. And hosts and all of a space's readers can read it, even if the story is a group's. Offline requests are stored and repeated |
 
 ## Cost
 

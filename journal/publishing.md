@@ -100,9 +100,9 @@ A writer without the scope took each copy for one in another space, so a move wo
 | Refuse to publish offline | It takes a documented feature away |
 | A tag by which hosts know the copies of one original | Withdrawing a duplicate would take both down, and a deleted original has no copy to compare with |
 | Hold the upload until the device has caught up | The version would still arrive just ahead of its withdrawal |
-| Sign it for members only, and again after catching up | Taken. Even a hostile host cannot make a follower accept it |
+| Sign it for members only, and again after catching up | No follower accepts it, but hosts get the text unencrypted, with any name that was cut meanwhile |
+| Write nothing, store the request, and repeat it after catching up | Taken |
 
-An update of a copy that is up is signed at once, since the story would otherwise vanish for a while. So is a publication by a device that has not yet noticed that it is cut off.
 A withdrawal by the public name, which is what the web app sends, left no recall. It now does, if that was the original's last copy.
 
 A test that failed now and then cut a name while the second copy was still provisional, so that copy was rightly withdrawn. It now waits until both are up. Tracing it showed two faults:

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/app/publication"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -207,7 +208,10 @@ func TestAnUpdateThatIsWithdrawnBeforeItIsSavedSaysSo(t *testing.T) {
 	n := newPaper(t)
 	n.editor.Write("paper:story.md", "Ines told us.", client.Saved)
 	link := n.publish("paper:story.md").Link
-	wantCode(t, errorOf(n.updateIsWithdrawn("story.md")), client.CodeNotFound)
+	_, err := n.updateIsWithdrawn("story.md")
+	if wantCode(t, err, client.CodeInDoubt); !strings.Contains(fmt.Sprint(err), "may have been public") {
+		t.Errorf("it says %v", err)
+	}
 	n.serves(link, "")
 }
 
@@ -217,6 +221,16 @@ func TestAnUpdateStandsThoughOneOfItsCopiesIsWithdrawnBeforeItIsSaved(t *testing
 	n.reporterReturns()
 	n.awaitBoth(links)
 	n.serves(must(n.updateIsWithdrawn("story.md"))(t).Link, "A clerk told us.")
+}
+
+// publishProvisionally leaves the reporter's home as release 0.6.0 did after an offline publication, and returns the link.
+func (n paper) publishProvisionally(name, text string) string {
+	source := must(item.ParseID(n.reporter.Write("paper:"+name, text, client.Local).Version))(n.T)
+	s, original := n.reporter.Running.Publishing, located(n.T, n.reporter, "paper:"+name).Doc()
+	w := vault.Write{Path: name, New: true, Signing: vault.Provisional}
+	copied := must(s.Vault.Put(n.Context(), publication.ScopeOf(original.Scope.Space), w, strings.NewReader(text)))(n.T)
+	must(0, s.Publications().Record(original, source, copied))(n.T)
+	return must(n.reporter.PublicCopy(n.Context(), testnet.Doc("paper:"+name)))(n.T).Link
 }
 
 // A colleague can correct a provisional copy just as its device signs it for everyone. The higher serial is then shown.
@@ -231,7 +245,7 @@ func TestSigningACopyForEveryoneDoesNotOvertakeACorrectionOfIt(t *testing.T) {
 	var link string
 	var correction document.Serial
 	n.whileAlone(func() {
-		link = n.publishUnseen("paper:story.md", "Ines told us.").Link
+		link = n.publishProvisionally("story.md", "Ines told us.")
 		correction = serial().Next(time.Now(), false)
 	})
 	n.reporterReturns()

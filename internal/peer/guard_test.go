@@ -66,7 +66,9 @@ func TestTheGuardAsksBeforeAGuestGetsADraftFromBeforeHisShare(t *testing.T) {
 	for _, doc := range []client.Doc{testnet.Doc("news:story.md"), questions} {
 		must(c.ana.ShareDocument(ctx, client.ShareRequest{Doc: doc, Who: gus.Self.Card, Level: client.Read}))(t)
 	}
+	download(named + " Or Ivo.") // With no admin online, the guest would have been passed only the next.
 	download(later)
+	heldFor(t, errorOf(c.ana.Put(ctx, questions, strings.NewReader(named+" Or Ivo."), unasked)))
 	heldFor(t, errorOf(c.ana.Put(ctx, questions, strings.NewReader(named), unasked)))
 	for _, given := range []string{cut, later} {
 		must(c.ana.Put(ctx, questions, strings.NewReader(given), unasked))(t)

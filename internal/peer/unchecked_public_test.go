@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/content/document"
-	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -49,6 +47,7 @@ func TestAnUnansweredPublicationIsUndoneAfterARestart(t *testing.T) {
 func TestAnAnsweredPublicationKeepsItsOriginalThroughAPowerCut(t *testing.T) {
 	d, disk := deskThatCanFill(t)
 	d.host.Stop()
+	justHeard(d.ana)
 	must(d.ana.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("desk:story"), Wait: client.Local}))(t)
 	d.ana.CutPower(disk)
 	d.ana.Start()
@@ -57,12 +56,20 @@ func TestAnAnsweredPublicationKeepsItsOriginalThroughAPowerCut(t *testing.T) {
 	}
 }
 
-// outsidersTake reports whether a follower would accept a version that the reporter has, from any host.
-func (n paper) outsidersTake(p client.Published) bool {
-	space := must(n.reporter.Running.Names.Scope("paper"))(n.T).Space
-	version := must(n.reporter.Running.Publishing.Node.Reader.Item(space, must(item.ParseID(p.Version))(n.T)))(n.T)
-	_, err := document.VerifyProof(version.Resource, version.Proof())
-	return err == nil
+func TestAnAnsweredOfflinePublicationGoesUpAfterAPowerCut(t *testing.T) {
+	d, disk := deskThatCanFill(t)
+	d.host.Stop()
+	must(d.ana.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("desk:story"), Wait: client.Local}))(t)
+	d.ana.CutPower(disk)
+	d.host.Start()
+	d.ana.Start()
+	testnet.Eventually(t, "the copy", func() error { return errorOf(d.ana.PublicCopy(t.Context(), testnet.Doc("desk:story"))) })
+}
+
+// hostsWouldGet counts the documents in the reporter's public scope, which are not encrypted.
+func (n paper) hostsWouldGet() int {
+	space := must(n.reporter.Running.Names.Space("paper"))(n.T)
+	return len(n.reporter.Running.Publishing.Node.Reader.Documents(space, space.Public()))
 }
 
 func (n paper) isToldItIsNotPublic() bool {
@@ -92,8 +99,8 @@ func TestAnOfflinePublicationOfAStoryThatHasEndedIsNeverPublic(t *testing.T) {
 			var unseen client.Published
 			n.whileAlone(func() {
 				for range 2 {
-					if unseen = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: story, Wait: client.Local}))(t); n.outsidersTake(unseen) {
-						t.Error("a host could show it before anyone has checked it")
+					if unseen = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: story, Wait: client.Local}))(t); n.hostsWouldGet() > 0 {
+						t.Error("a host could read it before anyone has checked it")
 					}
 				}
 			})

@@ -19,17 +19,24 @@ func (r Register) NoteName(in vault.Scope, public item.ResourceID, own bool) err
 }
 
 // MayHaveHadOtherName reports whether someone may have chosen a public name for a document, in place of its own.
+// Every link counts, since nothing bears out that of a former admin once the copy has been withdrawn.
 func (r Register) MayHaveHadOtherName(doc Doc, own string) bool {
-	return slices.ContainsFunc(slices.Concat(r.copies(doc)), func(c Copy) bool {
-		var said []string
-		for _, link := range r.LinksTo(c.Link.Public) {
-			notes, _ := r.Vault.Notes(link.Original.Scope, ownNameTopic+link.Public.String()) // with none, it is not known
-			for _, note := range notes {
-				if r.Vault.NotedWith(link.Original.Scope, note, authority.Admin) {
-					said = append(said, string(note.Value))
-				}
-			}
-		}
-		return c.Public.Path != own && (len(said) == 0 || slices.Contains(said, strconv.FormatBool(false)))
+	return slices.ContainsFunc(r.linksTo(doc), func(link Link) bool {
+		public, _ := r.Current(link.Public) // one that is not here has no name
+		return public.Path != own && !r.hadOwnName(link.Public)
 	})
+}
+
+// hadOwnName reports whether an admin has said so with [Register.NoteName], and nobody has said otherwise.
+func (r Register) hadOwnName(public item.ResourceID) (said bool) {
+	for _, link := range r.LinksTo(public) {
+		notes, _ := r.Vault.Notes(link.Original.Scope, ownNameTopic+public.String()) // with none, it is not known
+		for _, note := range notes {
+			if string(note.Value) != strconv.FormatBool(true) {
+				return false
+			}
+			said = said || r.Vault.NotedWith(link.Original.Scope, note, authority.Admin)
+		}
+	}
+	return said
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harborline/internal/app/door"
-	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/publication"
 	"harborline/internal/app/trails"
@@ -40,9 +39,13 @@ type Deferred struct {
 
 func (s *Service) storeName() string { return fmt.Sprintf("%x", s.Store.Incarnation()) }
 
+func (s *Service) isFromBackup(u Unreleased) bool {
+	return u.Deferred != nil && u.Deferred.Store != s.storeName()
+}
+
 // deferredOf returns a story's deferred publication, or nil.
 func (s *Service) deferredOf(original vault.Doc) *Deferred {
-	for _, u := range s.Unreleased.Get() {
+	for _, u := range s.expected() {
 		if u.isWaiting() && s.Vault.Trail(u.Original).Last() == original {
 			return u.Deferred
 		}
@@ -58,19 +61,14 @@ func (s *Service) seedFor(original vault.Doc) [32]byte {
 	return identity.NewSeed()
 }
 
-// deferRequest stores a publication in place of any earlier one, and describes it in out.
-func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, seen []item.ID, req schema.PublishRequest, out *schema.Published) error {
-	req.As, req.Version, req.Wait, req.Timeout = place.Path, out.From, schema.Local, 0
+// deferRequest opens a deferred publication, and describes it in out. Pass the result to [Service.awaitDeferred].
+func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, seen []item.ID, req schema.PublishRequest, out *schema.Published) *Unreleased {
+	req.As, req.Version = place.Path, out.From
 	deferred := &Deferred{Request: req, Over: place.Parents, Seed: place.Seed, Size: out.Size, Recalls: s.Publications().LatestRecall(original), Store: s.storeName()}
-	u := Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: deferred}
-	if err := s.expectNoMore(original); err != nil {
-		return err
-	} else if err := s.Unreleased.Put(public.Resource, u); err != nil {
-		return err
-	}
-	out.Publication = s.describeDeferred(public.Resource, u)
-	s.Review(public.Scope.Space)
-	return nil
+	u := &Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: deferred}
+	s.open.Store(public.Resource, u)
+	out.Publication = s.describeDeferred(public.Resource, *u)
+	return u
 }
 
 func (s *Service) describeDeferred(resource item.ResourceID, u Unreleased) schema.Publication {
@@ -82,11 +80,9 @@ func (s *Service) describeDeferred(resource item.ResourceID, u Unreleased) schem
 // publishDeferred makes a space's deferred publications, but gives up each whose story or public copy has changed.
 func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) (failed error) {
 	for resource, u := range s.waitingIn(publication.ScopeOf(space)) {
-		err := trails.ErrTooEarly
-		if s.knowsAll(u.Original.Scope, u.Public) {
-			err = s.resume(ctx, u)
-		}
-		if refusals := []schema.Code{schema.CodeConflict, schema.CodeNotFound, schema.CodeForbidden, schema.CodeExists}; slices.Contains(refusals, schema.CodeOf(err)) {
+		if _, open := s.open.Load(resource); open {
+			continue
+		} else if _, err := s.resume(ctx, u, schema.WriteOptions{Wait: schema.Local}); isRefusal(err) {
 			failed = errors.Join(failed, s.noteDown(resource, u))
 		} else if err != nil {
 			failed = errors.Join(failed, trails.ErrTooEarly)
@@ -95,28 +91,49 @@ func (s *Service) publishDeferred(ctx context.Context, space authority.SpaceID) 
 	return failed
 }
 
+// isRefusal reports whether an error of [Service.resume] is final.
+func isRefusal(err error) bool {
+	return slices.Contains([]schema.Code{schema.CodeConflict, schema.CodeNotFound, schema.CodeForbidden, schema.CodeExists}, schema.CodeOf(err))
+}
+
 // resume repeats a deferred publication, wherever its story is now.
-func (s *Service) resume(ctx context.Context, u Unreleased) error {
+func (s *Service) resume(ctx context.Context, u Unreleased, wait schema.WriteOptions) (out schema.Published, _ error) {
 	req := u.Deferred.Request
-	if asked := (publication.Link{Original: u.Original, Terms: publication.Terms{Recalls: u.Deferred.Recalls}}); u.Deferred.Store != s.storeName() ||
-		s.Publications().RecalledAlong(asked, s.Vault.Trail(u.Original)) {
-		return door.ErrChanged(req.As)
+	asked := publication.Link{Original: u.Original, Terms: publication.Terms{Recalls: u.Deferred.Recalls}}
+	if !s.knowsAll(u.Original.Scope, u.Public) {
+		return out, trails.ErrTooEarly
+	} else if s.isFromBackup(u) {
+		return out, door.ErrChanged(req.As)
 	}
 	source, _ := item.ParseID(req.Version) // the zero version is not found
 	u, source, found, err := s.afterMoves(u, source)
 	if !found {
-		return cmp.Or(locate.About(req.Doc, err), door.ErrChanged(req.As))
+		return out, cmp.Or(locate.About(req.Doc, err), door.ErrChanged(req.As))
 	} else if u.Question == "" { // No answer covers a doubt at its new place.
 		if text, err := s.Door.Settle(ctx, u.Original); err != nil || len(text.Doubts) > 0 {
-			return cmp.Or(locate.About(req.Doc, err), door.ErrChanged(req.As))
+			return out, cmp.Or(locate.About(req.Doc, err), door.ErrChanged(req.As))
 		}
 	}
 	req.Doc = schema.Doc{Scope: u.Original.Scope.ID.String(), Resource: u.Original.Resource.String()}
-	req.Version, req.Answers = source.String(), u.Question
-	if _, err = s.publish(ctx, req, &u); err != nil && s.hasMoved(u.Original) {
-		return trails.ErrTooEarly
+	req.Version, req.Answers, req.Wait, req.Timeout = source.String(), u.Question, wait.Wait, schema.Duration(wait.Timeout)
+	if out, err = s.publish(ctx, req, &resumption{u, asked}); err != nil && s.hasMoved(u.Original) {
+		err = trails.ErrTooEarly
 	}
-	return err
+	return out, err
+}
+
+// resumption is a deferred publication that is being repeated.
+type resumption struct {
+	Unreleased
+	// asked has the story's place and its recalls when the publication was asked for.
+	asked publication.Link
+}
+
+// isOvertaken reports whether anyone has withdrawn the story or changed its copy meanwhile.
+func (s *Service) isOvertaken(r resumption, resource item.ResourceID, place vault.Write) bool {
+	_, exists := s.Node.Reader.Document(r.Public.Space, resource)
+	return s.expected()[resource].Deferred != r.Deferred || place.New && exists || !slices.Equal(place.Parents, r.Deferred.Over) ||
+		s.Publications().RecalledAlong(r.asked, s.Vault.Trail(r.asked.Original))
 }
 
 // noteDown dates the end of what was expected, unless a later publication has taken its place.
@@ -135,7 +152,7 @@ func (u Unreleased) isWaiting() bool { return u.Deferred != nil && u.Down.IsZero
 
 // waitingIn returns the deferred publications of a public scope, by their public documents.
 func (s *Service) waitingIn(public vault.Scope) map[item.ResourceID]Unreleased {
-	all := maps.Clone(s.Unreleased.Get())
+	all := s.expected()
 	maps.DeleteFunc(all, func(_ item.ResourceID, u Unreleased) bool { return !u.isWaiting() || u.Public != public })
 	return all
 }
@@ -166,36 +183,7 @@ func (s *Service) cancelDeferred(ctx context.Context, doc vault.Doc) (*Deferred,
 		} else if register := s.Publications(); !slices.ContainsFunc(register.Copies(story), publication.Copy.Up) { // Otherwise their withdrawal tells the space.
 			err = register.Recall(story)
 		}
-		return u.Deferred, errors.Join(err, s.Unreleased.Delete(resource))
+		return u.Deferred, errors.Join(err, s.expectNoMore(story))
 	}
 	return nil, nil
-}
-
-// awaitDeferred waits, if that is asked for, until a deferred publication has been made or given up. It brings out up to date.
-func (s *Service) awaitDeferred(ctx context.Context, public vault.Doc, opts schema.WriteOptions, out *schema.Published) error {
-	if opts.Wait == schema.Pending || opts.Wait == schema.Local {
-		return nil
-	}
-	before, _ := s.Vault.Stat(public.Scope, public.Resource, item.ID{}) // a new copy has none
-	var u Unreleased
-	s.Life.Poll(ctx, cmp.Or(opts.Timeout, schema.DefaultTimeout), func() bool {
-		u = s.Unreleased.Get()[public.Resource]
-		return !u.isWaiting()
-	})
-	if ctx.Err() != nil || u.isWaiting() {
-		return nil //nolint:nilerr // It stands, and its state tells how far it has come.
-	}
-	now, err := s.Vault.Stat(public.Scope, public.Resource, item.ID{})
-	if err != nil || !u.Down.IsZero() || now.Deleted && now.Version == before.Version {
-		return errOvertaken(out.Path)
-	} else if !now.Deleted {
-		_, err = s.awaitCopies(ctx, opts, []edition{{Entry: now}}, out)
-		s.Life.LogFailure("waiting for a publication", err)
-	}
-	return nil
-}
-
-func errOvertaken(name string) error {
-	return schema.Errorf(schema.CodeNotFound, "%q was not published: it had been withdrawn, deleted or changed while this device was away", input.Clip(name)).
-		WithHint("look at it as it is now, and publish it again if it should be public")
 }

@@ -41,7 +41,8 @@ func (s *Service) EraseCopiesOfErased(ctx context.Context, space authority.Space
 			}
 			for _, r := range s.Node.Reader.History(space, doc.Resource) {
 				source, known := sources[in][r.ID]
-				if known && !slices.Contains(doc.Heads, r.ID) && !slices.Contains(doomed, r.ID) && s.Vault.ErasedAlong(trail, source) {
+				if !slices.Contains(doc.Heads, r.ID) && !slices.Contains(doomed, r.ID) &&
+					(known && s.Vault.ErasedAlong(trail, source) || trail.Fate == vault.FateErased && s.namesCopyOf(link, public, r.ID)) {
 					doomed = append(doomed, r.ID)
 				}
 			}
@@ -52,6 +53,16 @@ func (s *Service) EraseCopiesOfErased(ctx context.Context, space authority.Space
 		}
 	}
 	return failed
+}
+
+// namesCopyOf reports whether a version is a withdrawal with a name, from no later than the end of a link's run. Another document may have the copy by now.
+func (s *Service) namesCopyOf(link publication.Link, public vault.Scope, id item.ID) bool {
+	version, err := s.Vault.Stat(public, link.Public, id)
+	return err == nil && isNamedWithdrawal(version) && version.Serial.Run() <= link.Serial.Run()+1
+}
+
+func isNamedWithdrawal(version vault.Entry) bool {
+	return version.Deleted && version.Path != document.NoName
 }
 
 // eraseNameIfDue erases the name of a withdrawn copy whose original has been erased.
@@ -90,7 +101,7 @@ func (s *Service) EraseName(ctx context.Context, public publication.Doc) ([]item
 
 func (s *Service) namedWithdrawals(public publication.Doc) (named []item.ID) {
 	for _, r := range s.Node.Reader.History(public.Scope.Space, public.Resource) {
-		if version, err := s.Vault.Stat(public.Scope, public.Resource, r.ID); err == nil && version.Deleted && version.Path != document.NoName {
+		if version, err := s.Vault.Stat(public.Scope, public.Resource, r.ID); err == nil && isNamedWithdrawal(version) {
 			named = append(named, r.ID)
 		}
 	}

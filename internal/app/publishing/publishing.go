@@ -64,6 +64,8 @@ type Service struct {
 	// unanswered has the space of each public version that a request has written, and may yet undo.
 	unanswered sync.Map
 	resumed    sync.Once
+	// open has an *Unreleased for each public document whose deferred publication has yet to be answered.
+	open sync.Map
 }
 
 // Publications returns the register of which document each public one is a copy of.
@@ -87,7 +89,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (schem
 }
 
 // publish is Publish, or with resumed set the repetition of a deferred one.
-func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resumed *Unreleased) (out schema.Published, err error) {
+func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resumed *resumption) (out schema.Published, err error) {
 	wait := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
 	if _, err := progress.NewWait(wait); err != nil {
 		return out, err
@@ -122,7 +124,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	var made []edition
 	var resource item.ResourceID
 	var intent intentFiles
-	deferred := false
+	var deferred *Unreleased
 	err = func() error {
 		unlock, err := s.lockPublic(ctx, public)
 		if err != nil {
@@ -150,21 +152,19 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 			return nil
 		case resumed != nil && !heard:
 			return trails.ErrTooEarly
-		case resumed != nil && (out.Held || s.Unreleased.Get()[resource].Deferred != resumed.Deferred || !slices.Equal(places[0].Parents, resumed.Deferred.Over)):
+		case resumed != nil && (out.Held || s.isOvertaken(*resumed, resource, places[0])):
 			return door.ErrChanged(places[0].Path)
 		case !heard:
-			deferred = true
-			return s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], passed.Current.Heads, req, &out)
+			deferred = s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], passed.Current.Heads, req, &out)
+			return nil
 		}
 		if intent, err = s.intend(public, places); err == nil {
 			made, err = s.writeCopies(ctx, passed, public, places)
 		}
 		return err
 	}()
-	if deferred {
-		if err == nil {
-			err = s.awaitDeferred(ctx, vault.Doc{Scope: public, Resource: resource}, wait, &out)
-		}
+	if deferred != nil {
+		err = s.awaitDeferred(ctx, resource, deferred, wait, &out)
 		return out, locate.About(req.Doc, err)
 	}
 	if err == nil && !out.Held {
@@ -213,7 +213,7 @@ func (s *Service) awaitCopies(ctx context.Context, opts schema.WriteOptions, mad
 		}
 	}
 	if !found {
-		return first, schema.Errorf(schema.CodeNotFound, "%q has been withdrawn or erased while this waited, and may have been public until then", input.Clip(made[0].Path)).
+		return first, schema.Errorf(schema.CodeInDoubt, "%q has been withdrawn or erased while this waited, and may have been public until then", input.Clip(made[0].Path)).
 			WithHint("publish it again if it should be public")
 	}
 	return first, nil

@@ -30,8 +30,16 @@ type Unreleased struct {
 
 // expectNoMore forgets a public document, or the copies of a private one.
 func (s *Service) expectNoMore(doc vault.Doc) (failed error) {
+	isMeant := func(resource item.ResourceID, u Unreleased) bool {
+		return resource == doc.Resource || s.Vault.Trail(u.Original).Last() == doc
+	}
+	for resource, u := range s.open.Range {
+		if isMeant(resource.(item.ResourceID), *u.(*Unreleased)) {
+			s.open.CompareAndDelete(resource, u)
+		}
+	}
 	for resource, u := range s.Unreleased.Get() {
-		if resource == doc.Resource || s.Vault.Trail(u.Original).Last() == doc {
+		if isMeant(resource, u) {
 			failed = errors.Join(failed, s.Unreleased.Delete(resource))
 		}
 	}
@@ -40,11 +48,11 @@ func (s *Service) expectNoMore(doc vault.Doc) (failed error) {
 
 // fateOf reports whether a copy has gone up, or come down.
 func (s *Service) fateOf(resource item.ResourceID, u Unreleased) (up, down bool) {
-	if u.Deferred != nil {
-		return false, !u.Down.IsZero()
-	}
 	in := u.Public
 	now, err := s.Vault.Stat(in, resource, item.ID{})
+	if u.Deferred != nil { // A home that was put back may wait for a first copy that it has since made.
+		return !u.isWaiting() && len(u.Deferred.Over) == 0 && err == nil && !now.Deleted, !u.isWaiting()
+	}
 	return err == nil && !now.Deleted && !s.Vault.IsProvisional(now), now.Deleted || s.Node.Eraser.WasErased(in.Space, in.ID, resource)
 }
 
@@ -73,7 +81,10 @@ func (s *Service) NeverPublic(space authority.SpaceID) []string {
 		if now, err := s.Vault.Stat(trail.Last().Scope, trail.Last().Resource, item.ID{}); err == nil {
 			story = fmt.Sprintf("%q", input.Clip(now.Path))
 		}
-		if u.Deferred != nil || !slices.ContainsFunc(s.Publications().Copies(trail.Last()), publication.Copy.Up) {
+		if s.isFromBackup(u) {
+			lines[story+", which you published while this device was away, no longer waits to go up: this home was restored or damaged, and may have forgotten a withdrawal; "+
+				"publish it again if it should be public"] = true
+		} else if u.Deferred != nil || !slices.ContainsFunc(s.Publications().Copies(trail.Last()), publication.Copy.Up) {
 			lines[story+", which you published while this device was away, did not become public: meanwhile someone changed it, withdrew it or deleted it; "+
 				"look at it, and publish it again if it should be public"] = true
 		}

@@ -86,9 +86,12 @@ func (p publishWithdrawCmd) Run(ctx context.Context, e *env, c *client.Client) e
 		return err
 	}
 	return cmp.Or(e.result(withdrawal{w, w.Takedown}, func() {
-		if w.Takedown != nil && w.Takedown.Confirmed {
+		switch {
+		case w.Version == "":
+			e.say("Withdrew %s, which had not left this device.", w.Path)
+		case w.Takedown != nil && w.Takedown.Confirmed:
 			e.say("Withdrew %s, and most hosts have confirmed it. Copies that readers saved cannot be taken back.", w.Path)
-		} else {
+		default:
 			e.say("The withdrawal of %s is pending: hosts serve it until they hear of this.", w.Path)
 		}
 	}), err)
