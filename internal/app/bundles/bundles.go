@@ -27,6 +27,8 @@ type Service struct {
 	Vault *vault.Vault
 	Self  *self.Self
 	Names *naming.Resolver
+	// CheckCopies fails if a guest would get a text that the team has changed since.
+	CheckCopies func(context.Context, authority.SpaceID, identity.PersonID) error
 }
 
 // A file that passed between a source and a reporter would tie each to the space.
@@ -48,6 +50,9 @@ func (s Service) Export(ctx context.Context, req schema.BundleRequest, file io.W
 	}
 	person, err := s.Names.Member(space, req.Who)
 	if err != nil {
+		return err
+	}
+	if err := s.CheckCopies(ctx, space, person); err != nil {
 		return err
 	}
 	devices, err := catalog.InGraph(s.Node, space, func(g *authority.Graph) ([]identity.Chain, error) {
