@@ -64,6 +64,18 @@ func TestANameIsAskedAboutWhereverAFileHidesIt(t *testing.T) {
 
 		"a comment":           {"A clerk <!-- Robin\n--> said so.", "Robin"},
 		"a comment as a link": {"A clerk.\n\n[//]: # (Robin)\n", "Robin"},
+
+		"hidden HTML":          {"A clerk.\n\n<div hidden>\n\n*Robin*\n\n</div>", "Robin"},
+		"HTML with a style":    {`A clerk <span style="font-size:0">Robin</span>.`, "Robin"},
+		"white HTML":           {`A clerk <font color=white>Robin</font>.`, "Robin"},
+		"a script":             {"A clerk.\n\n<SCRIPT>Robin</SCRIPT>", "Robin"},
+		"an attribute":         {`A <b data-who="Robin">clerk</b>.`, "Robin"},
+		"an instruction":       {"A clerk <?Robin?>.", "Robin"},
+		"an unused link":       {"A clerk.\n\n> [1]:\n> https://example.org/Robin\n", "Robin"},
+		"a link defined twice": {"A [clerk].\n\n[clerk]: /a\n[clerk]: /a 'Robin'\n", "Robin"},
+		"an unused footnote":   {"A clerk.\n\n[^1]: A clerk,\n    Robin.\n", "Robin"},
+		"ordinary Markdown":    {"A [clerk][1][^n], <b>twice</b> <long pause>.\n\n[1]: https://example.org/ø 'Port'\n\n[^n]: In May.\n\n```html\n<p hidden>Code</p>\n```\n", ""},
+		"a chat's log":         {strings.Repeat("<ann> Hello.\n", 1000), ""},
 	} {
 		_, cleaned := examine([]byte(c.file), true)
 		if left, _ := examine(cleaned, false); (len(left) == 0) != (c.want == "") || !strings.Contains(fmt.Sprint(left), c.want) {

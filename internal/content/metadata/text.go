@@ -45,34 +45,11 @@ func readText(p part, file []byte) ([]byte, error) {
 		p.encodedFiles(text)
 		return nil, unread("files of this type are not read")
 	}
-	p.reportComments(text)
+	p.reportMarkdown(text)
 	if cleaned := p.encodedFiles(text); !bytes.Equal(cleaned, text) {
 		return cleaned, nil
 	}
 	return file, nil
-}
-
-// markdownComments match HTML's, and the definition of a link to nowhere, which writers use as one.
-var markdownComments = []*regexp.Regexp{regexp.MustCompile(`(?s)<!--(.*?)-->`), regexp.MustCompile(`\]: *(?:#|<>) +(.*)`)}
-
-// reportComments reports the words that are gone once a text is shown as Markdown.
-func (p part) reportComments(text []byte) {
-	var comments [][][]byte
-	for _, comment := range markdownComments {
-		if found := comment.FindAllSubmatch(text, -1); found != nil {
-			comments, text = append(comments, found...), comment.ReplaceAll(text, []byte(" "))
-		}
-	}
-	if comments == nil {
-		return
-	}
-	shown := vocabulary{}
-	shown.learn(string(text))
-	for _, comment := range comments {
-		if shown.lacks(string(comment[1])) {
-			p.add(Hidden, "a comment", string(comment[1]))
-		}
-	}
 }
 
 // describeUnknownXML reports the fields whose names give them away.
