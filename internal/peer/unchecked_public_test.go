@@ -63,7 +63,7 @@ func TestAnAnsweredOfflinePublicationGoesUpAfterAPowerCut(t *testing.T) {
 	d.ana.CutPower(disk)
 	d.host.Start()
 	d.ana.Start()
-	testnet.Eventually(t, "the copy", func() error { return errorOf(d.ana.PublicCopy(t.Context(), testnet.Doc("desk:story"))) })
+	d.ana.AwaitText("desk/@public:story", string(must(d.ana.ReadAll(t.Context(), testnet.Doc("desk:story"), ""))(t)))
 }
 
 // hostsWouldGet counts the documents in the reporter's public scope, which are not encrypted.

@@ -353,7 +353,7 @@ func (s *Service) placeCopy(old vault.Entry, public vault.Scope, name string, re
 	return w, nil
 }
 
-// PublicCopy describes the public copy of a document. A public document is its own.
+// PublicCopy describes the public copy of a document, or the one that waits. A public document is its own.
 func (s *Service) PublicCopy(doc schema.Doc) (schema.Publication, error) {
 	at, err := s.Finder.Find(doc)
 	if err != nil {
@@ -365,6 +365,11 @@ func (s *Service) PublicCopy(doc schema.Doc) (schema.Publication, error) {
 			return s.describePublication(c.Public), nil
 		case c.Up() && c.Space == at.Scope.Space: // The original's readers are told of it, though not under which name.
 			return s.describePublication(vault.Entry{Scope: publication.ScopeOf(c.Space), Resource: c.Link.Public, Version: c.Link.Version}), nil
+		}
+	}
+	for resource, u := range s.waitingIn(publication.ScopeOf(at.Scope.Space)) {
+		if s.Vault.Trail(u.Original).Last() == at.Doc() {
+			return s.describeDeferred(resource, u), nil
 		}
 	}
 	return schema.Publication{}, errNoPublicCopy(doc)

@@ -116,7 +116,12 @@ func TestCancelDuringASlowPublishPublishesNothing(t *testing.T) {
 	a.click("Publish")
 	a.seeIn("dialog", "Publish for anyone to read?")
 	a.click("Publish")
-	n.editor.AwaitText("Courier/@public:dredging.md", story)
+	testnet.Eventually(t, "the publication to wait", func() error {
+		if got := must(n.editor.Publications(t.Context(), ""))(t); len(got) != 1 {
+			return fmt.Errorf("listed: %+v", got)
+		}
+		return nil
+	})
 	a.submit("Cancel")
 	testnet.Eventually(t, "the publication to be undone", func() error {
 		if got := must(n.editor.Publications(t.Context(), ""))(t); len(got) > 0 {

@@ -87,7 +87,7 @@ const withdraw = (p) => dialog({
 });
 
 function publicationRow(p) {
-  return h('li.row', icon('globe'), h('span.what', h('strong', link(docHref(p), named(p.path))), h('small', `${place(p.scope)} · ${size(p.size)}`)), p.state && stateChip(p.state),
+  return h('li.row', icon('globe'), h('span.what', h('strong', p.version ? link(docHref(p), named(p.path)) : named(p.path)), h('small', `${place(p.scope)} · ${size(p.size)}`)), p.state && stateChip(p.state),
     h('.actions', button('Link', () => showLink(p), { 'aria-label': `Link to ${p.path}` }), mayPublish(p.scope) && button('Withdraw', () => withdraw(p), { 'aria-label': `Withdraw ${p.path}` })));
 }
 
