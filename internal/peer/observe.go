@@ -68,7 +68,7 @@ func (p *Peer) observeVault(e vault.Event) {
 	if e.Kind == vault.Erased || e.Scope.ID == e.Scope.Space.Public() { // Neither changes a trail.
 		p.originals.Review(e.Scope.Space)
 	}
-	if e.Kind == vault.NoteChanged && leftovers.IsTopic(e.Topic) ||
+	if e.Kind == vault.NoteChanged && leftovers.IsTopic(e.Topic) || e.Kind == vault.Readable && p.crossesErasure(e) ||
 		e.Kind == vault.Erased && (p.node.Eraser.WasErased(e.Scope.Space, e.Scope.ID, e.Resource) || p.node.Eraser.CountFor(e.Scope.Space, e.Scope.ID, e.Resource) > 0) {
 		p.erased.Review(e.Scope.Space)
 	}
@@ -98,6 +98,11 @@ func (p *Peer) observeVault(e vault.Event) {
 		p.life.LogFailure("exporting unsaved work", e.Err)
 		p.watchers.Publish(events.Happening{Kind: schema.EventExported, Scope: e.Scope, Exported: e.Dir})
 	}
+}
+
+// crossesErasure reports whether a new version was made from an erased one. It may be the end of a move.
+func (p *Peer) crossesErasure(e vault.Event) bool {
+	return p.node.Eraser.Unspared(e.Scope.Space, e.Scope.ID, e.Resource, e.Version)
 }
 
 // receiveNotice passes a notice to the handler for its kind. A notice may come

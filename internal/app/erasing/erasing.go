@@ -236,11 +236,11 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	}
 	if err != nil || j.dryRun || at.Scope == publication.ScopeOf(at.Scope.Space) {
 		return err
-	} else if whole {
-		return j.destroy(at)
 	}
 	if err := j.Moves.EndOnto(j.ctx, at.Resource, only); err != nil {
 		return err
+	} else if whole {
+		return j.destroy(at)
 	}
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/leftovers"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -27,36 +28,66 @@ func (s Service) copyIsGone(m Move) (gone, erased bool) {
 	return gone, gone && s.wasErased(m.To, m.Copy) && node.Eraser.ErasedIn(m.To.Scope.Space, m.To.Scope.ID)[m.To.Resource]
 }
 
-// crossedErasure reports whether someone else has erased a move's original, or anyone the version that was copied.
+// crossedErasure reports whether a move's original has been erased, or the version that was copied. This device
+// ends a move before it erases either. Only someone who deletes the whole scope keeps what they have moved out of it.
 func (s Service) crossedErasure(m Move) bool {
 	eraser, doc := s.Settler.Node.Eraser, m.From
 	if !eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) {
 		return slices.ContainsFunc(m.Seen, func(version item.ID) bool { return s.wasErased(doc, version) })
 	}
 	return !slices.ContainsFunc(eraser.Erasures(doc.Scope.Space), func(p replicate.Progress) bool {
-		return p.Scope == doc.Scope.ID && (p.Resource == doc.Resource || p.Resource == item.ResourceID{})
+		return p.Scope == doc.Scope.ID && p.Resource == item.ResourceID{} && !p.Refused
 	})
+}
+
+// dropIfRivalErased is for two moves of one document, given by their ends. It drops one's copy if its text has been erased from the other's.
+func (s Service) dropIfRivalErased(ctx context.Context, end, rival vault.Entry) error {
+	v := s.Settler.Vault
+	m, made := s.endedBy(end)
+	theirs, found := v.MovedTo(rival)
+	if !made || !found || leftovers.MayBe(v, m.To, leftovers.Copy) {
+		return nil
+	} else if t := v.Trail(theirs); t.Fate != vault.FateErased && !slices.ContainsFunc(t.Docs, v.FirstErased) {
+		return nil
+	} else if t.Fate != vault.FateErased && v.TextOf(m.From, end.Version) != v.TextOf(m.From, rival.Version) {
+		return s.noteCopies(m)
+	}
+	return s.dropCopies(ctx, m)
 }
 
 // dropCopies deletes a move's copy, and what later moves made of that, as far as nobody has edited them. It does not erase
 // them, since the eraser may have seen the document in both places, and meant to keep one. Their admins are asked to.
-func (s Service) dropCopies(ctx context.Context, m Move) error {
-	v, unedited := s.Settler.Vault, true
-	for seen, more := map[vault.Doc]bool{}, true; more && !seen[m.To]; {
-		seen[m.To] = true
-		err := leftovers.Note(v, m.To, leftovers.Copy)
-		if err == nil && unedited {
-			_, err = v.TidyAway(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy})
-		}
-		if err != nil && !errors.Is(err, vault.ErrMoved) && !isFinal(err) {
+func (s Service) dropCopies(ctx context.Context, first Move) error {
+	if err := s.noteCopies(first); err != nil {
+		return err
+	}
+	v, way := s.Settler.Vault, s.wayOf(first)
+	for i, m := range way {
+		if i > 0 && v.TextOf(m.From, m.Seen[0]) != way[i-1].Copy {
+			break
+		} else if _, err := v.TidyAway(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy}); err != nil && !errors.Is(err, vault.ErrMoved) && !isFinal(err) {
 			return err
-		}
-		copied := m.Copy
-		if m, more = s.onward(m.To); more {
-			unedited = unedited && v.TextOf(m.From, m.Seen[0]) == copied
 		}
 	}
 	return nil
+}
+
+// noteCopies only asks them.
+func (s Service) noteCopies(first Move) error {
+	for _, m := range s.wayOf(first) {
+		if err := leftovers.Note(s.Settler.Vault, m.To, leftovers.Copy); err != nil && !isFinal(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// wayOf returns a move, and those that have taken its copy further.
+func (s Service) wayOf(m Move) (way []Move) {
+	for seen, more := map[vault.Doc]bool{}, true; more && !seen[m.To]; m, more = s.onward(m.To) {
+		seen[m.To], way = true, append(way, m)
+	}
+	return way
 }
 
 // onward returns the move that has taken a document further, whether it is open or has ended.
@@ -64,14 +95,21 @@ func (s Service) onward(doc vault.Doc) (Move, bool) {
 	if m, open := s.Open.lookup(doc.Resource); open {
 		return m, len(m.Seen) > 0
 	}
-	v := s.Settler.Vault
-	if t := v.Trail(doc); len(t.Docs) > 1 {
-		end, err := v.Stat(doc.Scope, doc.Resource, item.ID{})
-		if there := s.Settler.Node.Reader.History(t.Docs[1].Scope.Space, t.Docs[1].Resource); err == nil && len(there) > 0 && !there[0].AfterGap && t.Docs[1].Scope != doc.Scope {
-			return Move{From: doc, Seen: []item.ID{end.Version}, To: t.Docs[1], Copy: there[0].ID}, true
-		}
+	end, _ := s.Settler.Vault.Stat(doc.Scope, doc.Resource, item.ID{}) // zero is no end
+	return s.endedBy(end)
+}
+
+// endedBy returns the move that a version has ended, if it is to another scope and its copy is here.
+func (s Service) endedBy(end vault.Entry) (Move, bool) {
+	if end.Action != document.MovedAway {
+		return Move{}, false
 	}
-	return Move{}, false
+	to, found := s.Settler.Vault.MovedTo(end)
+	there := s.Settler.Node.Reader.History(to.Scope.Space, to.Resource)
+	if !found || len(there) == 0 || there[0].AfterGap || to.Scope == end.Scope {
+		return Move{}, false
+	}
+	return Move{From: vault.Doc{Scope: end.Scope, Resource: end.Resource}, Seen: []item.ID{end.Version}, To: to, Copy: there[0].ID}, true
 }
 
 // isFinal reports whether a write failed because the document, or the right to it, has gone.

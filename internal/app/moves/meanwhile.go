@@ -46,12 +46,16 @@ func (s Service) EndInto(ctx context.Context, copied item.ResourceID) error {
 	return nil
 }
 
-// EndOnto ends an original at once if one of some versions, which are about to be erased, is what its end has to follow.
+// EndOnto ends an original at once if what its end has to follow is about to be erased: one of some versions, or with none all of it.
+// So an erasure that an open move meets was made without knowing of it.
 func (s Service) EndOnto(ctx context.Context, original item.ResourceID, versions []item.ID) error {
-	if m, _ := s.Open.lookup(original); !slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return slices.Contains(versions, seen) }) {
+	if m, _ := s.Open.lookup(original); !slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return len(versions) == 0 || slices.Contains(versions, seen) }) {
 		return nil
+	} else if err := s.advance(ctx, original, true); err != nil {
+		return err
 	}
-	return s.advance(ctx, original, true)
+	s.Life.LogFailure("storing moves", s.store(ctx)) // It must not hold up the erasure.
+	return nil
 }
 
 // Abandoned returns the copy that this device made of a document at a path, if a crash came before the move was stored.

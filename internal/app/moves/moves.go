@@ -178,7 +178,19 @@ func (s Service) Await(ctx context.Context, original vault.Doc, b *progress.Batc
 func (s Service) mayEnd(m Move) bool {
 	node := s.Settler.Node
 	return (node.Writes.State(m.To.Scope.Space, s.awaited(m)) >= replicate.Saved || IsAlone(node, s.Settler.Device, m.To.Scope)) &&
-		!node.Freshness(m.From.Scope.Space, m.From.Scope.ID).State.InProgress()
+		!node.Freshness(m.From.Scope.Space, m.From.Scope.ID).State.InProgress() && !s.awaitsCopies(m)
+}
+
+// awaitsCopies reports whether someone else has deleted or moved the original, and a copy that this bears on is still in motion:
+// this device has moved its own on, or news of either may be on its way.
+func (s Service) awaitsCopies(m Move) bool {
+	v := s.Settler.Vault
+	if now, err := v.Stat(m.From.Scope, m.From.Resource, item.ID{}); err != nil || !now.Deleted {
+		return false
+	}
+	return s.IsLeaving(m.To.Resource) || slices.ContainsFunc(append(v.Trail(m.From).Docs, m.To), func(doc vault.Doc) bool {
+		return s.Settler.Node.SpaceFreshness(doc.Scope.Space).State.InProgress()
+	})
 }
 
 // awaited returns the version that has to be safe first: the copy or, if that has been erased, the one that is current there.
@@ -234,10 +246,9 @@ func (s Service) end(ctx context.Context, m Move) error {
 	switch {
 	case err != nil:
 		return err
-	case now.Action == document.MovedAway && now.Successor == m.To.Resource:
-		return nil
 	case now.Deleted && now.Action != document.MovedAway && slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return slices.Contains(now.LeftBehind, seen) }):
-		_, err := v.RemoveSeen(ctx, m.To.Scope, m.To.Resource, []item.ID{m.Copy}) // What was copied waits for review where it is.
+		way := s.wayOf(m)
+		_, err := s.Settler.RemoveCopy(ctx, way[len(way)-1].To) // What was copied waits for review where it is.
 		return err
 	}
 	if gone, _ := s.copyIsGone(m); !gone && IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.
@@ -245,11 +256,17 @@ func (s Service) end(ctx context.Context, m Move) error {
 			return err
 		}
 	}
-	ended, err := v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource)
-	if err != nil {
-		return err
-	} else if now.Action == document.MovedAway {
-		s.Life.LogFailure("joining two moves", errors.Join(s.Settler.FollowRival(ctx, ended, now), s.Settler.FollowRival(ctx, now, ended)))
+	ends := s.endsOf(from)
+	ended, repeated := ends[m.To.Resource]
+	if delete(ends, m.To.Resource); !repeated {
+		if ended, err = v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
+			return err
+		}
+	}
+	for _, rival := range ends {
+		if err := errors.Join(s.dropIfRivalErased(ctx, ended, rival), s.dropIfRivalErased(ctx, rival, ended), s.Settler.JoinRivals(ctx, ended, rival)); err != nil {
+			return err
+		}
 	}
 	if s.Settler.Node.Eraser.WasErased(m.To.Scope.Space, m.To.Scope.ID, m.To.Resource) {
 		s.Life.LogFailure("noting an erased document's history", leftovers.Note(v, from, leftovers.History))
@@ -259,6 +276,17 @@ func (s Service) end(ctx context.Context, m Move) error {
 	// What fails here stays for review.
 	s.Life.LogFailure("moving concurrent versions", s.Settler.Follow(ctx, from.Scope, from.Resource, func(vault.Entry) bool { return true }))
 	return nil
+}
+
+// endsOf returns the heads by which a document has moved away, by what it became.
+func (s Service) endsOf(doc vault.Doc) map[item.ResourceID]vault.Entry {
+	ends := map[item.ResourceID]vault.Entry{}
+	for _, head := range s.Settler.Heads(doc.Scope, doc.Resource) {
+		if end, err := s.Settler.Vault.Stat(doc.Scope, doc.Resource, head); err == nil && end.Action == document.MovedAway {
+			ends[end.Successor] = end
+		}
+	}
+	return ends
 }
 
 // store makes the plans and the open moves durable, after the versions that began and ended them.

@@ -12,8 +12,8 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// DropOvertaken is for this device's moves that had ended when an erasure came which had not seen them.
-// Their copies fare as those of open moves do, and so does a moved text that it has restored.
+// DropOvertaken is for the moves that had ended when an erasure came which had not seen them.
+// Their copies fare as those of open moves do, and so does a moved text that this device has restored.
 func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space authority.SpaceID) (failed error) {
 	node, v, erased := s.Settler.Node, s.Settler.Vault, map[item.ResourceID]bool{}
 	for _, id := range c.ReadableScopes(space) {
@@ -23,6 +23,9 @@ func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space au
 			continue
 		} else if node.Freshness(space, id).State.InProgress() {
 			return trails.ErrTooEarly
+		}
+		for resource := range node.Eraser.ErasedIn(space, id) {
+			failed = errors.Join(failed, s.dropCrossed(ctx, vault.Doc{Scope: in, Resource: resource}))
 		}
 		for _, resource := range v.ErasedApart(in) {
 			erased[resource] = true
@@ -40,6 +43,24 @@ func (s Service) DropOvertaken(ctx context.Context, c *catalog.Catalog, space au
 	for _, to := range node.Spaces() {
 		for _, id := range c.ReadableScopes(to) {
 			failed = errors.Join(failed, s.dropCopiesOf(ctx, erased, vault.Scope{Space: to, ID: id}))
+		}
+	}
+	return failed
+}
+
+// dropCrossed is for a document that has lost only some versions, so that the ends of its moves show what they took along.
+func (s Service) dropCrossed(ctx context.Context, original vault.Doc) error {
+	v := s.Settler.Vault
+	ends, failed := v.CrossedEnds(original)
+	for _, id := range ends {
+		end, _ := v.Stat(original.Scope, original.Resource, id) // It has just been read.
+		m, found := s.endedBy(end)
+		if !found || leftovers.MayBe(v, m.To, leftovers.Copy) {
+			continue
+		}
+		first, _ := v.Stat(m.To.Scope, m.To.Resource, m.Copy)                          // zero has no origin
+		if origin, err := v.Origin(first); err == nil && origin == original.Resource { // Any writer can name any document as the copy.
+			failed = errors.Join(failed, s.dropCopies(ctx, m))
 		}
 	}
 	return failed

@@ -56,26 +56,6 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	return putOff
 }
 
-// FollowRival is for two moves of one document, given by their ends. It carries the changes that only the rival took along
-// to the other's copy, on the terms of [Settler.Follow].
-func (s Settler) FollowRival(ctx context.Context, moved, rival vault.Entry) (err error) {
-	j, text := s.joiner(ctx, moved.Scope, moved.Resource), &draft{Entry: rival}
-	for text.Action == document.MovedAway && len(text.Parents) > 0 {
-		if text, err = j.load(text.Parents[0]); err != nil {
-			return err
-		}
-	}
-	there, found := s.Vault.Successor(moved)
-	if !found || text.Deleted || j.history.Includes([]item.ID{moved.Version}, []item.ID{text.Version}) {
-		return nil
-	} else if s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) || !s.isInTime(ctx, moved, text.Version) {
-		return j.carryCuts(moved, text)
-	} else if _, err := j.carry(moved, text, false); !errors.Is(err, ErrOutOfReach) {
-		return err
-	}
-	return nil
-}
-
 // carryCuts blanks, where a document is now, what an edit that stays behind has taken out. That shows its readers no new word.
 func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	there, found := j.Vault.Successor(moved)

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -71,9 +72,10 @@ func (j *joiner) checkReplacement(now vault.Entry, mend bool) (undoes bool, _ er
 		return !spared && j.Node.Eraser.ErasedWhole(j.scope.Space, j.scope.ID, j.resource) && j.Node.Eraser.ErasedIn(j.scope.Space, j.scope.ID)[j.resource], err
 	}
 	own, crossing, err := j.crossingOwnDeletion(first)
-	if err != nil {
+	ends, errEnds := j.Vault.CrossedEnds(vault.Doc{Scope: j.scope, Resource: j.resource})
+	if err := cmp.Or(err, errEnds); err != nil {
 		return false, err
-	} else if j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, own) {
+	} else if slices.Contains(ends, own) || j.Node.Eraser.Unspared(j.scope.Space, j.scope.ID, j.resource, own) {
 		return true, nil
 	}
 	for _, other := range crossing {

@@ -128,6 +128,10 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 	}
 	if edit.Deleted {
 		return j.carryDeletion(moved, there, edit.Version)
+	} else if erased, err := j.hasOnlyErasedText(moved, there); err != nil {
+		return out, err
+	} else if erased && !slices.Contains(j.crossed(), edit.Version) {
+		return j.supplant(moved, there, edit)
 	}
 	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
 	if err != nil {
@@ -155,6 +159,31 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 		out.Copy = &made
 	}
 	if out.Entry, err = j.update(there, joined); err == nil {
+		_, err = j.dismiss(j.ctx, moved, edit.Version)
+	}
+	return out, err
+}
+
+// hasOnlyErasedText reports whether a move crossed the erasure of its text, and no person has changed its copy since.
+func (j *joiner) hasOnlyErasedText(moved, there vault.Entry) (bool, error) {
+	ends, err := j.Vault.CrossedEnds(vault.Doc{Scope: j.scope, Resource: j.resource})
+	return len(ends) > 0 && (there.Deleted && !there.Marks.Has(document.Final) || there.Resource == moved.Successor && len(there.Parents) == 0), err
+}
+
+// supplant gives such a copy the text of an edit, even if it has been tidied away. If the mover had edited the erased text, that becomes a conflict copy.
+func (j *joiner) supplant(moved, there vault.Entry, edit *draft) (out Outcome, err error) {
+	if _, err := j.load(j.Vault.TextOf(vault.Doc{Scope: j.scope, Resource: j.resource}, moved.Version)); err == nil {
+		first, err := j.Vault.Stat(there.Scope, there.Resource, j.oldest(vault.Doc{Scope: there.Scope, Resource: there.Resource}))
+		if err != nil {
+			return out, err
+		}
+		made, err := j.saveCopy(&draft{Entry: first}, there.Scope, there.Path)
+		if err != nil {
+			return out, err
+		}
+		out.Copy = &made
+	}
+	if out.Entry, err = j.copyOnto(there, edit, document.Accepted); err == nil {
 		_, err = j.dismiss(j.ctx, moved, edit.Version)
 	}
 	return out, err
@@ -213,9 +242,9 @@ func (j *joiner) fillBlanks(current, base, edit *draft) (*draft, error) {
 
 // carryDeletion deletes a document where it is now. One that was only folded into another of its scope takes nothing with it.
 func (j *joiner) carryDeletion(moved, there vault.Entry, deletion item.ID) (out Outcome, err error) {
-	if out.Entry = there; !there.Deleted && there.Scope != j.scope {
-		copied := ancestry.Of(&j.Node.Reader, there.Scope.Space, there.Resource).Oldest() // What was written there since is left behind.
-		if out.Entry, err = j.Vault.RemoveSeen(j.ctx, there.Scope, there.Resource, []item.ID{copied}); err != nil {
+	next, _ := j.Vault.MovedTo(moved) // It has led there.
+	if out.Entry = there; !there.Deleted && next.Scope != j.scope {
+		if out.Entry, err = j.RemoveCopy(j.ctx, vault.Doc{Scope: there.Scope, Resource: there.Resource}); err != nil {
 			return out, err
 		}
 	}

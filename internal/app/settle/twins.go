@@ -18,9 +18,14 @@ import (
 // OnlyBytes reports whether a document has one version, and no comment, guest or public copy. In doubt it has more.
 func (s Settler) OnlyBytes(in vault.Scope, resource item.ResourceID) bool {
 	doc, _ := s.Node.Latest.Document(in.Space, resource)
-	_, commented := s.Node.Latest.Document(in.Space, vault.MarginOf(in, resource))
-	copies, err := s.Vault.Notes(in, note.CopyTopic+resource.String())
-	return err == nil && doc.Versions == 1 && !doc.Previewed && !commented && len(copies) == 0 && !s.mayBeShared(in, resource)
+	return doc.Versions == 1 && !doc.Previewed && !s.hasAttachments(vault.Doc{Scope: in, Resource: resource})
+}
+
+// hasAttachments reports whether a document has a comment, a guest or a public copy. In doubt it has.
+func (s Settler) hasAttachments(doc vault.Doc) bool {
+	_, commented := s.Node.Latest.Document(doc.Scope.Space, vault.MarginOf(doc.Scope, doc.Resource))
+	copies, err := s.Vault.Notes(doc.Scope, note.CopyTopic+doc.Resource.String())
+	return err != nil || commented || len(copies) > 0 || s.mayBeShared(doc.Scope, doc.Resource)
 }
 
 func (s Settler) mayBeShared(in vault.Scope, resource item.ResourceID) bool {

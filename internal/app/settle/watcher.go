@@ -260,8 +260,8 @@ func (w *Watcher) wroteReplacement(old vault.Doc) bool {
 // mayHaveCrossedReplacement spares a document with a plain history the search for its replacements.
 func (w *Watcher) mayHaveCrossedReplacement(old vault.Doc, heads []item.ID) bool {
 	in, hasCrossed := old.Scope, func(r replicate.Revision) bool { return len(r.Parents) > 1 || r.AfterGap }
-	if len(heads) == 0 && !w.Node.Eraser.WasErased(in.Space, in.ID, old.Resource) ||
-		len(heads) == 1 && !slices.ContainsFunc(w.Node.Reader.Revisions(in.Space, old.Resource, heads[0]), hasCrossed) {
+	if doc, _ := w.Node.Reader.Document(in.Space, old.Resource); len(heads) == 0 && !w.Node.Eraser.WasErased(in.Space, in.ID, old.Resource) ||
+		len(heads) == 1 && len(doc.Unseen) == 0 && !slices.ContainsFunc(w.Node.Reader.Revisions(in.Space, old.Resource, heads[0]), hasCrossed) {
 		return false
 	}
 	return w.mayWrite(w.Device, old.Scope) && len(w.Vault.Replacements(old)) > 0

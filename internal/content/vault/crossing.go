@@ -63,25 +63,63 @@ func (s *scope) unseen(doc replicate.Document, heads []*version) ([]item.ID, err
 	return unseen, nil
 }
 
+// crossing says how a version stands to the erasures in its past.
+type crossing uint8
+
+const (
+	// aware is a version that the erasers had seen, or that has taken in what they left.
+	aware crossing = iota
+	// unaware is one that is unseen, or builds only on such ones, but has no erased words: a deletion, or a text restored from before them.
+	unaware
+	// tainted is one that has crossed an erasure: it may have taken erased words over unasked.
+	tainted
+	// endsTainted is the deletion or the move of an erased or a tainted text.
+	endsTainted
+)
+
+// crossingsIn returns that for each version of a history.
+func (s *scope) crossingsIn(resource item.ResourceID, history []replicate.Revision, unseen []item.ID) (map[item.ID]crossing, error) {
+	is := map[item.ID]crossing{}
+	for _, r := range history {
+		direct := slices.Contains(unseen, r.ID)
+		if !direct && (r.AfterGap || len(r.Parents) == 0 || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return is[id] == aware })) {
+			continue
+		}
+		inherits := direct || !slices.ContainsFunc(r.Parents, func(id item.ID) bool { return is[id] != tainted })
+		ver, err := s.version(resource, r.ID)
+		switch {
+		case isPassing(err):
+			return nil, err
+		case errors.Is(err, ErrWithheld), err == nil && ver.Action == document.Accepted && (len(ver.item.Parents) < 2 || !inherits):
+			continue
+		case err == nil && ver.Action == document.Restored && len(ver.item.Needs) > 0:
+			fate, _ := s.v.node.Eraser.Fate(s.Space, s.ID, resource, ver.item.Needs[0])
+			inherits = fate == replicate.Erased || is[ver.item.Needs[0]] == tainted
+		}
+		switch {
+		case !inherits:
+			is[r.ID] = unaware
+		case err == nil && ver.Deleted:
+			is[r.ID] = endsTainted
+		default:
+			is[r.ID] = tainted
+		}
+	}
+	return is, nil
+}
+
 // crossings returns the heads that have crossed an erasure, and the versions that would be heads but for them.
-// A version has if it is unseen, or all its parents have. One that an eraser has spared has not.
 func (s *scope) crossings(doc replicate.Document, open []*version) (heads, before []item.ID, _ error) {
 	unseen, err := s.unseen(doc, open)
 	if len(unseen) == 0 || s.public {
 		return nil, before, err
 	}
-	history, crossed := s.v.node.Reader.History(s.Space, doc.Resource), map[item.ID]bool{}
-	for _, r := range history {
-		if !slices.Contains(unseen, r.ID) && (r.AfterGap || len(r.Parents) == 0 || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return !crossed[id] })) {
-			continue
-		}
-		ver, err := s.version(doc.Resource, r.ID)
-		if isPassing(err) {
-			return nil, before, err
-		}
-		crossed[r.ID] = !errors.Is(err, ErrWithheld) && (err != nil || s.mayHaveErasedWords(ver, crossed))
+	history := s.v.node.Reader.History(s.Space, doc.Resource)
+	is, err := s.crossingsIn(doc.Resource, history, unseen)
+	if err != nil {
+		return nil, nil, err
 	}
-	heads = slices.DeleteFunc(slices.Clone(doc.Heads), func(id item.ID) bool { return !crossed[id] })
+	heads = slices.DeleteFunc(slices.Clone(doc.Heads), func(id item.ID) bool { return is[id] != tainted })
 	if len(heads) == 0 {
 		return nil, nil, nil
 	}
@@ -94,8 +132,9 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 		switch {
 		case isPassing(err):
 			return nil, nil, err
-		case crossed[r.ID], err == nil && ver.Marks.Has(document.Unbased),
-			s.v.node.Reader.OnlyBuiltOn(s.Space, r.ID): // a late edit that the erased version declined or accepted
+		case is[r.ID] == tainted, err == nil && ver.Marks.Has(document.Unbased),
+			is[r.ID] == endsTainted && err == nil && !ver.movedAway(), // a deletion that was undone before either had met the erasure
+			s.v.node.Reader.OnlyBuiltOn(s.Space, r.ID):                // a late edit that the erased version declined or accepted
 			reached = append(without(reached, []item.ID{r.ID}), r.Parents...)
 		default:
 			before = append(before, r.ID)
@@ -103,15 +142,6 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 	}
 	past, _ := s.pastOf(doc.Resource, slices.Concat(before, without(doc.Heads, heads)))
 	return heads, slices.DeleteFunc(before, func(id item.ID) bool { return past[id] }), nil
-}
-
-// mayHaveErasedWords reports whether a version has taken them over unasked, given which earlier ones have.
-func (s *scope) mayHaveErasedWords(ver *version, crossed map[item.ID]bool) bool {
-	if ver.Action == document.Restored && len(ver.item.Needs) > 0 {
-		fate, _ := s.v.node.Eraser.Fate(s.Space, s.ID, ver.item.Resource, ver.item.Needs[0])
-		return fate == replicate.Erased || crossed[ver.item.Needs[0]]
-	}
-	return !ver.Deleted && (ver.Action != document.Accepted || len(ver.item.Parents) > 1)
 }
 
 // showForReview finishes show for a document of which its eraser left no version. What was written meanwhile is set aside.
@@ -264,8 +294,23 @@ func (v *Vault) AllCrossed(of Doc, versions []item.ID) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	crossed, _, err := s.crossings(doc, nil)
-	return len(crossed) > 0 && len(crossed) == len(versions), err
+	heads, _, err := s.crossings(doc, nil)
+	return len(heads) > 0 && len(heads) == len(versions), err
+}
+
+// CrossedEnds returns the deletions and the moves of a document's text that crossed its erasure.
+func (v *Vault) CrossedEnds(of Doc) (ends []item.ID, _ error) {
+	doc, _ := v.node.Latest.Document(of.Scope.Space, of.Resource) // An unknown one has no unseen version.
+	if len(doc.Unseen) == 0 {
+		return nil, nil
+	}
+	s, err := v.scope(of.Scope)
+	if err != nil {
+		return nil, err
+	}
+	history := v.node.Reader.History(s.Space, of.Resource)
+	is, err := s.crossingsIn(of.Resource, history, doc.Unseen)
+	return slices.DeleteFunc(revisionIDs(history), func(id item.ID) bool { return is[id] != endsTainted }), err
 }
 
 // glance returns as much of a document's view as can be read.

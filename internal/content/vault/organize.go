@@ -81,6 +81,12 @@ func (v *Vault) Restore(ctx context.Context, in Scope, resource item.ResourceID,
 			return document.Written{}, err
 		}
 		e.others = without(e.others, without(slices.Concat(shown.leftBehind, shown.crossed), []item.ID{id}))
+		shown.doc.Heads = []item.ID{id}
+		_, left, err := e.s.crossings(shown.doc, nil) // Following what an eraser left shows that the erasure was known.
+		if err != nil {
+			return document.Written{}, err
+		}
+		e.others = slices.Concat(e.others, without(left, slices.Concat(e.parents, e.others)))
 		e.followAll()
 		e.needs, e.meta.Mode, e.meta.Deleted, e.meta.Action = []item.ID{id}, old.Mode, old.Deleted, document.Restored
 		return e.repeat(old)

@@ -61,7 +61,7 @@ func (t Trail) Resources() (resources []item.ResourceID) {
 
 // Trail follows a document through all its moves.
 func (v *Vault) Trail(doc Doc) (t Trail) {
-	for found := true; found && !slices.Contains(t.Docs, doc); doc, found = v.movedTo(t.Current) {
+	for found := true; found && !slices.Contains(t.Docs, doc); doc, found = v.MovedTo(t.Current) {
 		t.Docs, t.Current = append(t.Docs, doc), Entry{}
 		if v.node.Eraser.WasErased(doc.Scope.Space, doc.Scope.ID, doc.Resource) {
 			t.Fate = FateErased
@@ -121,7 +121,7 @@ func (v *Vault) ErasedAlong(t Trail, version item.ID) bool {
 
 // Successor describes a document that moved away as it is now. It reports false if this device cannot read it there.
 func (v *Vault) Successor(moved Entry) (Entry, bool) {
-	next, found := v.movedTo(moved)
+	next, found := v.MovedTo(moved)
 	if !found {
 		return Entry{}, false
 	}
@@ -129,8 +129,8 @@ func (v *Vault) Successor(moved Entry) (Entry, bool) {
 	return t.Current, t.Fate == FateListed || t.Fate == FateDeleted
 }
 
-// movedTo finds the document that a move made. A move names no scope, since its readers may not know of that.
-func (v *Vault) movedTo(moved Entry) (Doc, bool) {
+// MovedTo finds the document that a move made. A move names no scope, since its readers may not know of that.
+func (v *Vault) MovedTo(moved Entry) (Doc, bool) {
 	for _, space := range v.node.Spaces() {
 		doc, _ := v.node.Reader.Document(space, moved.Successor)
 		if there := v.node.Reader.History(space, moved.Successor); len(there) > 0 {

@@ -1,0 +1,192 @@
+package peer_test
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"harborline/client"
+	"harborline/internal/content/vault"
+	"harborline/tools/testnet"
+)
+
+const (
+	withSource    = "The source is Marabel at the port.\n\nIt rained.\n"
+	withoutSource = "The source is someone at the port.\n\nIt rained.\n"
+)
+
+func snowed(text string) string { return strings.Replace(text, "rained", "snowed", 1) }
+
+// hand is someone who works on the story, and follows it through their own moves.
+type hand struct {
+	*testing.T
+	p    *testnet.Peer
+	wait client.State
+	// at is the story's name, and named the version there that has the source's. last is the latest with a text.
+	at, named, last, text string
+}
+
+// do carries out steps such as "cut, mv news/desk:story.md".
+func (h hand) do(steps string) {
+	ctx, opts := h.Context(), client.WriteOptions{Wait: h.wait}
+	for step := range strings.SplitSeq(steps, ", ") {
+		doc := testnet.Doc(h.at)
+		switch verb, to, _ := strings.Cut(step, " "); verb {
+		case "cut", "edit":
+			if verb == "cut" {
+				h.text = strings.Replace(h.text, "Marabel", "someone", 1)
+			} else {
+				h.text = snowed(h.text)
+			}
+			h.last = h.p.Write(h.at, h.text, h.wait).Version
+		case "put":
+			must(h.p.Put(ctx, doc, strings.NewReader(h.text), client.WriteOptions{Wait: h.wait, Consent: confirmed.Consent}))(h.T)
+		case "mv":
+			h.named = must(h.p.Move(ctx, doc, testnet.Doc(to), client.WriteOptions{Wait: h.wait, Consent: confirmed.Consent}))(h.T).Version
+			h.at, h.last = to, h.named
+		case "rm":
+			must(h.p.Remove(ctx, doc, opts))(h.T)
+		case "restore":
+			must(h.p.Restore(ctx, doc, h.last, opts))(h.T)
+		case "erase", "erase-version":
+			erasure := eraseOf(h.at, "")
+			if erasure.NoWait = h.wait == client.Local; verb == "erase-version" {
+				erasure.Version = h.named
+			}
+			must(h.p.Erase(ctx, erasure))(h.T)
+		default:
+			h.Fatalf("no such step: %q", step)
+		}
+	}
+}
+
+// crossOver has Ana take some steps online, and Ben, an admin, some offline. It returns once they have met.
+func (c *colleagues) crossOver(online, offline string) {
+	c.withGroups("desk", "legal")
+	c.ana.Share(c.ben, "news", client.Admin)
+	scrap := c.ben.Write("news:story.md", "A scrap.\n", client.Saved).Version
+	c.ana.AwaitText("news:story.md", "A scrap.\n")
+	c.begin(withoutSource)
+	must(c.ben.Erase(c.Context(), eraseOf("news:story.md", scrap)))(c.T) // An earlier erasure of his own changes nothing.
+	named := c.begin(withSource)
+	c.apart(func() { hand{c.T, c.ana, client.Saved, "news:story.md", named, named, withSource}.do(online) }, func() {
+		hand{c.T, c.ben, client.Local, "news:story.md", named, named, withSource}.do(offline)
+		for _, scope := range storyScopes {
+			c.ben.Write(scope+":welcome", "back", client.Local)
+		}
+	})
+	for _, scope := range storyScopes {
+		c.ana.AwaitText(scope+":welcome", "back")
+		until(c.T, "his moves to end", func() bool {
+			return !c.ben.Running.Documents.Moving.AnyLeaving(must(c.ben.Running.Names.Scope(scope))(c.T))
+		})
+	}
+}
+
+var storyScopes = []string{"news", "news/desk", "news/legal"}
+
+// stories are texts by their names. A conflict copy is called "copy".
+type stories map[string]string
+
+func (c *colleagues) awaitStories(p *testnet.Peer, want stories) {
+	c.Helper()
+	testnet.Eventually(c.T, p.Self.Name+"'s stories", func() error {
+		got := stories{}
+		for _, scope := range storyScopes {
+			docs, err := p.List(c.Context(), scope, client.ListOptions{})
+			if err != nil {
+				return err
+			}
+			for _, doc := range docs {
+				text, err := p.ReadAll(c.Context(), client.Doc{Scope: scope, Resource: doc.Resource}, "")
+				if err != nil {
+					return err
+				}
+				if vault.IsConflictName(doc.Path) {
+					got[scope+":copy"] += string(text)
+				} else if doc.Path != "welcome" {
+					got[scope+":"+doc.Path] = string(text)
+				}
+			}
+		}
+		if !maps.Equal(got, want) {
+			return fmt.Errorf("they are %q", got)
+		}
+		return nil
+	})
+}
+
+func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.T) {
+	const here, desk, legal = "news:story.md", "news/desk:story.md", "news/legal:story.md"
+	const toDesk, toLegal, back = "mv " + desk, "mv " + legal, "mv " + here
+	for name, route := range map[string]struct {
+		online, offline string
+		want            stories
+		unerased        []string
+	}{
+		"an open move, an erasure":              {"erase", toDesk, nil, []string{desk}},
+		"an open move, a version's erasure":     {"erase-version", toDesk, stories{here: withoutSource}, []string{desk}},
+		"an ended move, an erasure":             {toDesk, "erase", nil, []string{desk}},
+		"an ended move, a version's erasure":    {toDesk, "erase-version", nil, []string{desk}},
+		"two ended moves, a version's erasure":  {toDesk + ", " + toLegal, "erase-version", nil, []string{desk, legal}},
+		"a moved edit, a version's erasure":     {"edit, " + toDesk, "erase-version", nil, []string{desk}},
+		"an edited copy, a version's erasure":   {toDesk + ", edit", "erase-version", stories{desk: snowed(withSource)}, []string{desk}},
+		"an ended move, a cut and its erasure":  {toDesk, "cut, erase-version", stories{desk: withoutSource}, []string{desk}},
+		"two open moves, an edit":               {"edit", toDesk + ", " + toLegal, stories{legal: snowed(withSource)}, nil},
+		"rivals, the first cuts":                {toDesk + ", cut", toDesk, stories{desk: withoutSource}, nil},
+		"rivals, the second cuts":               {toDesk, toDesk + ", cut", stories{desk: withoutSource}, nil},
+		"rivals, a cut and an edit":             {toDesk + ", cut", toDesk + ", edit", stories{desk: snowed(withoutSource)}, nil},
+		"rivals, a cut and a moved edit":        {toDesk + ", cut", "edit, " + toDesk, stories{desk: snowed(withoutSource)}, nil},
+		"rivals, the first deletes":             {toDesk + ", rm", toDesk, nil, nil},
+		"rivals, the second deletes":            {toDesk, toDesk + ", rm", nil, nil},
+		"rivals, the first moves on":            {toDesk + ", cut, " + toLegal, toDesk, stories{legal: withoutSource}, nil},
+		"rivals, the first erases the name":     {toDesk + ", cut, erase-version", toLegal, stories{desk: withoutSource}, []string{legal, here}},
+		"rivals in two places, the first cuts":  {toDesk + ", cut", toLegal, stories{desk: withoutSource, legal: withoutSource}, nil},
+		"rivals in two places, the second cuts": {toDesk, toLegal + ", cut", stories{desk: withoutSource, legal: withoutSource}, nil},
+		"rivals, the second moves on":           {toDesk + ", rm", toDesk + ", " + toLegal, nil, nil},
+		"there and back, a deletion":            {toDesk + ", " + back, "rm", nil, nil},
+		"there and back, a cut":                 {toDesk + ", " + back, "cut", stories{here: withoutSource}, nil},
+		"two open moves, a deletion":            {"rm", toDesk + ", " + toLegal, nil, nil},
+		"an edit moved twice, a deletion":       {"rm", "edit, " + toDesk + ", " + toLegal, nil, nil},
+		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: withoutSource, "news:copy": snowed(withSource)}, nil},
+		"an undeletion, a cut and its erasure":  {"cut, erase-version", "rm, restore", stories{here: withoutSource, "news:copy": withSource}, nil},
+		"a replaced edit, an erasure":           {"erase-version", "edit, rm, put", nil, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			c.crossOver(route.online, route.offline)
+			c.awaitUnerased(c.ana, route.unerased...)
+			c.awaitStories(c.ana, route.want)
+			c.awaitStories(c.ben, route.want)
+		})
+	}
+}
+
+func TestAMoverWhoErasesTheOriginalKeepsTheCopy(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.withGroups("desk", "legal")
+	c.ana.Share(c.ben, "news", client.Admin)
+	c.begin(withSource)
+	c.apart(func() {}, func() {
+		must(c.ben.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmed))(t)
+		hand{T: t, p: c.ben, wait: client.Local, at: "news:story.md"}.do("erase")
+	})
+	c.awaitStories(c.ana, stories{"news/desk:story.md": withSource})
+	documents := c.ben.Running.Documents
+	testnet.Eventually(t, "a look at his moves", func() error {
+		return documents.Moves().DropOvertaken(ctx, documents.Catalog, must(c.ben.Running.Names.Scope("news"))(t).Space)
+	})
+	c.awaitStories(c.ben, stories{"news/desk:story.md": withSource})
+}
+
+func TestAnEditThatCrossedAnErasureCanBeRestoredKnowingly(t *testing.T) {
+	c, ctx, doc := newColleagues(t), t.Context(), testnet.Doc("news:story.md")
+	c.crossOver("erase-version", "edit, rm")
+	for _, v := range must(c.ana.Log(ctx, doc))(t) {
+		if v.Size == int64(len(withSource)) && v.Author == c.ben.Self.Person {
+			must(c.ana.Restore(ctx, doc, v.Version, client.WriteOptions{}))(t)
+		}
+	}
+	c.awaitStories(c.ben, stories{"news:story.md": snowed(withSource)})
+}
