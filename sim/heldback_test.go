@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harborline/internal/sync/protocol"
 )
 
 func TestWhatOneHostPlacedPastALateErasureReachesTheOthers(t *testing.T) {
@@ -54,4 +56,32 @@ func TestAReaderIsNotCurrentBeforeItsHostHasPassedOnWhatItCaughtUpOn(t *testing.
 			}
 		})
 	}
+}
+
+func TestAHandOverKeepsASavedVersionThatAnUnenactedErasureNames(t *testing.T) {
+	d := newDesk(t, 3)
+	leaving := d.hosts[2]
+	first := d.story(d.ann, 60_000)
+	d.converge(20 * time.Second)
+	d.w.net.split(d.ann, leaving)
+	d.w.run(time.Minute)
+	draft := d.edited(d.ann, first)
+	clean := d.edited(d.ann, draft)
+	d.w.within(time.Minute, "both are saved", clean.isSaved)
+	d.erase(d.ann, draft, false)
+	d.w.run(10 * time.Second)
+	d.ann.crash()
+	d.w.must(d.remove(d.owner, d.ann, d.root))
+	d.w.must(d.remove(d.owner, leaving, d.root))
+	d.w.run(10 * time.Second)
+	d.w.net.withhold = func(_ *end, frame []byte) bool { // The draft is far back in a queue.
+		_, m, _ := protocol.Decode(frame)
+		it, isItem := m.(*protocol.Item)
+		return isItem && it.Item.ID == draft.entry.Version
+	}
+	d.w.net.heal()
+	d.w.within(time.Minute, "the edit is placed without it", clean.reaches(d.owner))
+	d.w.run(30 * time.Second)
+	d.w.net.withhold = nil
+	d.w.within(2*time.Minute, "the draft follows", func() bool { return d.owner.has(d.id, draft.entry.Version) })
 }

@@ -45,7 +45,7 @@ func (p *Peer) observeNode(e replicate.Event) {
 	case replicate.NeighboursWanted:
 		p.life.Go(func(context.Context) { p.neighbours.Offer(e.Space) })
 	case replicate.StateChanged:
-		p.watchers.Publish(events.Happening{Kind: schema.EventState, Scope: scope, Resource: e.Resource})
+		p.watchers.Publish(events.Happening{Kind: schema.EventState, Scope: scope, Resource: e.Resource, Version: e.Version})
 	case replicate.BecameCurrent:
 		if card := p.Self.Stored.Get(); card != nil && len(card.Retirements) > 0 {
 			p.upkeep.Mark(e.Space)
@@ -79,7 +79,7 @@ func (p *Peer) observeVault(e vault.Event) {
 	switch e.Kind {
 	case vault.Readable:
 		p.watchers.Publish(events.Happening{Kind: schema.EventVersion, Scope: e.Scope, Resource: e.Resource, Version: e.Version, Device: e.Author})
-	case vault.Changed:
+	case vault.Changed, vault.Relisted:
 		p.watchers.Publish(events.Happening{Kind: schema.EventDocument, Scope: e.Scope, Resource: e.Resource})
 	case vault.Erased:
 		p.watchers.Publish(events.Happening{Kind: schema.EventErased, Scope: e.Scope, Resource: e.Resource})

@@ -24,12 +24,19 @@ import (
 // alter is write for an operation on a document that exists, or once did.
 func (s *Service) alter(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, op func(context.Context, locate.Document) (vault.Entry, error)) (schema.Written, error) {
 	ctx = progress.Patient(ctx, opts.Timeout)
-	return s.write(ctx, doc, opts, false, func(vault.Scope, vault.Write) (vault.Entry, error) {
+	return s.write(ctx, doc, opts, false, func(_ vault.Scope, w vault.Write) (vault.Entry, error) {
 		at, err := s.Finder.Find(doc)
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		return op(ctx, at)
+		if w.Check == nil {
+			return op(ctx, at)
+		}
+		conditional, err := s.Vault.Provided(ctx, at.Doc(), w.Check)
+		if err != nil {
+			return vault.Entry{}, err
+		}
+		return op(conditional, at)
 	})
 }
 

@@ -9,10 +9,12 @@ import (
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/schema"
 )
 
 // importJudge puts the files of one import to package revival. Nothing shows which version such a file was made from.
@@ -87,4 +89,17 @@ func (s *Service) ForgetFingerprints() error {
 		}
 	}
 	return err
+}
+
+// checkNotGoneOn refuses to keep the chunks at a path whose document lives on elsewhere.
+func (s *Service) checkNotGoneOn(in vault.Scope, path string) error {
+	for _, resource := range s.newImportJudge(in, false).past().Had[path] {
+		if now, err := s.Vault.Stat(in, resource, item.ID{}); err != nil {
+			return err
+		} else if !now.Deleted || now.Action == document.MovedAway {
+			return schema.Errorf(schema.CodeInvalid, "%q has been renamed or moved, so there are no chunks to keep", path).
+				WithHint("name the document by its new path or its ID, or pass `create` to begin another")
+		}
+	}
+	return nil
 }

@@ -83,11 +83,14 @@ func (s *Service) Commit(ctx context.Context, doc schema.Doc, pieces []schema.Pi
 	openEnded := slices.ContainsFunc(pieces, func(piece schema.Piece) bool { return piece.Count < 0 })
 	return s.writeText(ctx, doc, opts, openEnded, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		var base []vault.ChunkInfo
+		var err error
 		if openEnded && len(w.Parents) > 0 {
-			var err error
-			if base, err = s.Vault.Layout(in, w.Resource, w.Parents[0]); err != nil {
-				return vault.Entry{}, err
-			}
+			base, err = s.Vault.Layout(in, w.Resource, w.Parents[0])
+		} else if openEnded && !opts.Create {
+			err = s.checkNotGoneOn(in, w.Path)
+		}
+		if err != nil {
+			return vault.Entry{}, err
 		}
 		chunks, err := expand(pieces, len(base))
 		if err == nil {

@@ -31,6 +31,8 @@ const (
 	Erased
 	// Remarked means that a remark in the margin of Resource can be read. It may repeat.
 	Remarked
+	// Relisted means that the name under which Resource is listed may have changed, because another document took or left its path.
+	Relisted
 )
 
 // Event is something that a user of the vault may want to show.

@@ -321,14 +321,16 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) (Listing, error
 			listing.Locked++
 		}
 	}
-	nameClashes(listing.Entries)
+	if nameClashes(listing.Entries) {
+		s.withPaths(func(*pathIndex) {}) // Only the index notices when such a name changes.
+	}
 	return listing, nil
 }
 
-// nameClashes sorts entries by path, and gives each the name that Lookup knows it by.
-func nameClashes(entries []Entry) {
+// nameClashes sorts entries by path, and gives each the name that Lookup knows it by. It reports whether any clash.
+func nameClashes(entries []Entry) bool {
 	if !sortByPath(entries) {
-		return
+		return false
 	}
 	x := pathIndex{byPath: make(map[string][]*slot, len(entries)), clashes: map[string]struct{}{}}
 	for i := range entries {
@@ -343,6 +345,7 @@ func nameClashes(entries []Entry) {
 		entries[i].Path = cmp.Or(names[entries[i].Resource], entries[i].Path)
 	}
 	sortByPath(entries)
+	return true
 }
 
 // sortByPath orders entries by path and then by their claim to it, and reports whether two

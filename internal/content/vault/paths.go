@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/btree"
 
+	"harborline/internal/base/codec"
 	"harborline/internal/content/document"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -46,6 +47,8 @@ type pathIndex struct {
 	unread map[item.ResourceID]error
 	// contested are documents of this device that have met a clash, and have yet to be announced.
 	contested []item.ResourceID
+	// relisted are those whose name may have changed as another came to their path or left it, likewise.
+	relisted []item.ResourceID
 	// replacements has the documents that were put in place of others.
 	replacements map[forerunner]map[item.ResourceID]bool
 	bytes        atomic.Int64
@@ -125,12 +128,22 @@ func (s *scope) withPaths(fn func(*pathIndex)) {
 	s.paths.mu.Lock()
 	s.updatePaths()
 	fn(&s.paths)
-	contested := s.paths.contested
-	s.paths.contested = nil
+	contested, relisted := s.paths.contested, s.paths.relisted
+	s.paths.contested, s.paths.relisted = nil, nil
 	s.paths.mu.Unlock()
 	s.used()
 	for _, resource := range contested {
 		s.v.config.Observe(Event{Kind: Contested, Scope: s.Scope, Resource: resource})
+	}
+	for _, resource := range codec.SortIDs(relisted) {
+		s.v.config.Observe(Event{Kind: Relisted, Scope: s.Scope, Resource: resource})
+	}
+}
+
+// Relist announces any [Relisted] that is due.
+func (v *Vault) Relist(in Scope) {
+	if s, err := v.scope(in); err == nil {
+		s.refreshPaths()
 	}
 }
 
@@ -235,9 +248,26 @@ func (s *scope) wrote(ver *version) {
 	s.forewarn(ver)
 }
 
+// noteRelisted comes before a document's slot is replaced. Either may be nil.
+func (x *pathIndex) noteRelisted(old, fresh *slot) {
+	if old != nil && fresh != nil && old.path == fresh.path && old.live == fresh.live && old.since == fresh.since {
+		return
+	}
+	for _, changed := range [...]*slot{old, fresh} {
+		if changed == nil || !changed.live {
+			continue
+		}
+		others := x.byPath[changed.path]
+		if i := slices.IndexFunc(others, func(other *slot) bool { return other.live && other != old }); i >= 0 { // The rest keep their names.
+			x.relisted = append(x.relisted, others[i].resource)
+		}
+	}
+}
+
 // setSlot replaces a document's slot. A nil slot removes it.
 func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 	x := &s.paths
+	x.noteRelisted(x.slots[resource], fresh)
 	var grown int64
 	if old := x.slots[resource]; old != nil {
 		delete(x.slots, resource)

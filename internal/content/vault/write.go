@@ -193,8 +193,8 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 		return Entry{}, err
 	}
 	written, err := fill(e)
-	if err == nil && w.Check != nil {
-		err = e.check(w)
+	if err == nil {
+		err = e.checkAll(w)
 	}
 	var entry Entry
 	if errors.Is(err, errUnchanged) {
@@ -206,15 +206,6 @@ func (e *edit) write(w Write, fill func(*edit) (document.Written, error)) (Entry
 	}
 	entry.Path, entry.Heads = cmp.Or(name, entry.Path), append([]item.ID{entry.Version}, e.others...)
 	return entry, nil
-}
-
-func (e *edit) check(w Write) error {
-	if len(w.Parents) > 0 { // Otherwise it has its turn.
-		if err := e.take(turn{scope: e.s, resource: w.Resource}); err != nil {
-			return err
-		}
-	}
-	return w.Check()
 }
 
 // locate finds the base and the parents.

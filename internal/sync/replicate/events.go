@@ -26,7 +26,7 @@ const (
 	ScopeLost
 	// ScopeErased reports that a lost scope has left the disk.
 	ScopeErased
-	// StateChanged reports that this node's write of Resource is now saved or replicated.
+	// StateChanged reports that this node's Version of Resource is now saved or replicated.
 	StateChanged
 	// InSync reports that the space has been reconciled with Device, which may itself be behind.
 	InSync

@@ -76,19 +76,20 @@ func (sc *scope) startHandOver() {
 	sc.handOver.retry.start(sc.s, 0)
 }
 
-// tips returns the intact versions that no intact version builds on.
+// tips returns the intact versions that no intact version builds on, and the saved ones that an erasure names.
+// A holder may pass over those, so that its receipt does not cover them, though the erasure never comes into force.
 func (sc *scope) tips() []*entry {
 	sc.recall(slices.DeleteFunc(slices.Clone(sc.documents), func(d *document) bool {
 		return d.blobs.absent == 0 && d.damaged == 0 && !slices.ContainsFunc(d.versions, (*entry).beyondHandOver)
 	}))
 	var tips []*entry
 	for _, d := range sc.documents {
-		built := map[*entry]bool{}
+		built, named := map[*entry]bool{}, d.namedByOrders()
 		for _, e := range slices.Backward(d.versions) {
 			if e.beyondHandOver() {
 				continue
 			}
-			if !built[e] {
+			if !built[e] || named[e.id] && e.saved() {
 				tips = append(tips, e)
 			}
 			for _, parent := range e.links {
@@ -97,6 +98,15 @@ func (sc *scope) tips() []*entry {
 		}
 	}
 	return tips
+}
+
+func (d *document) namedByOrders() (named map[item.ID]bool) {
+	for _, o := range d.orders {
+		for _, t := range o.Targets {
+			put(&named, t.ID, true)
+		}
+	}
+	return named
 }
 
 // beyondHandOver reports whether no holder could take a version. One that is unsaved has been exported.

@@ -80,7 +80,7 @@ func (o *outbox) noteReceipt(e *entry, by *channel) {
 		if e.replicated() && len(e.links) > 0 {
 			s.n.archiver.news++
 		}
-		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id})
+		s.n.emit(Event{Kind: StateChanged, Space: s.id, Scope: e.scope.id, Resource: e.doc.id, Version: e.id})
 	}
 }
 

@@ -91,8 +91,10 @@ func saveAs(file, name string, content io.Reader) error {
 	if info, err := os.Lstat(file); err == nil && !info.Mode().IsRegular() {
 		if target, err := os.Stat(file); err == nil && target.IsDir() {
 			file = filepath.Join(file, name)
+		} else if out, _ := os.Stdout.Stat(); err == nil && target.Mode().IsRegular() && !os.SameFile(target, out) {
+			file = resolved(file)
 		} else {
-			// A device, pipe or link is written to, not replaced.
+			// A device, a pipe or the standard output is written to, not replaced.
 			f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 			if err != nil {
 				return fileError("write", err)
