@@ -13,13 +13,13 @@ import (
 )
 
 // compare judges two versions by their texts. If those cannot be compared, they clash.
-func (s *Story) compare(a, b *version) confined.Verdict {
+func (s *Story) compare(base, a, b *version) confined.Verdict {
 	unknown := confined.Verdict{Clash: true}
 	if s.settler.HasLostBase(s.Current.Scope, s.Current.Resource, s.history, a.ID, b.ID) {
 		return unknown
 	}
 	var texts [3][]byte
-	for i, v := range []*version{s.latestShared(a, b), a, b} {
+	for i, v := range []*version{base, a, b} {
 		var err error
 		if v == nil {
 			return unknown
@@ -30,10 +30,17 @@ func (s *Story) compare(a, b *version) confined.Verdict {
 	return confined.Judge(context.Background(), s.Current.Path, texts[0], texts[1], texts[2])
 }
 
-func (s *Story) clash(a, b *version) bool { return s.compare(a, b).Clash }
+func (s *Story) clash(a, b *version) bool { return s.compare(s.latestShared(a, b), a, b).Clash }
 
 // strays reports whether two versions were typed apart, at places where one's words could land in the other's paragraph.
-func (s *Story) strays(a, b *version) bool { return s.mayBeApart(a, b) && s.compare(a, b).Borders }
+// Of several bases, each lacks some keys that both have, which would look like typing at one point.
+func (s *Story) strays(a, b *version) bool {
+	return s.mayBeApart(a, b) && !slices.ContainsFunc(s.basesOf(a, b), func(base *version) bool { return !s.compare(base, a, b).Borders })
+}
+
+func (s *Story) basesOf(a, b *version) []*version {
+	return s.find(s.history.Bases([]item.ID{a.ID}, []item.ID{b.ID}))
+}
 
 // revives reports whether two versions were typed apart, and one has added a word that the other cut.
 func (s *Story) revives(a, b *version) bool {
@@ -44,7 +51,7 @@ func (s *Story) revives(a, b *version) bool {
 func (s *Story) addsCutOf(side, cutter *version) bool {
 	cuts, of := merge.Cuts{}, vault.Doc{Scope: s.Current.Scope, Resource: s.Current.Resource}
 	var bases []string
-	for _, base := range s.find(s.history.Bases([]item.ID{side.ID}, []item.ID{cutter.ID})) {
+	for _, base := range s.basesOf(side, cutter) {
 		since, _ := s.settler.CutSince(context.Background(), of, base.ID, cutter.ID)
 		text, _ := s.textOf(base)
 		cuts.Add(since)

@@ -214,7 +214,7 @@ func (s *Story) lastNotable(side, other *version) (revision, notable *version, e
 		case v.entry.Deleted || v.entry.Action == document.Joined:
 		case v.entry.Action == document.Restored && s.age(v.entry.Written) <= othersApart: // 5
 			notable = cmp.Or(notable, v)
-		case s.isFreshEdit(v) && !s.hasEdit(other, side): // If both accepted a suggestion, it may be the same one.
+		case s.isFreshEdit(v) && !s.hasRival(v, other, side):
 			notable = cmp.Or(notable, v)
 		case r == nil && !s.keepsText(v), r != nil && (r.Revises || v.AfterGap) && s.madeApart(v): // What is gone may have revised.
 			revision = v

@@ -23,6 +23,8 @@ const (
 	othersApart = 15 * time.Second
 	// typingPause is how long after a save its author counts as still typing.
 	typingPause = 3 * time.Second
+	// passageMargin is how many bytes around a change tell where it is.
+	passageMargin = 2
 	// caretLife is how long after a save its caret is still handed out.
 	caretLife = time.Minute
 )

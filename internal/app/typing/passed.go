@@ -145,7 +145,7 @@ func (s *Story) crossingOf(ctx context.Context, a, b *version) (_ crossing, ok b
 
 // baseOf returns the version with all that two heads share, or nil. Where both sides of a share have joined the same words, it is one of those joins.
 func (s *Story) baseOf(a, b *version) (base *version) {
-	bases := s.find(s.history.Bases([]item.ID{a.ID}, []item.ID{b.ID}))
+	bases := s.basesOf(a, b)
 	if len(bases) == 1 {
 		return bases[0]
 	}

@@ -179,22 +179,34 @@ func anchors(a, b []string) []pin {
 	return pins
 }
 
-// Borders reports whether one side added or removed a line end in or right next to lines that the other changed.
+// Borders reports whether one side added or removed a line end, and the other changed something with no word between the two.
 // Typing that is combined letter by letter can then end up in the other's paragraph.
 func Borders(base, a, b string) bool {
-	old := lines(base)
-	all := bothChanges(old, lines(a), lines(b))
-	breaks := func(c sided) bool {
-		return strings.Count(join(old[c.start:c.end]), "\n") != strings.Count(join(c.with), "\n")
-	}
-	for i, first := range all {
-		for _, second := range all[i+1:] {
-			if slices.ContainsFunc(old[min(first.end, second.start):second.start], func(line string) bool { return !isGap(line) }) {
+	breaks := func(e Edit) bool { return strings.Contains(base[e.Start:e.End]+e.Text, "\n") }
+	ofB := Diff(base, b)
+	for _, x := range Diff(base, a) {
+		from := x.earliest(base)
+		for len(ofB) > 0 && ofB[0].End < from {
+			ofB = ofB[1:]
+		}
+		for _, y := range ofB {
+			if y.earliest(base) > x.End {
 				break
-			} else if first.side != second.side && (breaks(first) || breaks(second)) {
+			}
+			oneRun := x.Start == y.Start && (strings.HasPrefix(x.Text, y.Text) || strings.HasPrefix(y.Text, x.Text)) // Its first keys have reached the other side.
+			if !oneRun && (breaks(x) || breaks(y)) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// earliest returns the end of the last word before an edit. An insertion that repeats the text before it may have been made before that.
+func (e Edit) earliest(text string) int {
+	from := e.Start
+	for e.Start == e.End && from > 0 && text[from-1] == e.Text[len(e.Text)-1-(e.Start-from)%len(e.Text)] {
+		from--
+	}
+	return len(strings.TrimRightFunc(text[:from], func(r rune) bool { return !isWordRune(r) }))
 }

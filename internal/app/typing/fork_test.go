@@ -1,0 +1,98 @@
+package typing_test
+
+import (
+	"strings"
+	"testing"
+
+	"harborline/client"
+)
+
+// typeOn saves each text on the one before, as someone does who is apart.
+func (d desk) typeOn(held client.Typed, texts ...string) client.Typed {
+	for _, text := range texts {
+		held = d.save(held, text, longAgo)
+	}
+	return held
+}
+
+func TestANameThatOneCutStaysOutThoughAnotherTypedItApart(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "Source: \n\nNotes: \n")
+	start := d.open()
+	d.typeOn(start, "Source: Petrov\n\nNotes: \n", "Source: Pet\n\nNotes: \n", "Source: a clerk\n\nNotes: \n")
+	held := d.typeOn(start, "Source: \n\nNotes: ask Petrov again\n")
+	if got := d.catchUp(held); len(got.Base) != 1 {
+		t.Fatal("the editor is told to combine the two")
+	}
+	if d.afterPause(held); strings.Contains(d.text(), "Petrov") || !strings.Contains(d.text(), "a clerk") {
+		t.Errorf("it reads %q", d.text())
+	}
+}
+
+func TestHalfTypedWordsAreNoCuts(t *testing.T) {
+	t.Parallel()
+	keyByKey := func(keys string) (texts []string) {
+		for n := range len(keys) {
+			texts = append(texts, "Lead. "+keys[:n+1]+"Ending.\n")
+		}
+		return texts
+	}
+	d := newDesk(t, "Lead. Ending.\n")
+	held := d.open()
+	d.typeOn(held, keyByKey("The mayoress said no. ")...)
+	for _, text := range keyByKey("The mayor said so. ") {
+		if held = d.typeOn(held, text); len(d.catchUp(held).Base) != 2 {
+			t.Fatalf("%q is not combined with the other's typing", text)
+		}
+	}
+}
+
+func TestANewParagraphKeepsTypistsApartOnlyAtOnePoint(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		base, a, b string
+		combined   bool
+	}{
+		"each goes on at their own place": {"Ames spoke. He s Berg left. She\n", "Ames spoke. He said so. Berg left. She\n", "Ames spoke. He s Berg left. She went.\n\nThe board\n", true},
+		"at a paragraph's end":            {"Ames spoke.\n", "Ames spoke. He lied.\n", "Ames spoke.\n\nBerg left.\n", false},
+		"at its start, in its own words":  {"Dunn lost.\n", "Dunn stole. Dunn lost.\n", "Egan ran.\n\nDunn lost.\n", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDesk(t, c.base)
+			start := d.open()
+			d.typeOn(start, c.a)
+			if got := d.catchUp(d.typeOn(start, c.b)); (len(got.Base) == 2) != c.combined {
+				t.Errorf("the editor is led to %d versions", len(got.Base))
+			}
+		})
+	}
+}
+
+func TestTwoAcceptancesAreTypingTogetherUnlessTheyShareAPassage(t *testing.T) {
+	t.Parallel()
+	const base = "The port paid twice. Nobody else bid. Notes: "
+	for name, c := range map[string]struct {
+		old, with string
+		combined  bool
+	}{
+		"another passage":     {"Nobody else", "No other firm", true},
+		"the same suggestion": {"paid", "allegedly paid", false},
+		"the same passage":    {"paid", "owed", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newDesk(t, base)
+			accept := func(on client.Typed, text string) {
+				must(d.Running.Documents.PutEdit(t.Context(), d.doc, strings.NewReader(text), client.WriteOptions{Wait: client.Local, Base: on.Base[0]}))(t)
+			}
+			held := d.save(d.open(), base+"two", together)
+			accept(held, strings.Replace(base, "paid", "allegedly paid", 1)+"two")
+			held = d.save(held, base+"two firms", together)
+			accept(held, strings.Replace(base, c.old, c.with, 1)+"two firms")
+			if got := d.catchUp(d.save(held, base+"two firms say", together)); (len(got.Base) == 3) != c.combined {
+				t.Errorf("the editor is led to %d versions", len(got.Base))
+			}
+		})
+	}
+}
