@@ -77,7 +77,6 @@ func TestAnErasedWordIsNowhereThatAnyFeatureTookIt(t *testing.T) {
 	c.ben.AwaitText(before, text)
 	c.apart(func() { c.ana.Write(before, "\x00The bills came from zanzibarquill.\n", client.Replicated) },
 		func() { c.ben.Write(before, "\x00The papers came from zanzibarquill.\n", client.Local) })
-	c.host.ReleaseAll()
 	until(t, "both edits to reach Ben", func() bool { return len(must(c.ben.Log(ctx, testnet.Doc(before)))(t)) >= 3 })
 	must(c.ben.Settle(ctx, testnet.Doc(before), client.WriteOptions{}))(t)
 	until(t, "a conflict copy", func() bool {

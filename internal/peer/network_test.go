@@ -127,8 +127,8 @@ func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 		t.Errorf("hosts that were named by hand became %+v", hosts)
 	}
 
-	if _, err := ana.AddHost(ctx, "pinned", spare.Running.Self.Address()); err != nil && client.CodeOf(err) != client.CodeTimeout { // The dead host cannot seat it.
-		t.Fatal(err)
+	if hosts := must(ana.AddHost(ctx, "pinned", spare.Running.Self.Address()))(t); !slices.ContainsFunc(hosts, func(h client.Host) bool { return h.Joining }) {
+		t.Errorf("a dead host has seated another: %+v", hosts)
 	}
 	abandon := client.AbandonRequest{Space: "pinned", Hosts: []string{dead.Self.Card}, AcceptCost: true, Recovery: string(anasKey.Marshal())}
 	if hosts := must(ana.AbandonHosts(ctx, abandon))(t); len(hosts) != 1 || hosts[0].Device != spare.Self.Device {

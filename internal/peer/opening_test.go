@@ -210,7 +210,7 @@ func TestAWaitForKeysEndsWhenNothingIsComing(t *testing.T) {
 		d.host.Stop()
 		link := must(d.ana.Start().Grant(ctx, client.GrantRequest{Who: d.ben.Self.Card, Scope: "desk", Level: client.Read, Quiet: true}))(d.T).Link
 		d.ana.Stop()
-		d.host.Start().ReleaseAll()
+		d.host.Start().AwaitStatus("to serve", func(s client.Status) bool { return s.Spaces[0].Serving })
 		d.ana.Start().AwaitText("desk:note", "locked")
 		d.ana.Write("desk:sent", "after the grant", client.Replicated)
 		d.ana.Stop()

@@ -217,6 +217,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.successors = successors.Finder{
 		Device: p.device, Joined: kept.joined, Life: p.life, Mesh: p.mesh, Node: p.node, Shunned: p.shunned,
 		Every: p.config.ReviewEvery / 6, Patience: waits.Urgent,
+		Hosted: func() []authority.SpaceID { return p.home.Settings.Get().Hosted },
 	}
 	*p.Drain = operator.Drain{Device: p.device.ID(), Settings: p.home.Settings, Mesh: p.mesh, Node: p.node}
 	*p.Network = operator.Network{Settings: p.home.Settings, Mesh: p.mesh, Contacts: p.Contacts}

@@ -309,10 +309,12 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 		Files:     p.home.Files(),
 		Proxied:   settings.Proxy != "",
 		Card:      p.Self.Card(),
-		Policy:    func() mesh.Policy { return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size()) },
-		Admit:     p.hostsFor,
-		OnSync:    connect.Accept(p.serveCaller),
-		OnNotice:  p.receiveNotice,
+		Policy: func() mesh.Policy {
+			return operator.HostingOffer(p.home.Settings.Get().Policy, p.store.Size(), p.store.Refusing())
+		},
+		Admit:    p.hostsFor,
+		OnSync:   connect.Accept(p.serveCaller),
+		OnNotice: p.receiveNotice,
 		OnCard: func(card identity.Card) {
 			p.Devices.LearnOwnCard(card)
 			p.pokeAliases()

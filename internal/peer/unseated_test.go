@@ -24,6 +24,10 @@ func TestAddingAHostThatCannotBeSeatedNamesTheCure(t *testing.T) {
 			if peers[0].Stop(); count == 1 {
 				peers[0].Reboot()
 				ana.Write("desk:b", "text", client.Saved)
+			} else { // That ends the leases.
+				ana.Stop()
+				peers[1].Reboot()
+				ana.Start().Write("desk:b", "text", client.Saved)
 			}
 			_, err := ana.AddHost(t.Context(), "desk", peers[2].Self.Card)
 			var told *client.Error

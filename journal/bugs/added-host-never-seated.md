@@ -10,3 +10,5 @@
 A host at its quota signs as usual. One whose disk takes no entry cannot: after a crash it would have forgotten the roster, and could sign a rival.
 
 **Tests.** `TestAddingAHostThatCannotBeSeatedNamesTheCure` and `TestALoneHostAtItsQuotaGetsAFellow`.
+
+**While the lease lasts,** hosts that are away may only be restarting. `host add` then exits 0, lists the newcomer as not yet a host, and names the cure in a note. `TestAHostThatStaysDeadIsReplaced` has that case.

@@ -176,7 +176,7 @@ func (s *Service) Add(ctx context.Context, req schema.HostRequest) ([]schema.Hos
 		}
 		return records, err
 	})
-	if err == nil {
+	if err == nil && !s.hostsJustLeft(space) {
 		ctx, cancel := s.Life.Bound(ctx, seatWait)
 		defer cancel()
 		_, _ = s.Node.Cuts.AwaitConfirmed(ctx, space, added...) // The list says whether it is still joining.

@@ -10,6 +10,14 @@ import (
 	"harborline/schema"
 )
 
+// hostsJustLeft reports whether too few hosts are in reach to seat another, though their lease has not run out. They may only be restarting.
+func (s *Service) hostsJustLeft(space authority.SpaceID) bool {
+	status, _ := s.Node.SpaceStatus(space)
+	hosts := slices.DeleteFunc(status.Peers, func(p replicate.PeerStatus) bool { return !p.Host })
+	away := slices.DeleteFunc(slices.Clone(hosts), func(p replicate.PeerStatus) bool { return p.Connected })
+	return status.Serving && status.Lease <= authority.DefaultLease && len(away) > 0 && 2*len(away) >= len(hosts)
+}
+
 // checkCanSeat tells the owner if a host that was added waits for present hosts that are in no state to seat it.
 // A device that is offline cannot tell.
 func (s *Service) checkCanSeat(space authority.SpaceID, card identity.Card) error {

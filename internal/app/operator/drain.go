@@ -65,7 +65,7 @@ func (d *Drain) Set(ctx context.Context, req schema.DrainRequest) (schema.Drain,
 
 // Progress says what still depends on this peer.
 func (d *Drain) Progress(ctx context.Context) schema.Drain {
-	out := schema.Drain{Draining: HostingOffer(d.Settings.Get().Policy, 0).Hosting == mesh.HostNobody, Stuck: []schema.StuckSpace{}}
+	out := schema.Drain{Draining: HostingOffer(d.Settings.Get().Policy, 0, false).Hosting == mesh.HostNobody, Stuck: []schema.StuckSpace{}}
 	directory := d.Mesh.Directory()
 	lost := map[authority.SpaceID]bool{}
 	for _, space := range d.Settings.Get().Hosted {
@@ -119,7 +119,7 @@ type recruitment struct {
 	spares []mesh.Entry
 }
 
-// obstacle says why a space's hosts cannot replace this one, or else whom they would ask, if that is their next step.
+// obstacle says why a space's hosts cannot replace this one, or else whom they have asked or would ask, until one of those is a host.
 func (d *Drain) obstacle(g *authority.Graph, status replicate.SpaceStatus, directory []mesh.Entry) (string, *recruitment) {
 	policy, hosts, answering := g.Policy(), len(g.Hosts()), 1
 	for _, p := range status.Peers {
@@ -133,8 +133,9 @@ func (d *Drain) obstacle(g *authority.Graph, status replicate.SpaceStatus, direc
 	case !g.IsHost(d.Device):
 	case 2*answering <= hosts:
 		return "too few of its hosts are in reach to agree on a change", nil
-	case len(g.Learners()) == 0 && hosts <= policy.Hosts:
-		return "", &recruitment{slices.Clone(g.Owners()), repair.Spares(directory, g)}
+	case hosts <= policy.Hosts:
+		learners := slices.DeleteFunc(slices.Clone(directory), func(e mesh.Entry) bool { return !g.IsLearner(e.Key) })
+		return "", &recruitment{slices.Clone(g.Owners()), append(learners, repair.Spares(directory, g)...)}
 	}
 	return "", nil
 }

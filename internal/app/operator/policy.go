@@ -17,7 +17,7 @@ func Admits(policy schema.Policy, owners []identity.PersonID) bool {
 }
 
 // HostingOffer is what the directory says of this community peer.
-func HostingOffer(policy schema.Policy, stored int64) mesh.Policy {
+func HostingOffer(policy schema.Policy, stored int64, diskFull bool) mesh.Policy {
 	offer := mesh.Policy{Hosting: mesh.HostAnyone, Room: -1}
 	offer.Provider, _ = mesh.ParseProvider(policy.Provider) // One that was edited into the file may be no name, and others would refuse the listing.
 	switch {
@@ -26,7 +26,9 @@ func HostingOffer(policy schema.Policy, stored int64) mesh.Policy {
 	case policy.Restricted:
 		offer.Hosting = mesh.HostListed
 	}
-	if policy.Quota > 0 {
+	if diskFull {
+		offer.Room = 0
+	} else if policy.Quota > 0 {
 		offer.Room = max(0, policy.Quota-stored)
 	}
 	return offer

@@ -40,6 +40,8 @@ type Finder struct {
 	Life   *lifetime.Lifetime
 	Mesh   *mesh.Mesh
 	Node   *replicate.Node
+	// Hosted returns the spaces that a community peer has taken on. After a restore it may have nothing else of them.
+	Hosted func() []authority.SpaceID
 	// Shunned returns the peers that must not see this identity, since they know another of the same person's.
 	Shunned func() []identity.DeviceID
 	// Every is how often it looks. Patience is how long it waits for hosts that answer but are of no use, as all are in a partition.
@@ -72,15 +74,12 @@ func (f *Finder) look(ctx context.Context) {
 	f.lost = map[authority.SpaceID]search{}
 	var due []authority.SpaceID
 	likely := map[identity.DeviceID]mesh.Entry{}
-	doubtful := f.Node.Unsettled()
+	doubtful := slices.AppendSeq(f.forgotten(), maps.Keys(f.Node.Unsettled()))
 	if len(doubtful) == 0 {
 		return
 	}
 	known := f.links()
-	for _, space := range slices.Compact(codec.SortIDs(slices.AppendSeq(f.Node.Spaces(), maps.Keys(known)))) {
-		if !doubtful[space] {
-			continue
-		}
+	for _, space := range slices.Compact(codec.SortIDs(doubtful)) {
 		wait, lost := f.waitFor(space)
 		if !lost {
 			continue
@@ -104,6 +103,13 @@ func (f *Finder) look(ctx context.Context) {
 	if len(due) > 0 {
 		f.followRosters(ctx, due, known)
 	}
+}
+
+// forgotten returns the spaces that this peer has hosted, and has no record of. If it was dismissed since, nobody will call it.
+func (f *Finder) forgotten() []authority.SpaceID {
+	return slices.DeleteFunc(slices.Clone(f.Hosted()), func(space authority.SpaceID) bool {
+		return f.Node.Graph(space, func(*authority.Graph) {}) == nil
+	})
 }
 
 // inquire asks some peers whether they host some spaces, and calls those that do.
@@ -148,7 +154,7 @@ func (f *Finder) call(space authority.SpaceID, link links.Link, hosts []identity
 // waitFor reports whether a space is in want of its hosts, and how long that should last before they are sought.
 func (f *Finder) waitFor(space authority.SpaceID) (wait time.Duration, lost bool) {
 	status, known := f.Node.SpaceStatus(space)
-	if !known || status.Membership == authority.Former && !status.Needed && !status.HandingOver {
+	if !known && !slices.Contains(f.Hosted(), space) || status.Membership == authority.Former && !status.Needed && !status.HandingOver {
 		return 0, false
 	}
 	wait = f.Every / 2
@@ -194,6 +200,8 @@ func (f *Finder) likelyHosts(space authority.SpaceID, link links.Link, rounds in
 	switch held := f.Node.Graph(space, func(g *authority.Graph) { owners, policy, hosted = g.Owners(), g.Policy(), len(g.Hosts()) > 0 }) == nil; {
 	case held && !policy.InForce() && f.Node.Cuts.Needed(space): // Hosts that were named by hand may be anywhere, and a host's own address is no secret.
 		width <<= min(rounds, mostWidenings)
+	case !held && slices.Contains(f.Hosted(), space): // So may those of a space that it has forgotten.
+		owners, width = []identity.PersonID{f.Device.Person()}, width<<min(rounds, mostWidenings)
 	case held && !policy.InForce() && hosted:
 		return f.familiar(directory)
 	case held && !policy.InForce(), !held && len(link.Hosts) == 0:

@@ -16,6 +16,8 @@ import (
 // courier is the mail that waits for one other home peer. It exists only while there is some.
 type courier struct {
 	people map[identity.PersonID]struct{}
+	// unwritable is set while the peer's last answer was that it cannot write to its disk.
+	unwritable bool
 }
 
 func (s *stored) heldBy(peer *listing) {
@@ -75,7 +77,11 @@ func (o *postOffice) carry(ctx context.Context, key identity.DeviceID) {
 		if len(batch) == 0 {
 			return
 		}
-		if o.deliver(ctx, peer, batch, leaving) == nil {
+		err := o.deliver(ctx, peer, batch, leaving)
+		o.mu.Lock()
+		o.couriers[key].unwritable = errors.Is(err, errStorage)
+		o.mu.Unlock()
+		if err == nil {
 			pause.reset()
 		} else if await.Sleep(ctx, pause.next()) != nil {
 			return

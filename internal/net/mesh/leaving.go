@@ -37,13 +37,18 @@ func (m *Mesh) MailLeft() (left MailLeft) {
 		if person == m.person() {
 			continue
 		}
-		if handed, stuck := b.handedTo(o.heirs(v, person)); !handed {
+		if handed, stuck := b.handedTo(slices.DeleteFunc(o.heirs(v, person), o.unwritable)); !handed {
 			if left.Boxes++; stuck {
 				left.Stuck++
 			}
 		}
 	}
 	return left
+}
+
+func (o *postOffice) unwritable(l *listing) bool {
+	c := o.couriers[l.key()]
+	return c != nil && c.unwritable
 }
 
 func (l *listing) leaving() bool { return l.Advert.Hosting == HostNobody }

@@ -55,7 +55,12 @@ func (a hostAddCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		return err
 	}
 	hosts, err := c.AddHost(ctx, a.Space, card)
-	return changed(err, func() error { return listHosts(e, hosts) })
+	return changed(err, func() error {
+		if err == nil && slices.ContainsFunc(hosts, func(h client.Host) bool { return h.Joining }) {
+			e.note("It is a host once it answers and most of the present hosts agree. If those are gone for good, run `harborline host replace`.")
+		}
+		return listHosts(e, hosts)
+	})
 }
 
 type hostRemoveCmd struct {
