@@ -278,6 +278,7 @@ func (c *channel) standing() protocol.Standing {
 	if !c.host && c.space.fresh.Refuses(c.theirs) {
 		st &^= protocol.Ready
 	}
+	st |= c.space.fresh.PactClaims(c.link.peer)
 	if c.space.elections.choosing() {
 		st |= protocol.Choosing
 	}
@@ -325,7 +326,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 	case gained(protocol.Ready):
 		c.compare.retry()
 	}
-	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready)) {
+	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready) || was&^st&protocol.Bound != 0) {
 		c.lease.renewSoon()
 		s.pending.recheck()
 	}
