@@ -53,7 +53,7 @@ To an election this is a restart with its pledge intact, which the model covers 
 
 ## A crash with one host away
 
-A model tester's churn run destroyed one of three hosts and killed another, and the space waited for a person. It still does if the second one's machine goes down. Call them C and A, and the one that runs on B.
+A model tester's churn run destroyed one of three hosts and killed another, and the space waited for a person. It [still can](waits-for-a-person.md) if the second one's machine goes down. Call them C and A, and the one that runs on B.
 
 | First history | Second history |
 |---|---|
@@ -66,9 +66,9 @@ So a rule can only choose which promise to give up.
 |---|---|
 | Most hosts and every admin's device prove a host | [Built](../experiments/adminproof/proof.patch). With three hosts and outages of 10 minutes, the pause falls from 0.61% to 0.42% (one run of the benchmark above). But a writer's removed invitee is served again: `TestAFellowHostAndEveryAdminDoNotProveAHostThatCrashed` |
 | The same, and a cut is confirmed only once a known admin's device has it | Not built. Whoever has lost the only such device could not lock its thief out while a host is down |
-| While C is away, A promises B to count with nobody else | Not built. It is safe, but moves the wait: if B then fails and C returns, two hosts that never stopped could not deliver. It has to cover writes and erasures as well as cuts |
+| While C is away, A promises B to count with nobody else | [Built, as a pact that expires](waits-for-a-person.md#the-pact). If B then fails and C returns, the other two wait for up to five minutes |
 | Trust a disk at its first start after an upgrade | Not built. A snapshot from just before an upgrade is the likeliest to be put back |
-| **Wait** | It costs time, and never an answer |
+| **Otherwise wait** | It costs time, and never an answer |
 
 ## A planned stop
 

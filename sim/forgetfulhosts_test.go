@@ -114,3 +114,34 @@ func TestARestoredOnlyHostWaitsForAWriterWhoMayHaveRemovedHerInvitee(t *testing.
 	n.delivers(n.owner, writer)
 	n.withholds(n.owner, invitee)
 }
+
+func TestHostsThatWereAllRolledBackStopOnceTheyMeetTheRosterThatTheyForgot(t *testing.T) {
+	w, n := newBureau(t, 2)
+	stays, leaves := n.hosts[0], n.hosts[1]
+	leaves.crash()
+	w.must(n.remove(n.owner, leaves, n.root))
+	w.run(5 * time.Second)
+	snapshots := []*crashfs.Mem{stays.disk.Snapshot(), leaves.disk.Snapshot()}
+	for _, p := range n.spare {
+		w.must(n.grant(n.owner, p, n.root, authority.Hold))
+	}
+	w.run(5 * time.Second)
+	leaves.start()
+	n.awaitHosts(stays, n.spare[0], n.spare[1])
+	n.converge(time.Minute)
+
+	w.net.split(n.hosts...)
+	stays.crash()
+	leaves.replaceDisk(snapshots[1])
+	stays.replaceDisk(snapshots[0])
+	w.within(20*time.Second, "they elect a rival", func() bool { return len(stays.graphs[n.id].Hosts()) == 1 })
+	w.net.heal()
+	w.net.split(stays, leaves, n.ada, n.ben)
+	w.run(time.Minute)
+	n.cut(n.ada)
+	w.run(pastLease)
+	n.withholds(n.ben, n.ada)
+	if stays.restart(); n.status(stays).Problem == nil {
+		t.Error("its operator is not told")
+	}
+}

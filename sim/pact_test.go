@@ -139,3 +139,12 @@ func TestFaultSchedulesWithPacts(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playPacts(t, seed) })
 	}
 }
+
+func TestKnownIssueAHostThatLosesPowerJustAfterAnotherHasGoneWaitsForAPerson(t *testing.T) {
+	w, n := newBureau(t, 3)
+	n.hosts[2].crash()
+	w.run(time.Minute)
+	if n.hosts[0].restart(); w.until(pastPact, n.counts(n.hosts[0])) {
+		t.Error("it counts again, so this is no known issue any more")
+	}
+}

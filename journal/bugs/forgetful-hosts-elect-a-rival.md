@@ -24,5 +24,7 @@ Such hosts give no lease meanwhile in any case. One that has given its word stil
 **Tests.** `TestARestoredHostAndWipedFormerHostsElectNoRivalRoster` showed the fork and the leak before the fix, with a backup and with a snapshot.
 Its first drafts passed without the fix, because both elections chose the same list. `TestHostsThatWereAllRestoredElectOnceTheyHaveHeardTheOwner` shows that the wait ends.
 
-**What is left,** by reading. The fork can still happen if all of the old hosts are put back from snapshots, which leave no trace.
-So it can if a disk was copied during the election itself, or an operator releases one of the hosts. Nothing heals a fork by itself.
+**What is left.** The fork can still happen if all of the old hosts are put back from snapshots, which leave no trace.
+So it can if a disk was copied during the election itself, or an operator releases one of the hosts.
+A host therefore stores that it signed while unproven or released, and stops serving once it meets a rival of that roster: `TestHostsThatWereAllRolledBackStopOnceTheyMeetTheRosterThatTheyForgot`. Its operator must then restore or release it.
+Hosts that were all rolled back, and proved each other before they elected, do not stop.

@@ -21,7 +21,7 @@ type Copy struct {
 	pause pause
 
 	// alone is set on a host that could confirm a cut by itself.
-	hosting, alone bool
+	hosting, alone, forked bool
 	// parted is set once this host has given up its proof, ahead of a stop.
 	parted bool
 	// bequeaths is set once it has instead given up waiting for one that parted.
@@ -134,7 +134,7 @@ type Part struct {
 // Step works out the phase, the lease and the state. It returns when to step again if nothing happens, or zero.
 func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	c.next, c.hosting, c.alone = c.pause.end(), s.Hosting, s.alone()
-	c.proof.needed = s.Hosting || s.Voters.Has(s.Self)
+	c.proof.needed, c.forked = s.Hosting || s.Voters.Has(s.Self), s.Forked
 	c.Renew(s)
 	c.advance(s)
 	c.keepVigil(s)
@@ -209,7 +209,7 @@ func (c *Copy) Overall(now time.Time) Report { return c.report(Situation{Now: no
 // Serves reports whether content may go to a device or to the public. A host that is no witness yet may serve
 // under a lease that it got from others, since that rests on their memory and not on its own.
 func (c *Copy) Serves(now time.Time) bool {
-	return (c.Witness() || c.phase != Unproven && !c.alone) && !c.hesitant && c.lease.held(now)
+	return (c.Witness() || c.phase != Unproven && !c.alone) && !c.hesitant && !c.forked && c.lease.held(now)
 }
 
 // LeaseAge returns how long ago the lease began.

@@ -150,7 +150,7 @@ func shownLease(s Situation) (began time.Time) {
 }
 
 // Witness reports whether this peer has forgotten nothing that it once confirmed, so that its word counts.
-func (c *Copy) Witness() bool { return c.phase != Unproven && !c.Proving() }
+func (c *Copy) Witness() bool { return c.phase != Unproven && !c.Proving() && !c.forked }
 
 // Proving reports whether this peer needs a proof, and has none yet.
 func (c *Copy) Proving() bool { return c.proof.needed && !c.proof.done }

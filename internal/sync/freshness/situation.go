@@ -29,6 +29,8 @@ type Situation struct {
 	NoRoom bool
 	// Abstains is set on a host that is helping to choose the next hosts, and so counts in no majority.
 	Abstains bool
+	// Forked is set on a host that may have the wrong hosts, and so neither counts nor serves.
+	Forked bool
 	// Others counts the other live devices that hold what is asked about, up to two.
 	Others int
 	// Admins are the live devices of the space's owners and admins. Only a host that is no witness needs them.

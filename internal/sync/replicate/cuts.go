@@ -28,6 +28,9 @@ func (cs *Cuts) Release(id authority.SpaceID) error {
 		if _, err := n.disk.append(releaseMark(id, true)); err != nil {
 			return err
 		}
+		if s.elections.forked() {
+			s.elections.setUnproven(nil)
+		}
 		n.disk.wantSync()
 		s.fresh.Release(n.now)
 	}

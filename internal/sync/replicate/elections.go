@@ -27,6 +27,8 @@ type elections struct {
 	// current is for the roster in force. stored is this host's latest pledge.
 	current election.Election
 	stored  election.Pledge
+	// unproven are the rosters whose successors it signed with no proof.
+	unproven []authority.RosterID
 	// asked is set while the records ask for another roster.
 	asked bool
 	// displacing are the rosters by owners' devices that are void here, since another came first.
@@ -292,6 +294,9 @@ func (e elector) AskedFor(hosts []identity.DeviceID) bool { return e.s.graph.Ask
 func (e elector) Keep(p election.Pledge) bool {
 	s := e.s
 	d := &s.n.disk
+	if p.SignedIn == p.Promised {
+		s.elections.noteUnproven(p.After)
+	}
 	d.storeMark(p.AppendTo(meta(tagElection, s.id, 0)))
 	s.elections.stored, s.pending.lastRecord, d.lastCut = p, d.last, d.last
 	s.restep()

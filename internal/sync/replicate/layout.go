@@ -95,6 +95,8 @@ const (
 	tagCutCame
 	// tagElection has this host's latest election.Pledge.
 	tagElection
+	// tagSignedUnproven has the rosters whose successors this host signed with no proof.
+	tagSignedUnproven
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

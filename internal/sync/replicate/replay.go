@@ -116,6 +116,8 @@ func (n *Node) replay() error {
 			s.fresh.Found(readKeptLease(&r))
 		case tagElection:
 			s.elections.stored = election.ReadPledge(&r)
+		case tagSignedUnproven:
+			s.elections.unproven = flat.Keys[authority.RosterID](&r)
 		case tagReleased:
 			if s.fresh.EndRelease(); r.Bool() {
 				s.fresh.Release(n.now)

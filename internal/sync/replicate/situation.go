@@ -17,7 +17,7 @@ import (
 func (sg *standing) situation(sc *scope) freshness.Situation {
 	s := sg.space
 	n := s.n
-	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), NoRoom: s.room.short(), Behind: s.progress().overdue(), Seeking: s.routes.hopeful, Others: 2,
+	st := freshness.Situation{Now: n.now, Self: n.self, Hosting: s.host, Abstains: s.elections.choosing(), Forked: s.elections.forked(), NoRoom: s.room.short(), Behind: s.progress().overdue(), Seeking: s.routes.hopeful, Others: 2,
 		Lease: time.Duration(authority.DefaultLease) * time.Second}
 	for _, c := range s.channels {
 		if c.matters() {

@@ -312,6 +312,8 @@ func (rp *reporter) trouble() error {
 	switch {
 	case s.problem != nil:
 		return s.problem
+	case s.elections.forked():
+		return errForked
 	case s.loader.lost != nil:
 		return errLostRecords
 	case s.outbox.duties.failure() != nil:
