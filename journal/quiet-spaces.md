@@ -39,7 +39,7 @@ Each row is **one run**, and adds to the row above. Two runs of the old code dif
 **Rounds.** A scope that has changed is compared again after 20 to 40 s, and each such comparison has its own timer and packet. `experiments/upkeep/comparisons-in-rounds.patch` sends all of a link's together.
 That redraws every node's jitter, which made several simulation tests fail in turn. The patch also mends two faults that this showed:
 
-- A write waited out its backoff, though a restarted host had become willing to save it.
+- A write waited out its backoff, though a restarted host had become willing to save it. That is [fixed](bugs/write-waits-out-its-backoff.md).
 - A reader whose downlink was full of its relay's feed took its host for stalled, and so lost its place in that feed.
 
 `TestReadersAreNotSpreadFromAnUplinkThatIsSeenToBeFast` still fails with it. A host that has spread its readers sends bursts too small to prove more than 34 to 40 MB/s, which is just where the tree would take them back.

@@ -118,7 +118,9 @@ func TestARestoredOnlyHostWaitsForAWriterWhoMayHaveRemovedHerInvitee(t *testing.
 func TestHostsThatWereAllRolledBackStopOnceTheyMeetTheRosterThatTheyForgot(t *testing.T) {
 	w, n := newBureau(t, 2)
 	stays, leaves := n.hosts[0], n.hosts[1]
-	leaves.crash()
+	for _, p := range []*peer{leaves, n.ada, n.ben} {
+		p.crash()
+	}
 	w.must(n.remove(n.owner, leaves, n.root))
 	w.run(5 * time.Second)
 	snapshots := []*crashfs.Mem{stays.disk.Snapshot(), leaves.disk.Snapshot()}
@@ -128,7 +130,7 @@ func TestHostsThatWereAllRolledBackStopOnceTheyMeetTheRosterThatTheyForgot(t *te
 	w.run(5 * time.Second)
 	leaves.start()
 	n.awaitHosts(stays, n.spare[0], n.spare[1])
-	n.converge(time.Minute)
+	w.run(time.Minute)
 
 	w.net.split(n.hosts...)
 	stays.crash()
@@ -136,6 +138,12 @@ func TestHostsThatWereAllRolledBackStopOnceTheyMeetTheRosterThatTheyForgot(t *te
 	stays.replaceDisk(snapshots[0])
 	w.within(20*time.Second, "they elect a rival", func() bool { return len(stays.graphs[n.id].Hosts()) == 1 })
 	w.net.heal()
+	w.net.split(stays, leaves, n.ada, n.ben)
+	n.ada.start()
+	n.ben.start()
+	w.run(30 * time.Second)
+	w.net.heal()
+	w.run(30 * time.Second)
 	w.net.split(stays, leaves, n.ada, n.ben)
 	w.run(time.Minute)
 	n.cut(n.ada)

@@ -15,7 +15,7 @@
 The first run was too starved to finish its checks, so its column was worked out from the recorded histories.
 
 **No saved write was gone from every disk. But some never arrive by themselves.** A repair took 14 s at the median in the second run, so the workload can destroy most of a space's hosts before they are replaced.
-The space then stops, as it must. If the learner is destroyed too, the hosts wait a minute for it, in which four more can go. The run on separate machines probably met the same, but nothing here proves that.
+The space then stops, as it must. If the learner was destroyed too, the hosts waited a minute for it, in which four more could go. A learner that the network finds down now gets only as long as a host (`TestALearnerThatIsDownHasNoLongerThanAHost`), but these runs have not been repeated. The run on separate machines probably met the same, but nothing here proves that.
 
 A reading of the hand-over found no way in which a dismissed host drops a last copy. It erases only once two live holders and most hosts have confirmed each latest version, and it starts again if one that confirmed is removed.
 

@@ -208,7 +208,7 @@ func (l *look) describe() Space {
 		if e, listed := find(l.directory, h.ID); listed {
 			h.Leaving, h.Expelled, h.Provider = e.Hosting == mesh.HostNobody, e.Expelled, e.Provider
 			if e.Down && h.Condition == Silent { // This host may have been watching for less long.
-				h.WrittenOff = e.WrittenOff
+				h.Down, h.WrittenOff = true, e.WrittenOff
 				if h.For = max(h.For, e.DownFor); WentDownWithMany(e.DownFor, downFor, len(l.directory), l.Waits) {
 					seen.withManyUntil = l.now.Add(l.Waits.Urgent)
 				}

@@ -8,7 +8,7 @@ var DefaultWaits = Waits{Usual: usualWait, Urgent: urgentWait}
 const (
 	usualWait  = 24 * time.Hour
 	urgentWait = 10 * time.Minute
-	// However short the waits are set, a learner has this long to answer, and to be filled.
+	// However short the waits are set, a learner that is up has this long to answer, and to be filled.
 	leastToAnswer = time.Minute
 	leastToFill   = usualWait
 	// manyOneIn is the share of a large network that counts as many. By chance, under one in 200 go down within the urgent wait.

@@ -49,6 +49,8 @@ type Host struct {
 	Condition Condition
 	// For is how long it has been in that condition.
 	For time.Duration
+	// Down is set if it is silent, and the network finds it down too.
+	Down bool
 	// WithMany is set if it went down together with many other peers, as in a partition.
 	WithMany bool
 	// Leaving is set if its operator wants it emptied, and Expelled if the network has put it out.
@@ -129,7 +131,7 @@ func (s Space) Steps(waits Waits) (steps []Step) {
 		wanted := staying < s.Want || improves && len(chosen) == s.Want && l.Rank != Unranked && !l.Misplaced
 		switch {
 		case l.Named:
-		case !wanted, l.Leaving, l.Expelled, l.WrittenOff, l.Condition >= Full && l.For >= max(waits.Urgent, leastToAnswer), l.Condition == Filling && l.For >= max(waits.Usual, leastToFill):
+		case !wanted, l.Leaving, l.Expelled, l.WrittenOff, l.Condition >= Full && l.For >= waits.Urgent && (l.Down || l.For >= leastToAnswer), l.Condition == Filling && l.For >= max(waits.Usual, leastToFill):
 			steps = append(steps, Step{Dismiss, l.ID})
 		case l.filled():
 			steps = append(steps, Step{Promote, l.ID})

@@ -78,3 +78,12 @@ func TestAfterAWriteOffTheFewestCopiesGoFirst(t *testing.T) {
 		t.Error("the wrong space gives way")
 	}
 }
+
+func TestALearnerThatIsDownHasNoLongerThanAHost(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		s := Space{Want: 3, Hosts: []Host{{}, {}, {Learner: true, Condition: Silent, For: 10 * time.Second, Down: down}}}
+		if steps := s.Steps(WaitsOf(5 * time.Second)); len(steps) > 0 != down {
+			t.Errorf("it is down: %t, and the steps are %v", down, steps)
+		}
+	}
+}

@@ -326,6 +326,9 @@ func (c *channel) onStanding(st protocol.Standing) {
 	case gained(protocol.Ready):
 		c.compare.retry()
 	}
+	if gained(protocol.Saving) && was != 0 && c.mode == protocol.Full { // With no lease it compares nothing, and a write would wait out its backoff.
+		s.askAgain()
+	}
 	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready) || was&^st&protocol.Bound != 0) {
 		c.lease.renewSoon()
 		s.pending.recheck()

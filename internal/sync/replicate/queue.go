@@ -100,7 +100,8 @@ func (q *sendQueue) onWant(m *protocol.Want) {
 			list, moved = c.backlog.expedite(list)
 		}
 		slices.SortFunc(list, bySeq)
-		before, full := len(q.lanes[lane]), q.uplinkFull() && size > batchBytes
+		// A host that needs relays is asked by a crowd, however little each reader lacks.
+		before, full := len(q.lanes[lane]), q.uplinkFull() && (size > batchBytes || len(s.steering.relays) > 0)
 		q.addStored(lane, list, flags)
 		for _, o := range q.lanes[lane][before:] {
 			// What waits for it may not need its blobs, and a full uplink has room only for the listing.
