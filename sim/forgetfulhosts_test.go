@@ -143,12 +143,17 @@ func TestHostsThatWereAllRolledBackStopOnceTheyMeetTheRosterThatTheyForgot(t *te
 	n.ben.start()
 	w.run(30 * time.Second)
 	w.net.heal()
+	w.net.split(n.spare...)
 	w.run(30 * time.Second)
+	w.net.heal()
 	w.net.split(stays, leaves, n.ada, n.ben)
 	w.run(time.Minute)
 	n.cut(n.ada)
 	w.run(pastLease)
 	n.withholds(n.ben, n.ada)
+	if n.status(stays).Serving {
+		t.Error("it serves as the only host")
+	}
 	if stays.restart(); n.status(stays).Problem == nil {
 		t.Error("its operator is not told")
 	}
