@@ -143,3 +143,11 @@ func TestAnEditOfTheInterimTextBuildsOnTheJoin(t *testing.T) {
 	}
 	c.rae.AwaitText("news:story.md", withoutEither+lastWords)
 }
+
+func TestAReadersCopyHasTheInterimText(t *testing.T) {
+	c := newCrossedCuts(t, twoNames)
+	c.rae.AwaitText("news:story.md", withoutEither)
+	newSpace(t, c.rae, "own", c.host)
+	must(c.rae.Copy(t.Context(), client.Selection{Doc: testnet.Doc("news:story.md")}, testnet.Doc("own:copy.md"), local))(t)
+	c.rae.AwaitText("own:copy.md", withoutEither)
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline/client"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -31,4 +32,22 @@ func TestAGuestsParagraphThatTwoAdminsTookInIsThereOnce(t *testing.T) {
 			n.awaitTexts(n.ana, c.want)
 		})
 	}
+}
+
+func TestAParagraphThatTwoJoinsPutInDifferentPlacesIsThereOnce(t *testing.T) {
+	n, doc := newColleagues(t), testnet.Doc("news:story.md")
+	story := func(paragraphs ...string) string { return strings.Join(paragraphs, "\n\n") + "\n\nThe end.\n" }
+	base := n.begin(story("One.", "Two."))
+	n.ana.Config.NoSettling = true
+	whileOffline(n.ana, func() {
+		hers, his := n.fork(n.ana, base, story("One. Yes.", "Two.", "Hers.")), n.fork(n.ana, base, story("One. No.", "Two.", "His."))
+		for _, text := range []string{story("One. Yes. No.", "Two.", "Hers.", "His."), story("One. Yes. No.", "Two.", "His.", "Hers.")} {
+			must(n.ana.Put(t.Context(), doc, strings.NewReader(text), client.WriteOptions{Wait: client.Local, Base: hers, Merge: []string{his}, Fork: true}))(t)
+		}
+	})
+	must(n.ana.Start().Settle(t.Context(), doc, local))(t)
+	if text := string(must(n.ana.ReadAll(t.Context(), doc, ""))(t)); strings.Count(text, "Hers.") != 1 || strings.Count(text, "His.") != 1 {
+		t.Errorf("the story reads %q", text)
+	}
+	n.awaitPaths(n.ana, "news", "story.md")
 }

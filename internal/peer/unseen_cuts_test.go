@@ -217,12 +217,14 @@ func cutAcrossErasure(t *testing.T, story string, his ...string) string {
 
 func TestACutHoldsThoughItsBaseWasErased(t *testing.T) {
 	const handle = "The tip came from Petrov.\n\nThe files came from robinquill.\n"
+	titled := strings.Replace(twoNames, "Quill", "Prof. Quill", 1)
 	for name, texts := range map[string][]string{
+		"after a stop":      {titled, strings.Replace(twoNames, "Quill", "a pilot", 1)},
 		"in the first save": {twoNames, strings.Replace(twoNames, "Quill", "a pilot", 1)},
 		"in a later one":    {handle, handle + lastWords, strings.Replace(handle, "robinquill", "a pilot", 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if now := cutAcrossErasure(t, texts[0], texts[1:]...); !strings.HasSuffix(now, "The files came from [...].\n") {
+			if now := cutAcrossErasure(t, texts[0], texts[1:]...); !strings.Contains(now, "The files came from [...].") || strings.Contains(now, "uill") {
 				t.Errorf("the story reads %q", now)
 			}
 		})

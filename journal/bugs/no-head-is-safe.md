@@ -4,7 +4,7 @@ Found by reading, by a model. Two people each cut another name while apart, and 
 
 Only a writer's device can join versions, and the current text was always a version.
 
-Now any device works out what the join will be, and shows that as an interim text.
+Now any device works out what the join will be, and shows that as an interim text. A tester of the fix, a model, found that a reader's `cp` still took one version whole. It now takes that text too.
 
 | Option | Result |
 |---|---|
@@ -12,4 +12,4 @@ Now any device works out what the join will be, and shows that as an interim tex
 | Serve other bytes under a head's ID | A version would differ between devices, and folders and search would not notice the change |
 | An interim text with an ID of its own | Chosen. It costs one merge on each device, kept in memory |
 
-Tests: `TestAReaderHasTheJoinedTextBeforeAnyWriterHasJoinedIt`, `TestAnErasureTakesTheInterimText`, `TestAnEditOfTheInterimTextBuildsOnTheJoin`.
+Tests: `TestAReadersCopyHasTheInterimText`, `TestAReaderHasTheJoinedTextBeforeAnyWriterHasJoinedIt`, `TestAnErasureTakesTheInterimText`, `TestAnEditOfTheInterimTextBuildsOnTheJoin`.

@@ -129,11 +129,15 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 			return Cleared{}, ErrChanged(text.Current.Path)
 		}
 	}
-	whole, err := d.Vault.Open(exit.From.Scope, exit.From.Resource, text.Entry.Version)
+	sent, err := d.Vault.ForReading(text.Entry) // A reader's device has made no join.
 	if err != nil {
 		return Cleared{}, err
 	}
-	out := Cleared{Settled: text, Size: cmp.Or(exit.Size, text.Entry.Size)}
+	whole, err := d.Vault.Open(exit.From.Scope, exit.From.Resource, sent.Version)
+	if err != nil {
+		return Cleared{}, err
+	}
+	out := Cleared{Settled: text, Size: cmp.Or(exit.Size, sent.Size)}
 	if _, err := whole.Seek(exit.Offset, io.SeekStart); err != nil {
 		return Cleared{}, err
 	} else if err := audience.CheckSize(exit.To, out.Size); err != nil {

@@ -28,6 +28,10 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 	if err != nil || !clean && !partly {
 		return false, err
 	}
+	if doubles, err := j.doubles(joined, &before, next); doubles || err != nil {
+		*joined = before
+		return false, err
+	}
 	ours, errOurs := j.cuts(&before, base, next)
 	theirs, errTheirs := j.cuts(next, base, &before)
 	result, _, err := j.wording(joined)
@@ -39,6 +43,27 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 		*joined = before
 	}
 	return false, err
+}
+
+// doubles reports whether a merge repeats a paragraph that both sides have from the same version. A base that was joined from several may lack that.
+func (j *joiner) doubles(result, a, b *draft) (bool, error) {
+	bases := j.history.Bases(a.tips(), b.tips())
+	if len(bases) < 2 || !merge.IsProse(result.Path) {
+		return false, nil
+	}
+	for _, id := range bases {
+		var texts [][]byte
+		base, err := j.load(id)
+		if err == nil {
+			texts, err = j.texts(result, base, a, b)
+		}
+		if err == nil && merge.Doubles(texts[0], texts[1], texts[2], texts[3]) {
+			return true, nil
+		} else if err = unlessUnmergeable(err); err != nil && !isLost(err) {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 // keepOut blanks what a draft has of some cuts, if it is prose. It reports whether none is left.

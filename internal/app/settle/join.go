@@ -143,7 +143,7 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 		return j.losers([]*draft{next}, taken, &whole, joined, base)
 	}
 	joined.adopt(&before)
-	whole, replaced, err := j.clash(joined, base, next, done)
+	whole, replaced, err := j.clash(joined, base, next, done, depth > 0)
 	if err != nil {
 		return nil, err
 	} else if replaced {

@@ -43,7 +43,7 @@ func CutsOf(before, after string, typed bool) Cuts {
 	return cuts
 }
 
-// NamesCutOf is [CutsOf] for only the words that are written as names. It has none if after lacks most of before, and so is another text.
+// NamesCutOf is [CutsOf] for only the words that have a capital. It has none if after lacks most of before, and so is another text.
 func NamesCutOf(before, after string) Cuts {
 	old, cuts := wordsAmong(words(before)), Cuts{}
 	if 2*CutsOf(before, after, false).In(before) > len(old) {
@@ -52,6 +52,8 @@ func NamesCutOf(before, after string) Cuts {
 	for _, w := range old {
 		if w.form == asName {
 			cuts[w.markAs(withCapital)] = true
+		} else if w.form == opening && w.standsAlone() && !w.slight() {
+			cuts[w.markAs(unlessSlight)] = true
 		}
 	}
 	cuts.Spare(after)

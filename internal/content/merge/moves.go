@@ -53,6 +53,17 @@ func withoutCutMoves(base, text, other []string) []string {
 	return out
 }
 
+// Doubles reports whether a merge has a paragraph of base more often than either side has it.
+func Doubles(merged, base, a, b []byte) bool {
+	times, inA, inB := count(paragraphs(string(merged))), count(paragraphs(string(a))), count(paragraphs(string(b)))
+	for key := range count(paragraphs(string(base))) {
+		if key != "" && inA[key] > 0 && inB[key] > 0 && times[key] > max(inA[key], inB[key]) {
+			return true
+		}
+	}
+	return false
+}
+
 // repeatsCut reports whether added has a token of base that cutter no longer has.
 func repeatsCut(base, cutter, added []string) bool {
 	inBase, kept := count(base), count(cutter)
