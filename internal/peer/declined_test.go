@@ -12,9 +12,14 @@ import (
 func TestADeclinedEditDoesNotReturnThroughALaterSaveThatClashes(t *testing.T) {
 	c, ctx, doc := newColleagues(t), t.Context(), testnet.Doc("news:story.md")
 	text := func(first, last string) string { return first + "\n\nWorkers struck.\n\n" + last + "\n" }
+	for _, p := range []*testnet.Peer{c.ana, c.ben, c.cat} { // or they would join the first two versions within seconds
+		p.Stop()
+		p.Config.NoSettling = true
+		p.Start()
+	}
 	base := c.ana.Write("news:story.md", text("It rained.", "Ships waited."), client.Saved)
 	c.ana.Write("news:story.md", text("It poured.", "Ships waited."), client.Saved)
-	c.ana.Write("news:story.md", text("It snowed.", "Ships waited."), client.Saved)
+	snowed := c.ana.Write("news:story.md", text("It snowed.", "Ships waited."), client.Saved)
 	unwanted := must(c.ana.Put(ctx, doc, strings.NewReader(text("It rained.", "The minister took a bribe.")), client.WriteOptions{Base: base.Version, Fork: true}))(t)
 	awaitFork := func(p *testnet.Peer) {
 		testnet.Eventually(t, "both versions", func() error {
@@ -24,7 +29,7 @@ func TestADeclinedEditDoesNotReturnThroughALaterSaveThatClashes(t *testing.T) {
 			return nil
 		})
 	}
-	c.ben.AwaitText("news:story.md", text("It snowed.", "Ships waited."))
+	c.awaitVersion(c.ben, snowed.Version)
 	awaitFork(c.ben)
 	c.apart(func() {
 		must(c.ana.Decline(ctx, doc, unwanted.Version, local))(t)
