@@ -82,7 +82,7 @@ func (p *Peer) guardProblems() []string {
 		"a home that was only moved has forgotten none"}
 }
 
-// AcceptLoss goes on without what the disk has lost of that record and of the store, for every identity.
+// AcceptLoss goes on without what the disk has lost of that record, of the store and of unsent notices, for every identity.
 func (p *Peer) AcceptLoss() error {
 	err := p.folders.AcceptLoss()
 	for _, r := range p.allHandouts() {
@@ -90,6 +90,9 @@ func (p *Peer) AcceptLoss() error {
 	}
 	for _, log := range p.allStores() {
 		err = errors.Join(err, log.AcceptLoss())
+	}
+	for _, m := range p.allMeshes() {
+		err = errors.Join(err, m.AcceptLoss())
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"slices"
 
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/store"
 )
 
@@ -19,10 +20,22 @@ func (p *Peer) hasLostEntries() bool {
 	return slices.ContainsFunc(p.allStores(), (*store.Store).HasLoss)
 }
 
-func (p *Peer) storeProblems() []string {
-	if !p.hasLostEntries() {
-		return nil
+func (p *Peer) allMeshes() []*mesh.Mesh {
+	all := []*mesh.Mesh{p.everyday().mesh}
+	for _, q := range p.everyday().Aliases.running() {
+		all = append(all, q.mesh)
 	}
-	return []string{"the disk has lost part of the store; what other peers have is fetched again, but a write that had not left this device is gone, " +
-		"and the text before it is current again; check your latest work, and then run `harborline verify --accept-loss`"}
+	return all
+}
+
+func (p *Peer) storeProblems() (problems []string) {
+	if p.hasLostEntries() {
+		problems = append(problems, "the disk has lost part of the store; what other peers have is fetched again, but a write that had not left this device is gone, "+
+			"and the text before it is current again; a removal that had not left is gone too; check your latest work and `harborline who`, and then run `harborline verify --accept-loss`")
+	}
+	if slices.ContainsFunc(p.allMeshes(), (*mesh.Mesh).HasLoss) {
+		problems = append(problems, "the disk has damaged a notice that was waiting to be sent, so someone may not have heard of a grant, an acceptance or a change to your devices; "+
+			"repeat those that you made lately, and then run `harborline verify --accept-loss`")
+	}
+	return problems
 }

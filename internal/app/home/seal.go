@@ -172,6 +172,11 @@ func (h *Home) SetPassphrase(old, passphrase Passphrase) error {
 	if err != nil {
 		return err
 	}
+	if h.sealed != (passphrase != "") {
+		if err := h.checkRoomToConvert(); err != nil {
+			return err
+		}
+	}
 	if s.key == nil && passphrase != "" && !h.sealed {
 		s.key = atrest.NewKey()
 	}

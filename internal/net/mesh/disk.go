@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"harborline/internal/base/atrest"
@@ -66,8 +67,8 @@ func readCache[T any](m *Mesh, path string) T {
 	return value
 }
 
-// readAll visits the state files in dir, and deletes those that are damaged or half written.
-func readAll[T any](m *Mesh, dir string, visit func(path string, value T)) error {
+// readAll visits the state files in dir, hands over those that are damaged, and deletes those that are half written.
+func readAll[T any](m *Mesh, dir string, damaged func(path string), visit func(path string, value T)) error {
 	names, err := m.config.Files.List(dir)
 	if err != nil {
 		return fmt.Errorf("read network state: %w", err)
@@ -76,9 +77,11 @@ func readAll[T any](m *Mesh, dir string, visit func(path string, value T)) error
 		path := filepath.Join(dir, name)
 		value, err := readState[T](m, path)
 		switch {
-		case errors.Is(err, errDamaged):
-			m.log.Warn("dropped a damaged file", "folder", filepath.Base(dir))
+		case errors.Is(err, errDamaged) && strings.HasPrefix(name, "."):
 			m.discard(path)
+		case errors.Is(err, errDamaged):
+			m.log.Warn("found a damaged file", "folder", filepath.Base(dir))
+			damaged(path)
 		case err != nil:
 			return fmt.Errorf("read network state: %w", err)
 		default:

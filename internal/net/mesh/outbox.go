@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -31,11 +32,33 @@ type outbox struct {
 	mu      sync.Mutex
 	waiting int
 	online  chan struct{} // closed and replaced whenever the device attaches
+	damaged []string      // the only copies of notices, which cannot be read
+}
+
+// HasLoss reports whether a notice was damaged before it was sent.
+func (m *Mesh) HasLoss() bool {
+	m.outbox.mu.Lock()
+	defer m.outbox.mu.Unlock()
+	return len(m.outbox.damaged) > 0
+}
+
+// AcceptLoss goes on without those.
+func (m *Mesh) AcceptLoss() error {
+	o := m.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for ; len(o.damaged) > 0; o.damaged = o.damaged[1:] {
+		if err := m.config.Files.Remove(o.damaged[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func openOutbox(m *Mesh) (*outbox, error) {
 	o := &outbox{mesh: m, sending: make(chan struct{}, maxSending), online: make(chan struct{})}
-	return o, readAll(m, m.config.OutboxDir, func(path string, saved savedParcel) {
+	keep := func(path string) { o.damaged = append(o.damaged, path) }
+	return o, readAll(m, m.config.OutboxDir, keep, func(path string, saved savedParcel) {
 		o.waiting++
 		o.post(path, saved.Parcel)
 	})

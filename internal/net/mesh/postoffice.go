@@ -56,7 +56,7 @@ func openPostOffice(m *Mesh) (*postOffice, error) {
 func (o *postOffice) load() error {
 	var found []*stored
 	redated := map[tag]bool{}
-	err := readAll(o.mesh, o.dir, func(path string, saved savedParcel) {
+	err := readAll(o.mesh, o.dir, o.mesh.discard, func(path string, saved savedParcel) {
 		s, err := check(saved.Parcel)
 		if err != nil {
 			o.mesh.discard(path)
