@@ -82,9 +82,9 @@ func (p *Peer) guardProblems() []string {
 		"a home that was only moved has forgotten none"}
 }
 
-// AcceptLoss goes on without what the disk has lost of that record, of the store and of unsent notices, for every identity.
+// AcceptLoss goes on without what the disk has lost of that record, of the store and of the home's other files, for every identity.
 func (p *Peer) AcceptLoss() error {
-	err := p.folders.AcceptLoss()
+	err := errors.Join(p.folders.AcceptLoss(), p.everyday().home.AcceptLoss())
 	for _, r := range p.allHandouts() {
 		err = errors.Join(err, r.AcceptLoss())
 	}
@@ -167,7 +167,7 @@ func (p *Peer) upgradeHandouts() error {
 			err = errors.Join(err, holder.handouts.Add(list...))
 		}
 		if err == nil {
-			err = p.home.Files().Remove(p.home.Path(name))
+			err = p.home.Discard(name)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			p.life.LogFailure("remembering what was read", err) // The next start tries again.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"slices"
+	"strings"
 
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/store"
@@ -36,6 +37,10 @@ func (p *Peer) storeProblems() (problems []string) {
 	if slices.ContainsFunc(p.allMeshes(), (*mesh.Mesh).HasLoss) {
 		problems = append(problems, "the disk has damaged a notice that was waiting to be sent, so someone may not have heard of a grant, an acceptance or a change to your devices; "+
 			"repeat those that you made lately, and then run `harborline verify --accept-loss`")
+	}
+	if names := p.everyday().home.Missing(); len(names) > 0 {
+		problems = append(problems, "files have gone from the home, and the peer has forgotten what was in them: "+strings.Join(names, ", ")+
+			"; stop it and put them back from a backup if you can, and then run `harborline verify --accept-loss`")
 	}
 	return problems
 }

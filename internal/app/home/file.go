@@ -43,9 +43,15 @@ func Load[T any](h *Home, name string) (*File[T], error) {
 		if name != CardFile { // That is signed, and other programs may read it.
 			text = withChecksum(text)
 		}
-		return save(files, path, text)
+		if err := save(files, path, text); err != nil {
+			return err
+		}
+		h.count(name, true)
+		return nil
 	})
-	f.found = found
+	if f.found = found; err == nil {
+		h.count(name, found)
+	}
 	return f, err
 }
 

@@ -63,6 +63,8 @@ type Home struct {
 	key         *atrest.Key
 	passphrase  atomic.Pointer[Passphrase]
 	changingKey sync.Mutex
+	censusOnce  sync.Once
+	counted     Table[string, presence]
 	// nest holds the home, if it is an inner one.
 	nest *Nest
 	// transient is the device of a home in memory.

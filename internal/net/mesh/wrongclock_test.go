@@ -11,7 +11,7 @@ import (
 func (p *peer) backdate(t *testing.T, dir string) {
 	t.Helper()
 	found := 0
-	ok(t, readAll(p.Mesh, dir, func(path string, saved savedParcel) {
+	ok(t, readAll(p.Mesh, dir, p.discard, func(path string, saved savedParcel) {
 		saved.Time = time.Now().AddDate(-1, 0, 0).Unix()
 		ok(t, p.writeState(path, saved, osfile.Durable))
 		found++

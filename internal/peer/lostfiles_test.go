@@ -35,3 +35,29 @@ func TestADamagedNoticeIsNamedUntilItsLossIsAccepted(t *testing.T) {
 		t.Error("it still does")
 	}
 }
+
+func TestEachTableThatGoesMissingIsNamedUntilItsLossIsAccepted(t *testing.T) {
+	c := newColleagues(t)
+	befriend(t, c.ben, c.ana)
+	must(c.ben.Invite(t.Context(), client.InviteRequest{Scope: "news", Level: client.Read}))(t)
+	c.ben.Stop()
+	var lost []string
+	for _, file := range must(filepath.Glob(filepath.Join(c.ben.Config.Home, "*.json")))(t) {
+		if name := filepath.Base(file); name != home.SettingsFile && name != home.CardFile && name != "files.json" {
+			lost = append(lost, must(name, os.Remove(file))(t))
+		}
+	}
+	problems := func() string { return strings.Join(must(c.ben.Status(t.Context()))(t).Problems, "\n") }
+	for range 2 {
+		c.ben.Stop()
+		c.ben.Start()
+		for _, name := range append(lost, "contacts.json", "invitations.json") {
+			if !strings.Contains(problems(), name) {
+				t.Fatalf("%s is not among %q", name, problems())
+			}
+		}
+	}
+	if must(0, c.ben.AcceptLoss(t.Context()))(t); strings.Contains(problems(), ".json") {
+		t.Errorf("it still says %q", problems())
+	}
+}
