@@ -21,6 +21,15 @@ func (p *Peer) DocumentsAsOf(scope string) schema.Freshness {
 	})
 }
 
+// ScopeAsOf is RecordsAsOf for the documents of one scope.
+func (p *Peer) ScopeAsOf(scope string) schema.Freshness {
+	in, _, err := p.Names.LookUpScope(scope)
+	if err != nil { // The question says why.
+		return schema.Freshness{Current: true}
+	}
+	return p.Arrival.DescribeFreshness(in.Space, p.node.Freshness(in.Space, in.ID))
+}
+
 func (p *Peer) oldest(scope string, report func(*Peer, authority.SpaceID) freshness.Report) schema.Freshness {
 	oldest := schema.Freshness{Current: true}
 	consider := func(q *Peer, space authority.SpaceID) {

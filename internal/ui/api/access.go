@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"iter"
 	"net/http"
 
@@ -51,9 +50,7 @@ func accessRoutes() []route {
 				return graph, c.dated(graph.Freshness, err)
 			}),
 		get("/v1/late-cuts", "List cuts signed by someone who has been cut", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.LateCut, error) {
-				return p.Access.LateCuts(space)
-			})),
+			func(c *call) ([]client.LateCut, error) { return c.peer.Access.LateCuts(c.query.Get("space")) }),
 		change("/v1/late-cuts/review", "Agree with a late cut, or turn it down", func(p *peer.Peer, ctx context.Context, req client.LateCutReview) (client.ReviewedCut, error) {
 			return p.Access.ReviewLateCut(ctx, req)
 		}),
@@ -79,26 +76,4 @@ func accessRoutes() []route {
 			},
 		},
 	}
-}
-
-// datedBy answers a question about the scope in one parameter, and says as of when.
-func datedBy[Out any](asOf func(peer.Combined, string) client.Freshness, name string, ask func(peer.Combined, string) (Out, error)) func(*call) (Out, error) {
-	return func(c *call) (Out, error) {
-		before := asOf(c.peer, c.query.Get(name))
-		out, err := ask(c.peer, c.query.Get(name))
-		if !before.Current { // The question may have waited for what was missing.
-			before = asOf(c.peer, c.query.Get(name))
-		}
-		return out, c.dated(before, err)
-	}
-}
-
-// dated says in a header if an answer is not current, and passes on its error.
-func (c *call) dated(fresh client.Freshness, err error) error {
-	if err != nil || fresh.Current {
-		return err
-	}
-	text, err := json.Marshal(fresh)
-	c.w.Header().Set(client.HeaderFreshness, string(text))
-	return err
 }

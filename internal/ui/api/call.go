@@ -22,6 +22,7 @@ type call struct {
 	w     http.ResponseWriter
 	r     *http.Request
 	query url.Values
+	asOf  dating
 }
 
 func (c *call) parseQuery(params []param) (err error) {

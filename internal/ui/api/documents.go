@@ -61,7 +61,7 @@ func documentRoutes() []route {
 				return p.Documents.Pin(ctx, req)
 			}),
 		get("/v1/set-aside", "List the versions that wait for review", []param{scopeParam.optional("Default: everywhere.")},
-			datedBy(peer.Combined.DocumentsAsOf, "scope", peer.Combined.SetAside)),
+			func(c *call) ([]client.Version, error) { return c.peer.SetAside(c.query.Get("scope")) }),
 		get("/v1/chunks", "List the chunks of a version", with(docParams, versionParam),
 			func(c *call) ([]client.Chunk, error) {
 				return c.peer.Documents.Chunks(c.doc(), c.query.Get("version"))
@@ -85,7 +85,7 @@ func (c *call) dateAnswer() (*client.Freshness, error) {
 }
 
 func serveContent(c *call) error {
-	if c.query.Get("version") == "" { // A version that is named is never out of date.
+	if c.query.Get("version") == "" { // A version that is named needs no waiting.
 		if _, err := c.dateAnswer(); err != nil {
 			return err
 		}

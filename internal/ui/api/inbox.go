@@ -17,8 +17,7 @@ func inboxRoutes() []route {
 				if err != nil {
 					return client.Inbox{}, err
 				}
-				inbox, err := c.peer.Inbox(c.ctx, opts)
-				return inbox, c.dated(c.peer.DocumentsAsOf(""), err)
+				return c.peer.Inbox(c.ctx, opts)
 			}),
 		post("/v1/inbox/read", "Take entries out of the inbox", func(p *peer.Peer, ctx context.Context, req client.MarkReadRequest) (client.MarkedRead, error) {
 			return peer.Combined{Peer: p}.MarkRead(ctx, req)

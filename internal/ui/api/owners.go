@@ -10,9 +10,7 @@ import (
 func ownerRoutes() []route {
 	return []route{
 		get("/v1/owners", "Who owns a space, and who can change that", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) (client.Ownership, error) {
-				return p.Owners.Show(space)
-			})),
+			func(c *call) (client.Ownership, error) { return c.peer.Owners.Show(c.query.Get("space")) }),
 		change("/v1/offboard", "Remove a person from every space", func(p *peer.Peer, ctx context.Context, req client.OffboardRequest) (client.Offboarded, error) {
 			return peer.Combined{Peer: p}.Offboard(ctx, req)
 		}),

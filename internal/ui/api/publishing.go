@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 
 	"harborline/client"
 	"harborline/internal/peer"
@@ -44,6 +45,9 @@ func serveFollowed(c *call) error {
 		return err
 	}
 	defer content.Close()
+	if slices.ContainsFunc(c.peer.Following.List(), func(f client.Followed) bool { return f.Resource == content.Resource && f.Stale }) {
+		c.mark(client.Freshness{Reason: "no host has confirmed this version"})
+	}
 	c.sendContent(&content.Content)
 	return nil
 }

@@ -160,6 +160,7 @@ func post[In, Out any](path, summary string, op func(*peer.Peer, context.Context
 			if err := c.actFor(in); err != nil {
 				return err
 			}
+			c.date(scopeOf(in))
 			return c.reply(op(c.peer.Peer, c.ctx, in))
 		},
 	}
@@ -202,8 +203,12 @@ func (c *call) dispatch() error {
 	if err := c.parseQuery(candidates[i].params); err != nil {
 		return err
 	}
-	if err := c.actIn(cmp.Or(c.query.Get(scopeParam.name), c.query.Get(spaceParam.name), c.query.Get(targetParam.name))); err != nil {
+	scope := cmp.Or(c.query.Get(scopeParam.name), c.query.Get(spaceParam.name), c.query.Get(targetParam.name))
+	if err := c.actIn(scope); err != nil {
 		return err
+	}
+	if c.asOf = candidates[i].dating(); c.r.Method == http.MethodGet { // A POST has its scope in its body.
+		c.date(scope)
 	}
 	return candidates[i].handle(c)
 }

@@ -19,7 +19,7 @@ func spaceRoutes() []route {
 		}),
 		getList("/v1/scopes", "List the scopes of a space", []param{spaceParam.optional("Default: every space.")},
 			func(s client.Scope) string { return s.Scope }, "scope",
-			datedBy(peer.Combined.RecordsAsOf, "space", peer.Combined.Scopes)),
+			func(c *call) ([]client.Scope, error) { return c.peer.Scopes(c.query.Get("space")) }),
 		get("/v1/scope", "Look a scope up", []param{scopeParam},
 			func(c *call) (client.Scope, error) { return c.peer.Names.Describe(c.query.Get("scope")) }),
 		post("/v1/scope/rename", "Rename a space or group", func(p *peer.Peer, ctx context.Context, req client.RenameRequest) (client.Scope, error) {
@@ -32,13 +32,9 @@ func spaceRoutes() []route {
 			return p.Joining.Cancel(ctx, req)
 		}),
 		get("/v1/hosts", "List a space's hosts", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.Host, error) {
-				return p.Hosting.List(space)
-			})),
+			func(c *call) ([]client.Host, error) { return c.peer.Hosting.List(c.query.Get("space")) }),
 		get("/v1/relays", "List a space's relays", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) ([]client.Host, error) {
-				return p.Hosting.Relays(space)
-			})),
+			func(c *call) ([]client.Host, error) { return c.peer.Hosting.Relays(c.query.Get("space")) }),
 		change("/v1/hosts", "Add a host", func(p *peer.Peer, ctx context.Context, req client.HostRequest) ([]client.Host, error) {
 			return p.Hosting.Add(ctx, req)
 		}),
@@ -55,9 +51,7 @@ func spaceRoutes() []route {
 			return p.Hosting.Abandon(ctx, req)
 		}),
 		get("/v1/lease", "How long a peer that is cut off goes on serving", []param{spaceParam},
-			datedBy(peer.Combined.RecordsAsOf, "space", func(p peer.Combined, space string) (client.Lease, error) {
-				return p.Access.Lease(space)
-			})),
+			func(c *call) (client.Lease, error) { return c.peer.Access.Lease(c.query.Get("space")) }),
 		change("/v1/lease", "Set a space's lease", func(p *peer.Peer, ctx context.Context, req client.LeaseRequest) (client.Lease, error) {
 			return p.Access.SetLease(ctx, req)
 		}),
