@@ -25,7 +25,7 @@ func TestAPublicationThatWaitsIsOnNoHost(t *testing.T) {
 }
 
 func TestAWithdrawalEndsAPublicationThatWaits(t *testing.T) {
-	const story = "paper:story.md"
+	const story = "paper/probe:story.md"
 	withdraw := func(n paper, doc string) {
 		must(n.reporter.Withdraw(n.Context(), client.WithdrawRequest{Doc: testnet.Doc(doc), Wait: client.Local, Timeout: client.Duration(time.Second)}))(n.T)
 	}
@@ -47,8 +47,10 @@ func TestAWithdrawalEndsAPublicationThatWaits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, link := twoPublishers(t), ""
+			n.editor.Write(story, "A story.", client.Replicated)
+			n.reporter.AwaitText(story, "A story.")
 			if c.wasPublic {
-				n.publishForBoth("story.md", "A story.")
+				must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Replicated}))(t)
 			}
 			n.whileAlone(func() {
 				if c.before != nil {
@@ -59,8 +61,16 @@ func TestAWithdrawalEndsAPublicationThatWaits(t *testing.T) {
 			})
 			n.reporterReturns()
 			until(t, "nothing to wait", func() bool {
-				return !slices.ContainsFunc(must(n.reporter.Publications(t.Context(), ""))(t), func(p client.Publication) bool { return p.Link == link })
+				for _, u := range n.reporter.Running.Publishing.Unreleased.Get() {
+					if u.Down.IsZero() {
+						return false
+					}
+				}
+				return true
 			})
+			if copied, err := n.reporter.PublicCopy(t.Context(), testnet.Doc(story)); err == nil {
+				t.Errorf("it has gone up as %+v", copied)
+			}
 			n.serves(link, "")
 		})
 	}
