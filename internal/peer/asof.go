@@ -7,6 +7,9 @@ import (
 	"harborline/schema"
 )
 
+// Unarrived dates an answer about a scope that was not here when the question came.
+var Unarrived = schema.Freshness{Reason: "this peer did not have the space when it was asked"}
+
 // RecordsAsOf says, without waiting, how current the records of a scope's space are. With no scope it speaks for every space.
 func (p *Peer) RecordsAsOf(scope string) schema.Freshness {
 	return p.oldest(scope, func(q *Peer, space authority.SpaceID) freshness.Report {
@@ -24,8 +27,8 @@ func (p *Peer) DocumentsAsOf(scope string) schema.Freshness {
 // ScopeAsOf is RecordsAsOf for the documents of one scope.
 func (p *Peer) ScopeAsOf(scope string) schema.Freshness {
 	in, _, err := p.Names.LookUpScope(scope)
-	if err != nil { // The question says why.
-		return schema.Freshness{Current: true}
+	if err != nil {
+		return Unarrived
 	}
 	return p.Arrival.DescribeFreshness(in.Space, p.node.Freshness(in.Space, in.ID))
 }
@@ -38,9 +41,11 @@ func (p *Peer) oldest(scope string, report func(*Peer, authority.SpaceID) freshn
 		}
 	}
 	if scope != "" {
-		if in, _, err := p.Names.LookUpScope(scope); err == nil {
-			consider(p, in.Space)
+		in, _, err := p.Names.LookUpScope(scope)
+		if err != nil {
+			return Unarrived
 		}
+		consider(p, in.Space)
 		return oldest
 	}
 	for _, q := range p.Identities() {

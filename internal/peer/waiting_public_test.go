@@ -2,12 +2,16 @@ package peer_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/identity"
+	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
@@ -167,4 +171,30 @@ func TestErasingAStoryTakesItsNameFromALinkThatAnotherHasTakenOver(t *testing.T)
 		return err == nil && !slices.ContainsFunc(log, func(v client.Version) bool { return v.Path == story.Path })
 	})
 	n.serves(link, "Another story.")
+}
+
+func TestANewKeyStrandsNoPublicationThatWaits(t *testing.T) {
+	t.Parallel()
+	ctx, hosts, key := t.Context(), testnet.Community(t, 1), identity.NewRecovery()
+	desktop, laptop := deviceOf(t, key, hosts), testnet.New(t, peer.InitOptions{})
+	newSpace(t, desktop, "paper")
+	desktop.Write("paper:story", "A story.", client.Replicated)
+	laptop.Config.Home += "-linked"
+	request := client.LinkDeviceRequest{Request: must(peer.RequestLink(laptop.Config.Home))(t).String()}
+	must(peer.FinishLink(laptop.Config.Home, must(desktop.LinkDevice(ctx, request))(t).Answer, ""))(t)
+	laptop.Client = client.New(laptop.Config.Home)
+	laptop.Start().AwaitText("paper:story", "A story.")
+	desktop.Stop()
+	hosts[0].Stop()
+
+	before := laptop.Self.Device
+	must(laptop.Publish(ctx, client.PublishRequest{Doc: testnet.Doc("paper:story"), Wait: client.Local}))(t)
+	must(laptop.Running.Aliases.TakeOwnKey(ctx, client.RecoveryRequest{Recovery: key.Secret()}))(t)
+	laptop.Stop()
+	if hosts[0].Start(); laptop.Start().Self.Device == before {
+		t.Fatal("it has its old key")
+	}
+	laptop.AwaitStatus("to publish the story, or say that it has not", func(s client.Status) bool {
+		return errorOf(laptop.Stat(ctx, testnet.Doc("paper/@public:story"))) == nil || strings.Contains(fmt.Sprint(s.Spaces), "did not become public")
+	})
 }

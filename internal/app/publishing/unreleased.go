@@ -85,7 +85,7 @@ func (s *Service) NeverPublic(space authority.SpaceID) []string {
 			lines[story+", which you published while this device was away, no longer waits to go up: this home was restored or damaged, and may have forgotten a withdrawal; "+
 				"publish it again if it should be public"] = true
 		} else if u.Deferred != nil || !slices.ContainsFunc(s.Publications().Copies(trail.Last()), publication.Copy.Up) {
-			lines[story+", which you published while this device was away, did not become public: meanwhile someone changed it, withdrew it or deleted it; "+
+			lines[story+", which you published while this device was away, did not become public: meanwhile someone changed it, withdrew it or deleted it, or a key was replaced; "+
 				"look at it, and publish it again if it should be public"] = true
 		}
 	}

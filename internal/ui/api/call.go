@@ -23,6 +23,8 @@ type call struct {
 	r     *http.Request
 	query url.Values
 	asOf  dating
+	// fresh is what the answer is marked with.
+	fresh client.Freshness
 }
 
 func (c *call) parseQuery(params []param) (err error) {
@@ -73,6 +75,9 @@ func (c *call) send(status int, out any) {
 }
 
 func (c *call) fail(err error) {
+	if c.fresh == peer.Unarrived { // The error says whether it may still come.
+		c.w.Header().Del(client.HeaderFreshness)
+	}
 	e := describe.Error(err)
 	c.send(statusOf(e.Code), client.Failure{Error: e})
 }

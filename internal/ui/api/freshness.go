@@ -48,7 +48,7 @@ func (c *call) dated(fresh client.Freshness, err error) error {
 }
 
 func (c *call) mark(fresh client.Freshness) {
-	if fresh.Current {
+	if c.fresh = fresh; fresh.Current {
 		c.w.Header().Del(client.HeaderFreshness)
 		return
 	}

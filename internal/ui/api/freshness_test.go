@@ -73,6 +73,9 @@ func TestEveryAnswerAboutASpaceSaysIfItMayBeOld(t *testing.T) {
 		return answer.Result().Header.Get(client.HeaderFreshness) != ""
 	}
 	ana.AwaitStatus("to mark no answer", func(client.Status) bool { return !slices.ContainsFunc(questions, isMarked) })
+	if isMarked(question{"GET", "/v1/publications?space=misspelt", ""}) {
+		t.Error("the refusal of a misspelt name is marked")
+	}
 	host.Stop()
 	testnet.Eventually(t, "the kept copy", follow)
 	testnet.Eventually(t, "every answer to be marked", func() error {
