@@ -39,6 +39,9 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 	case len(missed) > 0:
 		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device has, but not in %d more of yours", len(missed)).
 			WithHint("run it again on a device that has them")
+	case c.device.Chain().IsConfined():
+		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device was linked to, but it is not told of your others").
+			WithHint("run it again on a device that has them all")
 	case mail != mesh.MailRead && !req.NoWait:
 		err = schema.Errorf(schema.CodeTimeout, "that is done in the spaces that this device has, but no community peer has said whether you have more").
 			WithHint("run it again once this device is online")

@@ -58,3 +58,23 @@ func TestOffboardingNamesTheSpacesThatTheDeviceLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestOffboardingNamesASpaceWhoseHostsDoNotAnswer(t *testing.T) {
+	t.Parallel()
+	hosts, far := testnet.Community(t, 1), testnet.Community(t, 1)[0]
+	desktop, leaver := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Ben", hosts...)
+	space := newSpace(t, desktop, "probe", far).Space
+	desktop.Write("probe:a", "text", client.Replicated)
+	laptop := linkedDevice(t, desktop)
+	laptop.AwaitText("probe:a", "text")
+	laptop.Stop()
+	desktop.Share(leaver, "probe", client.Write)
+	for _, p := range []*testnet.Peer{desktop, leaver, far} {
+		p.Stop()
+	}
+	done, err := laptop.Start().Offboard(t.Context(), client.OffboardRequest{Who: leaver.Self.Card})
+	wantCode(t, err, client.CodeTimeout)
+	if len(done.Spaces) != 1 || done.Spaces[0].Space != space || done.Spaces[0].Failure == "" {
+		t.Errorf("the answer is %+v", done)
+	}
+}

@@ -28,6 +28,7 @@ func (s *Service) Offboard(ctx context.Context, spaces []authority.SpaceID, req 
 		mu      sync.Mutex
 		running sync.WaitGroup
 		pending []string
+		unheard []string
 		out     = schema.Offboarded{Person: person.String(), Name: s.Names.In(catalog.AnySpace)[person.String()], Spaces: []schema.OffboardedSpace{}, Unseen: []string{}}
 	)
 	for _, space := range spaces {
@@ -37,6 +38,9 @@ func (s *Service) Offboard(ctx context.Context, spaces []authority.SpaceID, req 
 			defer mu.Unlock()
 			if schema.CodeOf(err) == schema.CodeTimeout || part.Confirmation != nil && !part.Confirmation.Confirmed && part.Confirmation.Hosts > 0 && !req.NoWait {
 				pending = append(pending, part.Name)
+			}
+			if part.Failure != "" && s.Holder(space).mayLackGrants(space) && !req.DryRun {
+				unheard = append(unheard, part.Name)
 			}
 			if unseen {
 				out.Unseen = append(out.Unseen, part.Name)
@@ -55,6 +59,10 @@ func (s *Service) Offboard(ctx context.Context, spaces []authority.SpaceID, req 
 	if slices.Sort(pending); len(pending) > 0 {
 		return out, schema.Errorf(schema.CodeTimeout, "done on this device, but not yet confirmed in: %s", input.Clip(strings.Join(pending, ", "))).
 			WithHint("other peers go on as before until they have it; keep this device online, and `harborline status` shows it as pending until then")
+	}
+	if slices.Sort(unheard); len(unheard) > 0 {
+		return out, schema.Errorf(schema.CodeTimeout, "this device may not know of all their access in: %s", input.Clip(strings.Join(unheard, ", "))).
+			WithHint("run it again once `harborline status` shows those in sync")
 	}
 	return out, nil
 }
@@ -79,10 +87,21 @@ func (s *Service) offboardFrom(ctx context.Context, space authority.SpaceID, per
 	default:
 		behind = cmp.Or(err, behind)
 	}
+	if out.Record == "" && len(out.Changes) == 0 && s.mayLackGrants(space) { // A cut would be pending, which says as much.
+		behind = cmp.Or[error](behind, errHostsUnheard)
+	}
 	if behind != nil {
 		out.Failure = describe.Error(behind).Message
 	}
 	return out, unseen, err
+}
+
+var errHostsUnheard = schema.Errorf(schema.CodeUnavailable, "its hosts have not answered, so they may have access there that this device has not heard of")
+
+// mayLackGrants reports whether a space has hosts, and this device has not caught up with them.
+func (s *Service) mayLackGrants(space authority.SpaceID) bool {
+	hosted, _ := catalog.InGraph(s.Node, space, func(g *authority.Graph) (bool, error) { return len(g.Hosts()) > 0, nil })
+	return hosted && !s.Node.RecordFreshness(space).State.Current()
 }
 
 // resolveLeaver reads a contact, a card or an ID, or else a name or the start of an ID that fits one member of the spaces.
