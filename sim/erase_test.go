@@ -353,6 +353,22 @@ func TestAnErasureMakesRoomOnAFullHost(t *testing.T) {
 	d.w.within(20*time.Second, "the host takes the next write", func() bool { return d.hosts[0].has(d.id, next.entry.Version) })
 }
 
+func TestAnErasureMakesRoomWhenEveryHostsDiskIsFull(t *testing.T) {
+	d := newDesk(t, 3)
+	first := d.story(d.ann, 1_500_000)
+	d.converge(20 * time.Second)
+	for _, host := range d.hosts {
+		host.node.Commit()
+		host.diskSize = host.disk.Used() + 300_000
+		host.disk.SetCapacity(host.diskSize)
+	}
+	next, err := d.tryWrite(d.bert, d.root, "next", 800_000)
+	d.w.must(err)
+	d.w.run(10 * time.Second)
+	d.w.within(time.Minute, "the erasure is confirmed", d.erase(d.admin, first, true).isConfirmed)
+	d.w.within(time.Minute, "a host takes the next write", func() bool { return d.hosts[0].has(d.id, next.entry.Version) })
+}
+
 func TestAnOwnerErasesAWholeScope(t *testing.T) {
 	d := newDesk(t, 3)
 	story := d.story(d.ann, 60_000)

@@ -76,6 +76,8 @@ type peer struct {
 	slept time.Duration
 	// steadyFor is how long after the epoch the drift began. A process's clock never jumps.
 	steadyFor time.Duration
+	// diskSize, if set, is what the peer is told of its disk.
+	diskSize int64
 	// skew is how far its clock has been set ahead.
 	skew  time.Duration
 	boots []boot
@@ -186,6 +188,7 @@ func (p *peer) start() {
 		FailTogether: func(a, b identity.DeviceID) bool {
 			return w.byID[a].rentedFrom != 0 && w.byID[a].rentedFrom == w.byID[b].rentedFrom
 		},
+		Free:   func() (int64, bool) { return p.diskSize - p.disk.Used(), p.diskSize > 0 },
 		Memory: p.memory, Hosted: p.hosted, Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
 		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: p.observe})

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/app/ownlist"
@@ -86,15 +87,51 @@ func TestTheNeedForAProxyTravelsWithAnAlias(t *testing.T) {
 	}
 }
 
-func TestAReporterIsToldWhenASourcesHostComesToKnowHer(t *testing.T) {
+// A colleague who knows nothing of the source picks its host for a space of theirs.
+func TestTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace(t *testing.T) {
 	t.Parallel()
-	rita, far := testnet.Device(t, "Rita", testnet.Community(t, 1)...), testnet.Community(t, 1)[0]
-	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
-	if status := must(rita.Status(t.Context()))(t); warnsOf("everyday key")(status) {
-		t.Fatalf("at first the problems are %q", status.Problems)
+	hosts, far := testnet.Community(t, 2), testnet.Community(t, 1)[0]
+	rita, editor := testnet.New(t, peer.InitOptions{Name: "Rita"}, hosts...), testnet.Device(t, "Ed", hosts...)
+	var shown atomic.Bool
+	rita.Start()
+	far.Stop()
+	far.Config.Tap = func(to identity.DeviceID, _ [][]byte) {
+		if to.String() == rita.Self.Device {
+			shown.Store(true)
+		}
 	}
-	newSpace(t, rita, "paper", far)
-	rita.AwaitStatus("to warn her", warnsOf("everyday key"))
+	far.Start()
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
+	newSpace(t, editor, "paper", hosts[0], hosts[1], far)
+	editor.Share(rita, "paper", client.Write)
+	for _, text := range []string{"before a restart", "after it"} {
+		rita.Write("paper:story", text, client.Saved)
+		editor.AwaitText("paper:story", text)
+		rita.Write("tips:note", text, client.Replicated)
+		rita.AwaitStatus("to tell her", warnsOf("everyday key"))
+		if rita.Stop(); shown.Load() {
+			t.Fatal("the source's host has met her everyday key")
+		}
+		rita.Start()
+	}
+}
+
+// The source's host is the only community peer left, and so keeps her mail.
+func TestTheEverydayKeyNeverCallsASourcesHostThatBecomesAHomePeer(t *testing.T) {
+	t.Parallel()
+	near, far := testnet.Community(t, 1)[0], testnet.Community(t, 1)[0]
+	rita := testnet.Device(t, "Rita", near)
+	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
+	near.Stop()
+	rita.Wipe()
+	rita.Config.Peers = []string{far.Self.Card}
+	rita.Start().AwaitStatus("to tell her", warnsOf("everyday key"))
+	own, shown := rita.Running.Devices, ownlist.Key(ownlist.ShownEntry, must(identity.ParseDeviceID(far.Self.Device))(t))
+	since := time.Now()
+	until(t, "her search for a home peer to end", func() bool { return own.Mesh.CheckMail(since) == mesh.MailOutOfReach || own.Mesh.List()[shown] != nil })
+	if own.Mesh.List()[shown] != nil {
+		t.Error("the source's host was shown her everyday key")
+	}
 }
 
 func TestTheEverydayKeyPassesOverASourcesHosts(t *testing.T) {

@@ -291,6 +291,9 @@ func (as *Aliases) tend(kept keptAlias) error {
 	}
 	q, own := as.peerOf(kept.Person), as.everyday.Self.Card()
 	as.redirect(q)
+	if q != nil && as.proxy() == "" && as.everyday.Self.Registered.Load() {
+		kept.Terms = kept.Terms.Merge(alias.Terms{Guarded: q.toGuard(kept.Space, kept.Terms)})
+	}
 	switch ending := q != nil && q.isEnding(); {
 	case ending && q.hasEnded() && as.deleting.Load() == 0:
 		return as.forget(kept, q)

@@ -118,6 +118,9 @@ func (as *Aliases) foundSpace(ctx context.Context, kept *keptAlias, req schema.S
 		return status.Unsaved == 0 && len(status.Pending) == 0 && status.Freshness.State.Current()
 	})
 	kept.Terms.Shared = q.hostsWithin(space, q.circle(), mesh.Fallback)
+	if as.proxy() == "" {
+		kept.Terms.Guarded = q.toGuard(space, kept.Terms)
+	}
 	return space, err
 }
 

@@ -281,7 +281,9 @@ func (p *Peer) openNetwork() error {
 	if err != nil {
 		return err
 	}
-	if p.endpoint, err = wire.New(wire.Config{Device: p.device, Network: network, HTTPProxy: httpProxy, Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch}); err != nil {
+	if p.endpoint, err = wire.New(wire.Config{
+		Device: p.device, Network: network, HTTPProxy: httpProxy, Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch, MayShow: p.mayShow,
+	}); err != nil {
 		return err
 	}
 	listener, err := p.listen(&settings)

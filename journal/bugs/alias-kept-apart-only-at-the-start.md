@@ -14,8 +14,8 @@
 - A link names a host only to have two live peers.
 - A new alias joins the reporter's network before it calls a named host. With a host of another network, her other devices had failed to find the space in 4 runs of 40.
 
-**What remains.** A source's host can still become one of the reporter's home peers, or a host or relay of a space that she shares. Others choose those, and she is told but it is not prevented. An alias that only an earlier release has run has no terms, so its recovery needs the flag.
+**What remains.** A host that others choose later needed [a second fix](everyday-key-calls-a-sources-host.md). An alias that only an earlier release has run has no terms, so its recovery needs the flag.
 
-**Tests.** In `internal/peer`: `TestTheNeedForAProxyTravelsWithAnAlias`, `TestAReporterIsToldWhenASourcesHostComesToKnowHer`, `TestTheEverydayKeyPassesOverASourcesHosts` and `TestASourcesLinkNamesNoHostWhileThereAreOtherPeers`.
+**Tests.** In `internal/peer`: `TestTheNeedForAProxyTravelsWithAnAlias`, `TestTheEverydayKeyPassesOverASourcesHosts` and `TestASourcesLinkNamesNoHostWhileThereAreOtherPeers`.
 
 **Cost.** A device without a proxy stops syncing a space that another has used with one, until it is given one or `--source-proxy off`. While only a source's hosts are in reach, the reporter's everyday mail waits.

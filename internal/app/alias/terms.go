@@ -13,14 +13,20 @@ type Terms struct {
 	Proxied bool `cbor:"1,keyasint,omitempty" json:"proxied,omitempty"`
 	// Shared are the hosts that the reporter was told of when she made the space, since they might come to know her everyday key.
 	Shared []identity.DeviceID `cbor:"2,keyasint,omitempty" json:"shared,omitempty"`
+	// Guarded are the hosts and relays that met the alias while they had nothing to do with her everyday key. It never dials them.
+	Guarded []identity.DeviceID `cbor:"3,keyasint,omitempty" json:"guarded,omitempty"`
 }
 
 // Merge returns all that either says.
 func (t Terms) Merge(other Terms) Terms {
-	return Terms{Proxied: t.Proxied || other.Proxied, Shared: codec.SortIDs(slices.Concat(t.Shared, other.Shared))}
+	return Terms{
+		Proxied: t.Proxied || other.Proxied,
+		Shared:  codec.SortIDs(slices.Concat(t.Shared, other.Shared)),
+		Guarded: codec.SortIDs(slices.Concat(t.Guarded, other.Guarded)),
+	}
 }
 
 // Equal reports whether two say the same.
 func (t Terms) Equal(other Terms) bool {
-	return t.Proxied == other.Proxied && slices.Equal(t.Shared, other.Shared)
+	return t.Proxied == other.Proxied && slices.Equal(t.Shared, other.Shared) && slices.Equal(t.Guarded, other.Guarded)
 }

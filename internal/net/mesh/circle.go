@@ -87,9 +87,9 @@ func (m *Mesh) shunned() Circle {
 
 // passOverShunned fails for a peer that this device may not attach to. It copies that peer's
 // directory under a throwaway key, since all the others that it knows may have left.
-// A home peer cannot be passed over: those who write to this person send their mail there.
+// A home peer is passed over only if the endpoint insists, since those who write to this person send their mail there.
 func (m *Mesh) passOverShunned(ctx context.Context, peer Seed) error {
-	if slices.Contains(m.Homes(m.person()), peer.Key) || m.shunned()[peer.Key] == Unrelated {
+	if m.config.Endpoint.MayShow(peer.Key) && (slices.Contains(m.Homes(m.person()), peer.Key) || m.shunned()[peer.Key] == Unrelated) {
 		return nil
 	}
 	c, err := m.dialAnonymous(ctx, peer)

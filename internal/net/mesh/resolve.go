@@ -66,7 +66,9 @@ func (m *Mesh) Dial(ctx context.Context, key identity.DeviceID) (c *wire.Conn, e
 			return false
 		}
 		tried = append(tried, address)
-		c, err = m.config.Endpoint.Dial(ctx, address, wire.Sync, key)
+		if c, err = m.config.Endpoint.Dial(ctx, address, wire.Sync, key); err == nil && m.config.OnShown != nil {
+			m.config.OnShown(key)
+		}
 		return err == nil
 	}
 	if !try(m.Address(key)) && !try(m.seeds.address(key)) {

@@ -31,6 +31,8 @@ type Config struct {
 	Tap func(to identity.DeviceID, frame [][]byte)
 	// OnMismatch, if set, hears of each handshake that fails with ErrVersion. The address is empty unless this side dialled it.
 	OnMismatch func(peer identity.DeviceID, addr string)
+	// MayShow, if set, is asked before each dial that would show a peer this device's key and address.
+	MayShow func(peer identity.DeviceID) error
 	// MaxConns caps the inbound connections of a listener. The default is 16,384.
 	MaxConns int
 	// HandshakesPerSecond paces the inbound handshakes of a listener. The default is 1,500.
@@ -65,6 +67,9 @@ func New(config Config) (*Endpoint, error) {
 	if config.Network == nil {
 		config.Network = TCP{}
 	}
+	if config.MayShow == nil {
+		config.MayShow = func(identity.DeviceID) error { return nil }
+	}
 	config.MaxConns = cmp.Or(config.MaxConns, defaultMaxConns)
 	config.HandshakesPerSecond = cmp.Or(config.HandshakesPerSecond, defaultHandshakesPerSecond)
 	cert, err := certificate(config.Device.Signer())
@@ -93,8 +98,14 @@ func (e *Endpoint) Listen(addr string) (net.Listener, error) {
 // Dial connects as this device to the peer with the expected key. A peer with another key never
 // learns who dialled. The context bounds the attempt, not the life of the connection.
 func (e *Endpoint) Dial(ctx context.Context, addr string, protocol Protocol, expect identity.DeviceID) (*Conn, error) {
+	if err := e.config.MayShow(expect); err != nil {
+		return nil, err
+	}
 	return e.dialListed(ctx, Target{expect, addr}, e.clientConfig(protocol, expect))
 }
+
+// MayShow reports whether a peer may be dialled as this device.
+func (e *Endpoint) MayShow(peer identity.DeviceID) bool { return e.config.MayShow(peer) == nil }
 
 // DialAnonymously opens a Mesh connection with a key that is used for nothing else. A zero expect
 // accepts whoever answers.

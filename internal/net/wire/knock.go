@@ -51,6 +51,9 @@ func (f fixed) Knock(net.Addr) Knock { return f.knock }
 
 // DialDevice opens a Sync connection to a person's device. It never uses a bridge, which has no business with that address.
 func (e *Endpoint) DialDevice(ctx context.Context, addr string, knock Knock, expect identity.DeviceID) (_ *Conn, err error) {
+	if err := e.config.MayShow(expect); err != nil {
+		return nil, err
+	}
 	defer e.dials.time()(&err)
 	var list cryptobyte.Builder
 	list.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(knock.helloKey().Config) })

@@ -80,6 +80,8 @@ type Config struct {
 	FailTogether func(a, b identity.DeviceID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
+	// Free, if set, returns the room on the store's disk. A community peer keeps some of it for erasures and records.
+	Free func() (bytes int64, known bool)
 	// Overhead, if set, replaces maxOverheadBytes. It is for tests.
 	Overhead int
 	// Capacity, if set, replaces the measured uplink in sharing out readers. It is in bytes a second, and is for tests.
