@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/app/settle"
+	"harborline/internal/authority"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -156,4 +158,37 @@ func (wr *write) contentIsIn(p *peer, resource item.ResourceID, version item.ID)
 	}
 	content, err := io.ReadAll(text)
 	return err == nil && bytes.Equal(content, wr.content)
+}
+
+// Ada and Ben take turns after both were removed. A host then vouches for the last version of each, and so for all four.
+func TestVouchesForTwoRemovedWritersCountInEitherOrder(t *testing.T) {
+	for _, order := range [][]int{{2, 3}, {3, 2}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			w.net.split(n.hosts[0], n.ada, n.ben)
+			w.run(10 * time.Second)
+			n.cut(n.ada)
+			n.cut(n.ben)
+			var turns []*write
+			for _, p := range []*peer{n.ada, n.ben, n.ada, n.ben} {
+				w.run(3 * time.Second)
+				turns = append(turns, n.save(p, n.root, "first"))
+			}
+			w.net.heal()
+			w.run(time.Minute)
+			host := n.hosts[1]
+			for _, turn := range order {
+				stamp, err := host.node.Stamp(n.id, n.root, authority.Hold)
+				w.must(err)
+				vouch, err := item.Sign(host.device, item.Body{Stamp: stamp, Kind: item.Vouch, Needs: []item.ID{turns[turn].entry.Version}})
+				w.must(err)
+				w.must(host.node.Publish(vouch, nil, false))
+				host.settle()
+			}
+			if n.converge(time.Minute); !turns[3].currentOn(n.cam) || turns[0].setAsideOn(n.cam) {
+				t.Error("their work is set aside")
+			}
+			n.checkRestartChangesNothing()
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -118,18 +119,29 @@ func (e *entry) restsOnLateWork() bool {
 	if len(e.scope.verdicts.on) == 0 {
 		return false
 	}
-	seen := map[*entry]bool{}
-	for todo := []*entry{e}; len(todo) > 0; todo = todo[1:] {
-		for _, parent := range todo[0].links {
-			if parent.supported || seen[parent] {
-				continue
-			} else if !parent.spoken && parent.ruledOut() && !e.approves(parent.signer) {
-				return true
-			}
-			seen[parent], todo = true, append(todo, parent)
+	for earlier := range e.unsupportedPast() {
+		if !earlier.spoken && earlier.ruledOut() && !e.approves(earlier.signer) {
+			return true
 		}
 	}
 	return false
+}
+
+// unsupportedPast yields a version's ancestors that have no support.
+func (e *entry) unsupportedPast() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		seen := map[*entry]bool{}
+		for todo := []*entry{e}; len(todo) > 0; todo = todo[1:] {
+			for _, parent := range todo[0].links {
+				if parent.supported || seen[parent] {
+					continue
+				} else if !yield(parent) {
+					return
+				}
+				seen[parent], todo = true, append(todo, parent)
+			}
+		}
+	}
 }
 
 // hidesOthersWork reports whether a late version leaves its document without a text, by rule 4.

@@ -8,14 +8,13 @@ import "slices"
 
 // speakFor gives a version the support of its author or of a vouch, and reports whether that was news.
 func (d *document) speakFor(version *entry) bool {
-	if !version.spoken {
+	if version.dormant {
+		return false
+	} else if !version.spoken {
 		version.spoken, d.approvals.of = true, nil
 	}
 	if version.mustWait() {
-		if !version.dormant {
-			version.dormant, d.dormant = true, append(d.dormant, version)
-		}
-		return false
+		return d.putToSleep(version)
 	}
 	wakesNone := len(d.dormant) == 0 || version == d.versions[len(d.versions)-1] && version.parentsSupported()
 	news := d.uphold(version)
@@ -23,6 +22,23 @@ func (d *document) speakFor(version *entry) bool {
 		d.wake()
 	}
 	return news
+}
+
+// putToSleep makes a version dormant, and reports whether another has gained support all the same.
+// A vouch still shows that it was in time, with the earlier work that the same cuts ended, so nothing waits for those any more.
+func (d *document) putToSleep(version *entry) bool {
+	version.dormant, d.dormant = true, append(d.dormant, version)
+	if version.signer.live {
+		return false
+	}
+	for earlier := range version.unsupportedPast() {
+		if sg := earlier.signer; !earlier.spoken && !sg.live && version.approves(sg) && version.knowledgeOf(sg) != aware {
+			earlier.spoken, earlier.dormant, d.dormant = true, true, append(d.dormant, earlier)
+		}
+	}
+	before := d.setAside
+	d.wake()
+	return d.setAside < before
 }
 
 func (e *entry) mustWait() bool {
