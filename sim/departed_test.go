@@ -117,19 +117,27 @@ func cutOffAndReplaced(t *testing.T, dismiss func(office, *peer)) (d office, ear
 	return d, early, late
 }
 
-func TestAWriteIsDisputedAfterTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
-	for name, gone := range map[string]func(office){
+func TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt(t *testing.T) {
+	for name, meanwhile := range map[string]func(office){
 		"both return":              func(office) {},
 		"the host never returns":   func(d office) { d.peers[0].crash() },
+		"the host restarts":        func(d office) { d.peers[0].restart() },
 		"the author never returns": func(d office) { d.ada.crash() },
+		"the author restarts":      func(d office) { d.peers[0].crash(); d.ada.resetClock(0) },
+		"the other hosts restart": func(d office) {
+			for _, p := range d.peers[1:] {
+				p.restart()
+				d.w.run(10 * time.Second)
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, early, late := cutOffAndReplaced(t, func(office, *peer) {})
-			gone(d)
+			meanwhile(d)
 			d.w.net.heal()
 			d.w.run(time.Minute)
-			if early.mustBeDisputed(d.ben); !late.lateOn(d.ben) {
-				t.Error("the edit from after the removal is not late")
+			if !early.currentOn(d.ben) || !late.lateOn(d.ben) {
+				t.Errorf("the early edit is current: %t; the one from after the removal is late: %t", early.currentOn(d.ben), late.lateOn(d.ben))
 			}
 		})
 	}
@@ -271,29 +279,6 @@ func TestAWriterWhoIsLetBackInIsNoWitnessForHerOwnLateEdit(t *testing.T) {
 	}
 }
 
-func TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside(t *testing.T) {
-	w, d := newOffice(t, 5, 3, 3)
-	d.owner.start()
-	w.run(20 * time.Second)
-	host := d.peers[0]
-	w.net.split(host, d.ada)
-	w.run(6 * time.Second)
-	early := d.save(d.ada, d.root, "early")
-	w.run(10 * time.Second)
-	_, err := d.change(d.owner, func(g *authority.Graph) ([]*authority.Record, error) {
-		hers := g.GrantsTo(authority.Audience{Person: d.ada.device.Person()})[0].ID
-		now, err := g.Revoke(d.owner.device, hers, false)
-		w.must(err)
-		return one(authority.Draft{Kind: now.Kind(), Space: d.id, Seen: now.Seen(), DeviceRecord: now.DeviceRecord(), Target: hers}.Sign(d.owner.device))
-	})
-	w.must(err)
-	w.within(testWaits.Urgent+3*reviewEvery, "the host is replaced", func() bool { return !d.ben.graphs[d.id].IsHost(host.id) })
-	w.net.heal()
-	if w.run(time.Minute); !early.setAsideOn(d.ben) {
-		t.Error("it counts")
-	}
-}
-
 func TestWorkThatOnlyReadersHaveIsDisputedAfterARetirementIsPassedOn(t *testing.T) {
 	for name, c := range map[string]struct{ desktop, restarts, restored bool }{
 		"her only device made it":    {},
@@ -324,6 +309,31 @@ func TestWorkThatOnlyReadersHaveIsDisputedAfterARetirementIsPassedOn(t *testing.
 			w.net.heal()
 			w.run(2 * time.Minute)
 			work.mustBeDisputed(n.owner, n.ben)
+		})
+	}
+}
+
+func TestAWriteThatAHostStoredUnderAVoidRemovalIsInTimeForTheRealOne(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("the host restarts ", restarts), func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			host := n.hosts[0]
+			w.must(n.grant(n.owner, n.ben, n.root, authority.Admin))
+			w.run(20 * time.Second)
+			w.net.split(n.ada)
+			w.net.split(host, n.ben)
+			n.cut(n.ben)
+			w.must(n.remove(n.ben, n.ada, n.root))
+			w.run(15 * time.Second)
+			work := n.write(n.ada, n.root, "first")
+			n.ben.passOn(work.frame())
+			n.ada.crash()
+			w.run(10 * time.Second)
+			if n.cut(n.ada); restarts {
+				host.resetClock(0)
+			}
+			w.net.heal()
+			w.within(time.Minute, "it is the document", func() bool { return work.currentOn(n.owner) })
 		})
 	}
 }

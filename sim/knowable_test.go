@@ -118,7 +118,7 @@ func (p *peer) noteVotes(m *protocol.Votes) {
 
 func (p *peer) noteHistory(a replicate.Audit) {
 	switch g := p.graphs[a.Space]; {
-	case p.w.onSend == nil || g == nil: // No schedule is watching.
+	case !p.w.scheduled || g == nil:
 	case a.Kind == replicate.AuditRecord && a.Record.IsCut() && !p.everHeld[a.Record.ID()]:
 		p.past.renewedBefore[a.Record.ID()] = maps.Clone(p.compared)
 	case a.Kind == replicate.AuditItem && a.Item != nil && a.Item.Kind == item.Verdict && a.Item.Author == p.id && g.IsHost(p.id):
@@ -158,18 +158,16 @@ func (p *peer) resets(from time.Time) (jumps []time.Duration) {
 }
 
 // knownBefore reports whether the peers can know that a write was saved before a cut: on the word
-// of the peer that saved it, of any host or writer that had it, or of the owner who made the cut.
+// of the peer that saved it, of any host or writer that had it, or of whoever made the cut.
 func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 	truth, made := r.owner.graphs[r.id], r.watched.madeAt[cut]
 	hosts := truth.HostingAt(cut).Hosts
-	return slices.ContainsFunc(r.w.peers, func(p *peer) bool {
+	return r.removerHad(wr, cut) || slices.ContainsFunc(r.w.peers, func(p *peer) bool {
 		s, took := p.past.took[wr.entry.Version]
 		first := p == r.w.savers[wr.entry.Version].peer
 		switch {
 		case !took || !s.at.Before(made) || p == wr.author:
 			return false
-		case p == r.owner && truth.Record(cut).Signer() == p.id && p.disks == 0 && !p.everFilled:
-			return true
 		case !first && !s.hosting && !s.writing || !r.saverRemains(wr, s):
 			return false
 		case r.leaseFollowed(s, cut, hosts):
@@ -178,6 +176,16 @@ func (r *schedule) knownBefore(wr *write, cut authority.RecordID) bool {
 		reset, told := r.resetClockAmong(wr, s, hosts)
 		return told && r.dateSurvives(wr, s, first, hosts) && r.enoughHostsRemember(cut, s, reset) && s.at.Add(r.margin(s, hosts, r.unwatched(wr, s, made))).Before(made)
 	})
+}
+
+// removerHad reports whether a cut's maker had a write by then, has lost nothing, and may still speak for it.
+func (r *schedule) removerHad(wr *write, cut authority.RecordID) bool {
+	p := r.w.byID[r.owner.graphs[r.id].Record(cut).Signer()]
+	if p == nil || p == wr.author {
+		return false
+	}
+	s, took := p.past.took[wr.entry.Version]
+	return took && s.at.Before(r.watched.madeAt[cut]) && p.disks == 0 && !p.everFilled && (p == r.owner || r.saverRemains(wr, s))
 }
 
 // leaseFollowed reports whether a host that has forgotten nothing heard from all the others, well after it had a write and before it had the cut.

@@ -78,7 +78,7 @@ func TestAnEarlyEditIsDisputedAfterARestartOfItsReplacedHost(t *testing.T) {
 	}
 }
 
-func TestAnEarlyEditIsDisputedIfItsReplacedHostHearsOfTheRemovalFromItsAuthor(t *testing.T) {
+func TestAnEarlyEditCountsThoughItsReplacedHostHearsOfTheRemovalFromItsAuthor(t *testing.T) {
 	d, early := onAReplacedHost(t, false, func(office) {}, func(d office) {
 		host := d.peers[0]
 		d.w.net.heal()
@@ -102,7 +102,9 @@ func TestAnEarlyEditIsDisputedIfItsReplacedHostHearsOfTheRemovalFromItsAuthor(t 
 		d.ada.restart()
 		host.restart()
 	})
-	early.mustBeDisputed(d.ben)
+	if !early.currentOn(d.ben) {
+		t.Error("it is set aside")
+	}
 }
 
 // crossAResignation has a host resign with only the owner in reach, who has dismissed a second. The third is the senior one.
@@ -162,4 +164,19 @@ func TestACrossedResignationIsConfirmedOnceEitherHostThatLeftAnswers(t *testing.
 			n.w.within(2*time.Minute, "all is confirmed", n.nothingPending)
 		})
 	}
+}
+
+func TestKnownIssueAWriteIsDisputedIfItsHostWasReplacedBeforeTheRemoval(t *testing.T) {
+	w, d := newOffice(t, 5, 3, 3)
+	d.owner.start()
+	w.run(20 * time.Second)
+	w.net.split(d.peers[0], d.ada)
+	w.run(6 * time.Second)
+	early := d.save(d.ada, d.root, "early")
+	w.within(testWaits.Urgent+3*reviewEvery, "the host is replaced", func() bool { return !d.owner.graphs[d.id].IsHost(d.peers[0].id) })
+	w.must(d.remove(d.owner, d.ada, d.root))
+	w.run(10 * time.Second)
+	w.net.heal()
+	w.run(time.Minute)
+	early.mustBeDisputed(d.ben)
 }

@@ -111,6 +111,7 @@ func playSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) {
 func newSchedule(t *testing.T, seed uint64, moreHosts int, pace pace) *schedule {
 	t.Helper()
 	w := newWorld(t, seed)
+	w.scheduled = true
 	w.net.delay = pick(w, []time.Duration{time.Millisecond, 20 * time.Millisecond, 60 * time.Millisecond})
 	r := &schedule{pace: pace, backups: map[*peer]*crashfs.Mem{}}
 	for i := range 4 + moreHosts {

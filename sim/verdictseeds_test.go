@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"os"
-	"os/exec"
-	"strings"
 	"testing"
 
 	"harborline/tools/slow"
@@ -26,18 +23,5 @@ func TestSchedulesThatEndedInAWrongVerdict(t *testing.T) {
 	runSchedule(t, 631340, "", func(t *testing.T) { playPreviewed(t, 631340, hostUplinks) })
 	runSchedule(t, 631144, "", func(t *testing.T) { playErasing(t, 631144) })
 	runSchedule(t, 1201474, "", func(t *testing.T) { playWrongClocks(t, 1201474) })
-}
-
-// Each of these schedules is expected to fail, so it runs in a process of its own.
-func TestKnownIssueSomeSchedulesEndInAWrongVerdict(t *testing.T) {
-	slow.Test(t)
-	const disputed = "before the removal, and is set aside"
-	for _, c := range []struct{ seed, kind, fault string }{
-		{"631683", "a_removed_signer", disputed},
-	} {
-		out, _ := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestFaultSchedules$/_with_"+c.kind+"$", "-seeds=1", "-first="+c.seed).CombinedOutput()
-		if !strings.Contains(string(out), c.fault) {
-			t.Errorf("schedule %s no longer shows its fault:\n%s", c.seed, out)
-		}
-	}
+	runSchedule(t, 631683, "", func(t *testing.T) { playLate(t, 631683) })
 }

@@ -32,6 +32,9 @@ func TestMain(m *testing.M) {
 
 // world is virtual time, and the peers that live in it.
 type world struct {
+	// scheduled is set if a schedule is played, whose checks need each peer's history.
+	scheduled bool
+
 	chance
 	t     testing.TB
 	seed  uint64

@@ -1,6 +1,6 @@
 # W6: a write that was saved before its author's removal is set aside if the hosts change
 
-**Found by** the simulation ([dated receipts](../dated-receipts.md)), and shown on real processes by a model tester. It has three forms. The third is now [disputed](../verdicts.md), and no replaced host is believed.
+**Found by** the simulation ([dated receipts](../dated-receipts.md)), and shown on real processes by a model tester. It has three forms.
 
 **The voters were drained.** The write was saved on a cut-off host, 10 s before the removal. The two hosts that confirmed the removal were replaced before the heal.
 Their votes remained, but a date counted only once a second comparison of clocks had borne it out, and a host that has gone cannot be compared.
@@ -17,15 +17,5 @@ The test is `TestAVoteByAHostThatHasGoneIsLaterOnlyBeyondAllDrift`. A date grows
 1. The host saved the write before the removal, and was then replaced for being out of reach.
 2. It was replaced, its key came into the removed writer's hands, and she signed an edit and an old date for it.
 
-With one lasting key for each host, the other peers get the same bytes in both. So the write is disputed, which destroys nothing.
-
-## A trade, and no impossibility
-
-A model that had not written the argument checked it, and found these other choices.
-
-| Option | What it costs |
-|---|---|
-| Believe any former host | Its key can backdate an edit for anyone who is ever removed |
-| Believe one that repair replaced, for removals made while it still sat. Release 0.5.0 did | A seized machine is silent too, and is replaced. Its key keeps that power afterwards. Tests of 0.5.0 also found a late edit that counted by one wrong clock, and one that came back at an upgrade |
-| Receipt keys that change each minute, with the old ones erased | A new kind of key. It does not help if the host died or was taken before the removal |
-| **Believe no former host** | Chosen, since the threat model says that a former host has no power. The document has no text until a writer accepts the write |
+With one lasting key for each host, the other peers get the same bytes in both. So a host now also signs with [a key that is never stored](../run-keys.md), which the second history lacks.
+The tests are `TestAWriteOutlivesTheReplacementOfTheCutOffHostThatSavedIt`, `TestAHostThatAPersonRemovedIsNotBelieved` and `TestAReplacedHostsKeyBackdatesNothing`.

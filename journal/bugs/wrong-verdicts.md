@@ -69,7 +69,7 @@ On real processes it showed in two runs of two. Logging each hearing showed a da
 and the other hosts had replaced that host meanwhile, since the driver shortens the day that they usually wait.
 
 Nobody else had the write, so its only evidence was signed by a host that had lost its seat. Take a second history, in which the author edits after her removal and the dismissed host signs a receipt with the earlier date.
-Every remaining peer gets the same bytes at the same moments. To count the first is to count the second, and then whoever holds a dismissed host could undo any removal. So a person chooses, and nothing is lost.
+Every remaining peer gets the same bytes at the same moments. To count the first is to count the second, and then whoever holds a dismissed host could undo any removal. [Run keys](../run-keys.md) now part the two, if the removal came before the replacement.
 
 ## A lone host
 
@@ -79,7 +79,7 @@ Letting its vote date no cut from before its proof was tried for the second. Tha
 ## Two more disputes
 
 In schedule 1201474 a colleague's date has only the clock of a host that is then dismissed, and one voter's clock is an hour slow. Using the judge's last comparison with that host did not mend it. The date now stands if it agrees with the judge's clock and with the claim.
-In 631683 a host stored the write under a removal that turned out void, and so gave it no date.
+In 631683 a host stored the write under a removal that turned out void, and so gave it no date. A host now dates such a version too, and shows the date only if the version came before every cut that stands (`TestAWriteThatAHostStoredUnderAVoidRemovalIsInTimeForTheRealOne`).
 
 ## What was not built
 

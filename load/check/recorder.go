@@ -185,7 +185,7 @@ func (r *Recorder) Tap(to identity.DeviceID, frame [][]byte) {
 		// are for anyone,
 		*protocol.ReadPublic, *protocol.RawPublic,
 		// or date writes and settle records.
-		*protocol.Dated, *protocol.Voids, *protocol.Dismiss, *protocol.Lineage, *protocol.Motion, *protocol.Approval, *protocol.Election:
+		*protocol.Dated, *protocol.RunKey, *protocol.Voids, *protocol.Dismiss, *protocol.Lineage, *protocol.Motion, *protocol.Approval, *protocol.Election:
 	default:
 		r.add(history.Event{Kind: evUnread}, fmt.Appendf(nil, "Recorder.Tap does not know what a %T discloses", m))
 	}

@@ -46,7 +46,7 @@ const (
 	maxIndexBytes = 128 << 20
 	// maxStale is how many changed documents a path index leaves for its next user.
 	maxStale = 256
-	// maxVersionsTried bounds the search for a document's readable version.
+	// maxVersionsTried bounds the search for a readable version below a document's heads.
 	maxVersionsTried = 64
 	// maxListedSaves is how many of a document's latest typed versions an inventory lists. Of earlier ones it lists the last of each spell.
 	maxListedSaves = 256

@@ -51,7 +51,7 @@ func TestAVersionThatWasOpenedAsItWasErasedIsNotShown(t *testing.T) {
 	})
 }
 
-func TestOnlyTheHeadsThatAreLookedAtStayOpen(t *testing.T) {
+func TestOnlyTheHeadsStayOpen(t *testing.T) {
 	story(t, func(t *testing.T, r *newsroom) {
 		base := r.owner.put(r.root, "story", "text")
 		for n := range 3 * maxVersionsTried {
@@ -61,7 +61,7 @@ func TestOnlyTheHeadsThatAreLookedAtStayOpen(t *testing.T) {
 		r.settle()
 		r.owner.recent.lock()
 		defer r.owner.recent.mu.Unlock()
-		if open := r.owner.recent.heads.Len(); open != maxVersionsTried {
+		if open := r.owner.recent.heads.Len(); open != 3*maxVersionsTried {
 			t.Errorf("%d heads are open", open)
 		}
 	})

@@ -191,9 +191,10 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 	var hidden withheldHeads
 	try := func(id item.ID) *version {
 		ver, err := s.version(doc.Resource, id)
-		switch isHead := slices.Contains(doc.Heads, id); {
-		case err == nil:
+		if err == nil {
 			return ver
+		}
+		switch isHead := slices.Contains(doc.Heads, id); {
 		case errors.Is(err, ErrWithheld) && !isHead, errors.Is(err, ErrStub) && isHead && s.hasWholeHead(doc):
 		case errors.Is(err, ErrWithheld) || errors.Is(err, ErrNoKey):
 			if why, withheld := s.whyWithheld(id); withheld && isHead {
@@ -209,7 +210,7 @@ func (s *scope) showOwn(doc replicate.Document) (view, error) {
 		return nil
 	}
 	open := make([]*version, 0, 1)
-	for _, head := range doc.Heads[:min(len(doc.Heads), maxVersionsTried)] {
+	for _, head := range doc.Heads { // Any of them may be a deletion, a move or a withdrawal.
 		ver := try(head)
 		if errors.Is(failure, errMargin) {
 			return view{doc: doc}, errMargin

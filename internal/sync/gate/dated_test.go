@@ -10,4 +10,5 @@ func TestDatedReceiptsAreShownOnlyToHosts(t *testing.T) {
 	s := newStory(t)
 	s.expect(&protocol.Dated{}, s.host, s.reporter, s.colleague, s.former)
 	s.expect(&protocol.Evidence{Dated: &protocol.Dated{}}, s.host)
+	s.expect(&protocol.RunKey{}, s.host)
 }

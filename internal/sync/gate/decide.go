@@ -132,7 +132,7 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 		return allow(v.membership(to) == authority.Member)
 	case *protocol.Forward:
 		return allow(v.Graph != nil && v.Graph.IsRelay(to) && v.leased())
-	case *protocol.Motion, *protocol.Approval, *protocol.Election, *protocol.Met:
+	case *protocol.RunKey, *protocol.Motion, *protocol.Approval, *protocol.Election, *protocol.Met:
 		return allow(IsHost(v.Graph, to))
 	case *protocol.Check:
 		return allow(v.mayKnow(to, m.Cuts...) && v.mayKnow(to, m.Changes...))

@@ -27,8 +27,16 @@ type Evidence struct {
 	Dated *Dated
 }
 
+// RunKey tells a fellow host the key with which the sender's process signs a second copy of each Dated.
+type RunKey struct{ Key identity.DeviceID }
+
+// Signer is a device, or a host's run key.
+type Signer interface {
+	Sign(domain string, msg []byte) [64]byte
+}
+
 // SignDated returns a device's word that it held some items at a date.
-func SignDated(signer *identity.Device, date clocks.Date, ids []item.ID) *Dated {
+func SignDated(signer Signer, date clocks.Date, ids []item.ID) *Dated {
 	m := &Dated{Date: date, IDs: ids}
 	m.Signature = signer.Sign(datedDomain, m.appendBody(nil))
 	return m
@@ -53,6 +61,9 @@ func ReadDated(r *flat.Reader) *Dated {
 
 func (*Dated) tag() tag    { return tagDated }
 func (*Evidence) tag() tag { return tagEvidence }
+func (*RunKey) tag() tag   { return tagRunKey }
+
+func (m *RunKey) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b, m.Key), nil }
 
 func (m *Dated) encode(b []byte) ([]byte, [][]byte) { return m.AppendTo(b), nil }
 

@@ -102,6 +102,8 @@ func (d *decoder) message(t tag) Message {
 		return &Confirm{Scope: d.Key(), Relay: d.Bool(), Unhurried: d.Bool(), IDs: d.ids()}
 	case tagDated:
 		return d.dated()
+	case tagRunKey:
+		return &RunKey{Key: d.Key()}
 	case tagEvidence:
 		return d.evidence()
 	case tagReceipt:

@@ -65,6 +65,7 @@ const (
 	tagWelcome
 	tagEnvelopes
 	tagMet
+	tagRunKey
 )
 
 // Encode returns a frame as pieces to be written in order. Long fields are not copied.

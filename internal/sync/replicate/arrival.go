@@ -52,6 +52,8 @@ type arrival struct {
 	datedBack bool
 	// passedOn is set once it is evidence. One that has no date yet is passed on again when it gets one.
 	passedOn bool
+	// underCut is set if its signer had been cut by then. The date is of use only if that cut turns out void.
+	underCut bool
 }
 
 // The first byte of what follows an item's meta part.
@@ -62,6 +64,8 @@ const (
 	datedDirect
 	// offered is for this node's own version, if a peer that could save it was in reach.
 	offered
+	// datedUnderCut is for a version that a host got after a cut of its signer.
+	datedUnderCut
 )
 
 // sentBack is added to that byte for this node's own item, if it came from another peer.
@@ -84,7 +88,8 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 			as.storeCut(cut)
 		}
 	}
-	if it.Kind != item.Version && it.Kind != item.Vouch || s.items[it.ID] != nil || !sc.signer(it).live ||
+	underCut := s.host && it.Kind == item.Version && !sc.signer(it).live
+	if it.Kind != item.Version && it.Kind != item.Vouch || s.items[it.ID] != nil || !sc.signer(it).live && !underCut ||
 		!s.host && !st.direct && (from == nil || sc.vouchLevel() == authority.None) {
 		how := undated
 		if from == nil && it.Kind == item.Version && it.Author == n.self && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.well() }) {
@@ -95,7 +100,9 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	}
 	as.settle()
 	a, how := arrival{id: it.ID, now: n.now, clock: n.clock(), date: s.date(n.clock())}, dated
-	if st.counted = true; st.direct {
+	if st.counted = !underCut; underCut {
+		how, a.underCut = datedUnderCut, true
+	} else if st.direct {
 		how = datedDirect
 	}
 	b := binary.BigEndian.AppendUint64(append(st.meta(), how|origin), uint64(as.leased))
@@ -176,7 +183,7 @@ func (as *arrivals) passOnCutOff() {
 			continue
 		}
 		e := s.item(a.id)
-		if e == nil || e.signer.live && !e.leavesWithHolder() {
+		if e == nil || e.signer.live && !e.leavesWithHolder() || a.underCut && !e.signer.live && (len(deadlinesOf(e)) == 0 || !cameBefore(e, deadlinesOf(e))) {
 			continue
 		}
 		for _, d := range deadlinesOf(e) {
@@ -236,7 +243,7 @@ func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) 
 	}
 	how := r.Uint8()
 	st.returned, how = how&sentBack != 0, how&^sentBack
-	if st.direct, st.counted = how == datedDirect, how != undated; how == undated || how == offered {
+	if st.direct, st.counted = how == datedDirect, how != undated && how != datedUnderCut; how == undated || how == offered {
 		return
 	}
 	as.leased = max(as.leased, store.Ref(r.Uint64()))
@@ -244,7 +251,7 @@ func (found *storedArrivals) readItem(as *arrivals, r *flat.Reader, st *stored) 
 	for end < len(as.recent) && as.recent[end].ref <= as.leased {
 		end++
 	}
-	a := arrival{id: st.item.ID, ref: st.ref, now: as.space.n.now, restored: true, clock: time.Unix(0, int64(r.Uint64())), date: clocks.ReadDate(r)}
+	a := arrival{id: st.item.ID, ref: st.ref, now: as.space.n.now, restored: true, underCut: how == datedUnderCut, clock: time.Unix(0, int64(r.Uint64())), date: clocks.ReadDate(r)}
 	as.recent = append(slices.Delete(as.recent, found.kept, end), a)
 }
 

@@ -30,6 +30,7 @@ type evidence struct {
 	// askedAt is set while there is something to show or to judge. A host judges under a lease that began later,
 	// so that it knows of every cut that matters, and has just compared its clock.
 	askedAt time.Time
+	runKeys runKeys
 }
 
 // precedence says that an item is from before a cut was confirmed.
@@ -69,14 +70,13 @@ func (ev *evidence) withinRation(c *channel, m *protocol.Dated) bool {
 	return c.host || ev.space.rations.spend(person, usualRecordBytes+len(m.IDs)*len(item.ID{}))
 }
 
-// prepareEvidence verifies a receipt that a device shows.
+// prepareEvidence verifies a receipt that a device shows. A bad one is no fault of the sender's, which may have been given it so.
 func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) func() error {
-	if !m.Dated.Verify(m.Signer) {
-		return nil // The sender may have been given it so.
-	}
+	byDevice := m.Dated.Verify(m.Signer)
 	return l.on(number, func(c *channel) error {
 		s := c.space
-		if c.membership != authority.Stranger && s.judges() && s.graph.Membership(m.Signer) != authority.Stranger && s.evidence.withinRation(c, m.Dated) {
+		if c.membership != authority.Stranger && s.judges() && s.graph.Membership(m.Signer) != authority.Stranger &&
+			(byDevice || s.evidence.runKeys.signed(m.Signer, m.Dated)) && s.evidence.withinRation(c, m.Dated) {
 			s.evidence.take(m)
 		}
 		return nil
@@ -315,22 +315,24 @@ func (ev *evidence) show() {
 				break
 			}
 			r.shownOn = append(slices.DeleteFunc(r.shownOn, func(old *channel) bool { return old.closed }), c)
-			c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: ev.toShow(r)})
+			for _, m := range ev.toShow(r) {
+				c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: m})
+			}
 		}
 	}
 }
 
 // toShow returns a receipt as it is sent. A judge takes its date and its age for two clocks, but in one that this node gave as a host
 // they are the same clock. If that may have been reset since, only the readings of the other hosts' clocks stay in the date.
-func (ev *evidence) toShow(r *datedReceipt) *protocol.Dated {
+func (ev *evidence) toShow(r *datedReceipt) []*protocol.Dated {
 	n, date := ev.space.n, r.Date
 	if r.signer != n.self || date.IsZero() || date.Readings[0].Host != clocks.HostOf(n.self) {
-		return r.Dated
+		return []*protocol.Dated{r.Dated}
 	}
 	if date.Readings[0].Run != n.clockRun() {
 		date.Readings, date.Witness = date.Readings[1:], false
 	}
-	return protocol.SignDated(n.cfg.Device, date, r.IDs)
+	return ev.space.withRunKeysCopy(protocol.SignDated(n.cfg.Device, date, r.IDs))
 }
 
 // ballotOn returns the hosts' votes for a cut.

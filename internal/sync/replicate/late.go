@@ -387,6 +387,8 @@ func (s *space) afterRevision() {
 	}
 	s.reassess(fromPeer)
 	s.reviveSigners()
+	s.arrivals.passOnCutOff() // What came after a void cut may be in time for the real one.
+	s.evidence.reconsider()
 	s.vouchForWhatIsSetAside()
 	s.n.Writes.wakeAll()
 	s.n.stepped.fire()

@@ -97,6 +97,8 @@ const (
 	tagElection
 	// tagSignedUnproven has the rosters whose successors this host signed with no proof.
 	tagSignedUnproven
+	// tagRunKey has a fellow host, and the run key with which it has just been heard.
+	tagRunKey
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

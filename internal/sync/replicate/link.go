@@ -89,6 +89,10 @@ func (n *Node) Attach(port *gate.Port, dialed bool) *Link {
 func (l *Link) Understands(m protocol.Message) bool {
 	l.n.lock()
 	defer l.n.unlock()
+	return l.understands(m)
+}
+
+func (l *Link) understands(m protocol.Message) bool {
 	if l.dialed && !l.liveness.echoAt.IsZero() {
 		return cmp.Or(l.knows, protocol.Known()).Has(m)
 	}

@@ -109,7 +109,9 @@ func (rs *receipts) sendDated() {
 	c := rs.channel
 	for batch := range slices.Chunk(rs.undated, protocol.MaxIDs) {
 		if date := c.space.dateFor(c.link.peer, c.link.n.clock()); !date.IsZero() || !c.space.hostless() { // One with no date still shows that they were saved.
-			c.put(protocol.SignDated(c.link.n.cfg.Device, date, batch))
+			for _, m := range c.space.withRunKeysCopy(protocol.SignDated(c.link.n.cfg.Device, date, batch)) {
+				c.put(m)
+			}
 		}
 	}
 	rs.undated = nil

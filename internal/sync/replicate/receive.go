@@ -309,6 +309,8 @@ func (c *channel) handleContent(m protocol.Message) error {
 		c.receipts.onConfirm(m)
 	case *protocol.Dated:
 		c.space.evidence.onDated(c, m)
+	case *protocol.RunKey:
+		c.onRunKey(m)
 	case *protocol.Receipt:
 		c.receipts.onReceipt(m)
 	case *protocol.Met:

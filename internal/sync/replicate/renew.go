@@ -207,6 +207,7 @@ func (cl *channelLease) take(answer protocol.Renewal, askedAt time.Time) {
 		}
 	}
 	c.space.standing.step()
+	c.exchangeRunKeys()
 	if !c.space.host {
 		c.space.arrivals.dateBack()
 	}
