@@ -104,6 +104,34 @@ func TestAPactEndsAsSoonAsTheThirdHostIsBack(t *testing.T) {
 	n.delivers(n.ben, n.cam)
 }
 
+func TestAPactHoldsUpNoOtherRestart(t *testing.T) {
+	for name, fault := range map[string]func(a, b *peer){
+		"both are killed":         func(a, b *peer) { a.crash(); b.crash() },
+		"both are stopped":        func(a, b *peer) { a.stop(); b.stop() },
+		"one is killed":           func(a, _ *peer) { a.crash() },
+		"one is cleanly rebooted": func(a, _ *peer) { a.stop(); a.memory = nil },
+	} {
+		for _, outage := range []time.Duration{0, pastPact} {
+			t.Run(fmt.Sprint(name, " for ", outage), func(t *testing.T) {
+				w, n := newBureau(t, 3)
+				keepMachinesUp(n.hosts)
+				n.owner.crash()
+				n.hosts[2].crash()
+				w.run(pastPact)
+				fault(n.hosts[0], n.hosts[1])
+				w.run(outage)
+				for _, p := range n.hosts[:2] {
+					if p.node == nil {
+						p.start()
+					}
+				}
+				w.run(pastLease)
+				n.delivers(n.ben, n.cam)
+			})
+		}
+	}
+}
+
 // playPacts is a fault schedule in which a host is often away for long enough that the others make a pact. One of those then loses power, and once its disk too.
 func playPacts(t *testing.T, seed uint64) {
 	t.Helper()
