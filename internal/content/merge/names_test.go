@@ -101,3 +101,14 @@ func TestOnlyChangedLinesAreCompared(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueLengthAloneTellsANameInSmallLettersFromAWord(t *testing.T) {
+	merges := func(sentence, old, with string) bool {
+		base := sentence + "\n\nTwo.\n"
+		_, clean := merge.Files("a.md", []byte(base), []byte(strings.Replace(base, old, with, 1)), []byte(base+"\nThen "+old+" again.\n"))
+		return clean
+	}
+	if !merges("It came from kim today.", "kim", "someone") || merges("The firm asked twice.", "asked", "called") {
+		t.Error("this is fixed: make it an ordinary test, and take it out of the README's known issues")
+	}
+}
