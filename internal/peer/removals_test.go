@@ -1,13 +1,17 @@
 package peer_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"harborline/client"
 	"harborline/internal/content/vault"
+	"harborline/internal/net/wire"
 	"harborline/tools/testnet"
 )
 
@@ -64,6 +68,7 @@ func (h hand) do(steps string) {
 // crossOver has Ana take some steps online, and Ben, an admin, some offline. It returns once they have met.
 func (c *colleagues) crossOver(online, offline string) {
 	c.withGroups("desk", "legal")
+	newSpace(c.T, c.ana, "closed", c.host)
 	c.ana.Share(c.ben, "news", client.Admin)
 	scrap := c.ben.Write("news:story.md", "A scrap.\n", client.Saved).Version
 	c.ana.AwaitText("news:story.md", "A scrap.\n")
@@ -147,6 +152,11 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		"rivals, the second moves on":           {toDesk + ", rm", toDesk + ", " + toLegal, nil, nil},
 		"there and back, a deletion":            {toDesk + ", " + back, "rm", nil, nil},
 		"there and back, a cut":                 {toDesk + ", " + back, "cut", stories{here: withoutSource}, nil},
+		"an open move, a rename":                {"mv news:port.md", toDesk, stories{"news/desk:port.md": withSource}, nil},
+		"an ended move, a cut and a rename":     {"mv news/desk:old/story.md", "cut, mv news:port.md", stories{"news/desk:old/port.md": withoutSource}, nil},
+		"a move to a new name, a rename":        {"mv news/desk:quay.md", "cut, mv news:port.md", stories{"news/desk:quay.md": withoutSource}, nil},
+		"rivals, a cut out of sight":            {"mv closed:story.md, cut", toDesk, stories{desk: strings.Replace(withSource, "Marabel", "[...]", 1)}, nil},
+		"rivals, a deletion out of sight":       {"mv closed:story.md, rm", toDesk, nil, nil},
 		"two open moves, a deletion":            {"rm", toDesk + ", " + toLegal, nil, nil},
 		"an edit moved twice, a deletion":       {"rm", "edit, " + toDesk + ", " + toLegal, nil, nil},
 		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: withoutSource, "news:copy": snowed(withSource)}, nil},
@@ -189,4 +199,66 @@ func TestAnEditThatCrossedAnErasureCanBeRestoredKnowingly(t *testing.T) {
 		}
 	}
 	c.awaitStories(c.ben, stories{"news:story.md": snowed(withSource)})
+}
+
+// dyingLink can stall in both directions, with no sign of that.
+type dyingLink struct {
+	testnet.Network
+	dead sync.RWMutex
+}
+
+func (l *dyingLink) die() (resume func()) {
+	l.dead.Lock()
+	answer := l.Silence(wire.Sync)
+	return sync.OnceFunc(func() { l.dead.Unlock(); answer() })
+}
+
+func (l *dyingLink) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := l.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return dyingConn{conn, l}, nil
+}
+
+type dyingConn struct {
+	net.Conn
+	link *dyingLink
+}
+
+func (c dyingConn) Write(b []byte) (int, error) {
+	c.link.dead.RLock()
+	defer c.link.dead.RUnlock()
+	return c.Conn.Write(b)
+}
+
+func TestAnErasureOverALinkThatHasJustDiedReachesAMove(t *testing.T) {
+	c, link := newColleagues(t), &dyingLink{}
+	c.withGroups("desk", "legal")
+	c.ana.Stop()
+	c.ana.Config.Network = link
+	c.ana.Start()
+	c.begin(withSource)
+	news := must(c.ana.Running.Names.Scope("news"))(t)
+	until(t, "her to be in sync", func() bool { return c.ana.Running.Documents.Node.Freshness(news.Space, news.ID).State.UpToDate() })
+	resume := link.die()
+	defer resume()
+	hand{T: t, p: c.ana, wait: client.Local, at: "news:story.md"}.do("erase")
+	hand{T: t, p: c.ben, wait: client.Saved, at: "news:story.md"}.do("mv news/desk:story.md")
+	resume()
+	c.awaitUnerased(c.ana, "news/desk:story.md")
+	c.awaitStories(c.ana, nil)
+}
+
+func TestErasingAStoryThatWasMovedToAndFroNamesOnlyWhatStays(t *testing.T) {
+	c := newColleagues(t)
+	c.withGroups("desk")
+	for range 2 {
+		hand{T: t, p: c.ana, wait: client.Saved, at: "news:story.md"}.do("mv news/desk:story.md, mv news:story.md")
+	}
+	c.ana.Write("news:twin.md", draft, client.Saved)
+	told := must(c.ana.Erase(t.Context(), eraseOf("news:story.md", "")))(t)
+	if len(told.MovedFrom) != 2 || len(told.Stays) != 1 || !strings.Contains(told.Stays[0], "twin.md") {
+		t.Errorf("it is erased in %q too, and %q stays", told.MovedFrom, told.Stays)
+	}
 }

@@ -3,6 +3,7 @@ package erasing
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"harborline/internal/app/locate"
@@ -13,6 +14,31 @@ import (
 )
 
 type contentSum [sha256.Size]byte
+
+// plainCopy is another document with an erased text, and the words that tell of it.
+type plainCopy struct {
+	resource item.ResourceID
+	told     string
+}
+
+func (j *job) noteCopy(other vault.Entry, format string, args ...any) {
+	if !slices.ContainsFunc(j.copies, func(c plainCopy) bool { return c.resource == other.Resource }) {
+		j.copies = append(j.copies, plainCopy{other.Resource, fmt.Sprintf(format, args...)})
+	}
+}
+
+// reportCopies comes last, since a document that was moved back to a scope is like its own history there.
+func (j *job) reportCopies() {
+	goes := func(resource item.ResourceID) bool { return slices.Contains(j.destroyed, resource) }
+	for _, c := range j.copies {
+		if !goes(c.resource) {
+			j.stays("%s", c.told)
+		}
+	}
+	if n := len(slices.DeleteFunc(j.namesakes, goes)); n > 0 {
+		j.stays("%d more that have or had the same path, which `harborline ls` or `ls --deleted` lists", n)
+	}
+}
 
 // notePlainCopies tells of the scope's other documents whose first or last content, even if they are deleted, is that of one of some versions.
 // In other scopes it looks among the deleted ones, where a file that was dragged out of a synced folder may have left its history.
@@ -57,9 +83,9 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 		switch {
 		case other.Resource == at.Resource:
 		case isCopy(other):
-			j.stays("the copy %q", prefix+other.Path)
+			j.noteCopy(other, "the copy %q", prefix+other.Path)
 		case beganAsCopy(other):
-			j.stays("the copy %q, which has been edited since", prefix+other.Path)
+			j.noteCopy(other, "the copy %q, which has been edited since", prefix+other.Path)
 		}
 	}
 	for _, other := range deleted {
@@ -71,7 +97,7 @@ func (j *job) notePlainCopies(at locate.Document, versions []replicate.Revision,
 			if other.Scope != at.Scope {
 				name = j.Catalog.ScopePath(other.Scope) + ":" + other.Path
 			}
-			j.stays("the deleted copy %q", name)
+			j.noteCopy(other, "the deleted copy %q", name)
 		}
 	}
 }

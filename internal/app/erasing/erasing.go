@@ -68,6 +68,9 @@ type job struct {
 	unfinished []moves.Move
 	// followed are the withheld originals that have been seen to. Writers can make the moves go round.
 	followed []vault.Doc
+	// copies and namesakes stay, unless they turn out to be among the documents that are destroyed.
+	copies               []plainCopy
+	namesakes, destroyed []item.ResourceID
 }
 
 type made struct {
@@ -117,7 +120,7 @@ func (j *job) stays(format string, args ...any) {
 
 // finish waits for what was made. After the first erasure nothing is reported as a failure, since it cannot be taken back.
 func (j *job) finish(w schema.Waiting, err error) (schema.Erased, error) {
-	if len(j.made) == 0 {
+	if j.reportCopies(); len(j.made) == 0 {
 		j.reportTakedowns()
 		return j.out, err
 	}
@@ -250,12 +253,13 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 
 // destroy erases a document and its comments. Those are ordered first: afterwards nothing could name them.
 func (j *job) destroy(at locate.Document) error {
-	if j.dryRun {
+	if j.destroyed = append(j.destroyed, at.Resource); j.dryRun {
 		return nil
 	} else if err := j.eraseMargin(at); err != nil {
 		return err
 	}
 	leftovers.AcknowledgeRestored(j.Vault, at.Doc())
+	leftovers.NoteUnmoved(j.Vault, at.Doc())
 	return j.order(at.Doc(), nil)
 }
 
@@ -294,9 +298,7 @@ func (j *job) noteCopies(at locate.Document, versions []replicate.Revision) {
 		j.stays("the document in the space or group that it was moved to")
 	}
 	j.notePlainCopies(at, versions, current.Path, "")
-	if n := len(j.Vault.Namesakes(at.Scope, current.Path)) - 1; n > 0 {
-		j.stays("%d more that have or had the same path, which `harborline ls` or `ls --deleted` lists", n)
-	}
+	j.namesakes = slices.DeleteFunc(j.Vault.Namesakes(at.Scope, current.Path), func(other item.ResourceID) bool { return other == at.Resource })
 }
 
 // DeleteScope destroys every document of a space or group and of the groups in it, and waits until that is confirmed.

@@ -174,7 +174,10 @@ func (j *job) eraseOld(was, moved locate.Document) error {
 		return err
 	}
 	j.notePlainCopies(was, history, "", j.Catalog.ScopePath(was.Scope)+":")
-	j.out.Versions, j.out.MovedFrom = j.out.Versions+len(history), append(j.out.MovedFrom, j.Catalog.ScopePath(was.Scope))
+	j.out.Versions += len(history)
+	if from := j.Catalog.ScopePath(was.Scope); !slices.Contains(j.out.MovedFrom, from) {
+		j.out.MovedFrom = append(j.out.MovedFrom, from)
+	}
 	if err := j.destroy(was); err != nil {
 		return err
 	}

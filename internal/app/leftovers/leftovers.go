@@ -22,6 +22,10 @@ import (
 // topic, with a document's ID, holds a [Kind].
 const topic = "erased-elsewhere/"
 
+// RivalsTopic is followed by the ID of a document that two devices moved. It holds the end of the second move if its device could not
+// reach the first one's copy. The first device answers once it has joined the two.
+const RivalsTopic = "rival-moves/"
+
 // Kind says which end of a move stays.
 type Kind byte
 
@@ -35,8 +39,10 @@ const (
 	Text
 )
 
-// IsTopic reports whether a note is about a leftover.
-func IsTopic(about string) bool { return strings.HasPrefix(about, topic) }
+// IsTopic reports whether a note is about a leftover, or may lead to one.
+func IsTopic(about string) bool {
+	return slices.ContainsFunc([]string{topic, unmovedTopic, RivalsTopic}, func(prefix string) bool { return strings.HasPrefix(about, prefix) })
+}
 
 // Note says that a document stays. The public scope has no notes.
 func Note(v *vault.Vault, doc vault.Doc, kind Kind) error {

@@ -40,21 +40,6 @@ func (s Service) crossedErasure(m Move) bool {
 	})
 }
 
-// dropIfRivalErased is for two moves of one document, given by their ends. It drops one's copy if its text has been erased from the other's.
-func (s Service) dropIfRivalErased(ctx context.Context, end, rival vault.Entry) error {
-	v := s.Settler.Vault
-	m, made := s.endedBy(end)
-	theirs, found := v.MovedTo(rival)
-	if !made || !found || leftovers.MayBe(v, m.To, leftovers.Copy) {
-		return nil
-	} else if t := v.Trail(theirs); t.Fate != vault.FateErased && !slices.ContainsFunc(t.Docs, v.FirstErased) {
-		return nil
-	} else if t.Fate != vault.FateErased && v.TextOf(m.From, end.Version) != v.TextOf(m.From, rival.Version) {
-		return s.noteCopies(m)
-	}
-	return s.dropCopies(ctx, m)
-}
-
 // dropCopies deletes a move's copy, and what later moves made of that, as far as nobody has edited them. It does not erase
 // them, since the eraser may have seen the document in both places, and meant to keep one. Their admins are asked to.
 func (s Service) dropCopies(ctx context.Context, first Move) error {

@@ -45,6 +45,8 @@ type Open struct {
 	// ending and storing keep two callers from doing the same.
 	ending  await.Locks[item.ResourceID]
 	storing sync.Mutex
+	// searched has the IDs of the erased documents whose copies have been looked for since the start.
+	searched sync.Map
 
 	mu      sync.Mutex
 	moves   map[item.ResourceID]Move
@@ -188,9 +190,11 @@ func (s Service) awaitsCopies(m Move) bool {
 	if now, err := v.Stat(m.From.Scope, m.From.Resource, item.ID{}); err != nil || !now.Deleted {
 		return false
 	}
-	return s.IsLeaving(m.To.Resource) || slices.ContainsFunc(append(v.Trail(m.From).Docs, m.To), func(doc vault.Doc) bool {
-		return s.Settler.Node.SpaceFreshness(doc.Scope.Space).State.InProgress()
-	})
+	return s.IsLeaving(m.To.Resource) || s.awaitsNews(append(v.Trail(m.From).Docs, m.To))
+}
+
+func (s Service) awaitsNews(of []vault.Doc) bool {
+	return slices.ContainsFunc(of, func(doc vault.Doc) bool { return s.Settler.Node.SpaceFreshness(doc.Scope.Space).State.InProgress() })
 }
 
 // awaited returns the version that has to be safe first: the copy or, if that has been erased, the one that is current there.
@@ -259,12 +263,13 @@ func (s Service) end(ctx context.Context, m Move) error {
 	ends := s.endsOf(from)
 	ended, repeated := ends[m.To.Resource]
 	if delete(ends, m.To.Resource); !repeated {
+		s.Life.LogFailure("noting a move", leftovers.NoteMover(v, from.Scope))
 		if ended, err = v.Supersede(ctx, from.Scope, from.Resource, m.Seen, m.To.Resource); err != nil {
 			return err
 		}
 	}
 	for _, rival := range ends {
-		if err := errors.Join(s.dropIfRivalErased(ctx, ended, rival), s.dropIfRivalErased(ctx, rival, ended), s.Settler.JoinRivals(ctx, ended, rival)); err != nil {
+		if err := s.meetRival(ctx, ended, rival); err != nil {
 			return err
 		}
 	}
@@ -276,17 +281,6 @@ func (s Service) end(ctx context.Context, m Move) error {
 	// What fails here stays for review.
 	s.Life.LogFailure("moving concurrent versions", s.Settler.Follow(ctx, from.Scope, from.Resource, func(vault.Entry) bool { return true }))
 	return nil
-}
-
-// endsOf returns the heads by which a document has moved away, by what it became.
-func (s Service) endsOf(doc vault.Doc) map[item.ResourceID]vault.Entry {
-	ends := map[item.ResourceID]vault.Entry{}
-	for _, head := range s.Settler.Heads(doc.Scope, doc.Resource) {
-		if end, err := s.Settler.Vault.Stat(doc.Scope, doc.Resource, head); err == nil && end.Action == document.MovedAway {
-			ends[end.Successor] = end
-		}
-	}
-	return ends
 }
 
 // store makes the plans and the open moves durable, after the versions that began and ended them.

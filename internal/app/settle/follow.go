@@ -1,8 +1,10 @@
 package settle
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"path"
 	"slices"
 
 	"harborline/internal/app/note"
@@ -54,6 +56,27 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 		}
 	}
 	return putOff
+}
+
+// carryName gives a moved document the name that an edit gave it, unless its mover chose another. The old one may be a source's.
+// It keeps the folder that the mover put it in. A public name is only ever chosen by a person.
+func (j *joiner) carryName(moved, there vault.Entry, edit *draft) (vault.Entry, error) {
+	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
+	if err != nil {
+		return there, err
+	}
+	next, _ := j.Vault.MovedTo(moved) // It has led there.
+	old, name := cmp.Or(base.Path, moved.Path), edit.Path
+	if there.Path != old {
+		name = path.Join(path.Dir(there.Path), path.Base(name))
+	}
+	if name == there.Path || path.Base(there.Path) != path.Base(old) || vault.IsConflictName(name) ||
+		there.Deleted || next.Scope == j.scope || there.Scope.ID == there.Scope.Space.Public() {
+		return there, nil
+	}
+	return j.Vault.Amend(j.ctx, there.Scope, vault.Write{
+		Resource: there.Resource, Parents: []item.ID{there.Version}, Path: name, Mode: there.Mode, Time: there.Time, Action: document.Renamed,
+	})
 }
 
 // carryCuts blanks, where a document is now, what an edit that stays behind has taken out. That shows its readers no new word.

@@ -132,6 +132,8 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 		return out, err
 	} else if erased && !slices.Contains(j.crossed(), edit.Version) {
 		return j.supplant(moved, there, edit)
+	} else if there, err = j.carryName(moved, there, edit); err != nil {
+		return out, err
 	}
 	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
 	if err != nil {
@@ -183,7 +185,9 @@ func (j *joiner) supplant(moved, there vault.Entry, edit *draft) (out Outcome, e
 		}
 		out.Copy = &made
 	}
-	if out.Entry, err = j.copyOnto(there, edit, document.Accepted); err == nil {
+	if there, err = j.copyOnto(there, edit, document.Accepted); err != nil {
+		return out, err
+	} else if out.Entry, err = j.carryName(moved, there, edit); err == nil {
 		_, err = j.dismiss(j.ctx, moved, edit.Version)
 	}
 	return out, err

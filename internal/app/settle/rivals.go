@@ -14,44 +14,52 @@ import (
 
 // JoinRivals is for two moves of one document that were made apart, given by their ends. Each copy gets what was done
 // on the other's side, before its move or since, so that neither undoes a cut or a deletion. It can be repeated after a crash.
-func (s Settler) JoinRivals(ctx context.Context, own, rival vault.Entry) error {
-	if folded, err := s.foldRival(ctx, own, rival); folded || err != nil && !isLost(err) {
+func (s Settler) JoinRivals(ctx context.Context, second, first vault.Entry) error {
+	if folded, err := s.foldRival(ctx, second, first); folded || err != nil && !isLost(err) {
 		return err
 	}
-	ours, _ := s.Vault.Successor(own) // Both are read before either changes. One that is out of sight is zero.
-	theirs, _ := s.Vault.Successor(rival)
-	failures := []error{
-		s.followRival(ctx, own, rival), s.followRival(ctx, rival, own),
-		s.followRivalsCopy(ctx, own, rival, theirs),
+	ours, _ := s.Vault.Successor(second) // Both are read before either changes. One that is out of sight is zero.
+	theirs, _ := s.Vault.Successor(first)
+	failures := []error{s.followRival(ctx, second, first), s.followRival(ctx, first, second)}
+	// A copy that was deleted once both could be seen may have gone only as the second of two.
+	isLate := func(now vault.Entry) bool { return second.Author != s.Device && now.Written.After(second.Written) }
+	if !theirs.Deleted || !isLate(theirs) {
+		failures = append(failures, s.followRivalsCopy(ctx, second, first, theirs))
 	}
-	if !ours.Deleted || ours.Author == s.Device { // Anyone else may have deleted it as the second of two.
-		failures = append(failures, s.followRivalsCopy(ctx, rival, own, ours))
+	if !ours.Deleted || !isLate(ours) && ours.Author == second.Author {
+		failures = append(failures, s.followRivalsCopy(ctx, first, second, ours))
 	}
-	_, err := s.foldRival(ctx, own, rival)
+	_, err := s.foldRival(ctx, second, first)
 	return errors.Join(slices.DeleteFunc(append(failures, err), func(err error) bool { return isLost(err) || errors.Is(err, replicate.ErrContentGone) })...)
 }
 
-// foldRival ends this device's copy if both were moved to the same place, and it has nothing that the other has not had.
+// foldRival ends the second move's copy if both were moved to the same place, and it has nothing that the other has not had.
 // It ends as a moved one does, so that an edit of it follows.
-func (s Settler) foldRival(ctx context.Context, own, rival vault.Entry) (folded bool, _ error) {
-	to, _ := s.Vault.MovedTo(own)
-	other, _ := s.Vault.MovedTo(rival)
-	ours, hasOurs := s.Vault.Successor(own)
-	theirs, hasTheirs := s.Vault.Successor(rival)
+func (s Settler) foldRival(ctx context.Context, second, first vault.Entry) (folded bool, _ error) {
+	to, _ := s.Vault.MovedTo(second)
+	other, _ := s.Vault.MovedTo(first)
+	ours, hasOurs := s.Vault.Successor(second)
+	theirs, hasTheirs := s.Vault.Successor(first)
 	if !hasOurs || !hasTheirs || ours.Resource == theirs.Resource {
 		return hasOurs && hasTheirs, nil
 	} else if ours.Deleted || theirs.Deleted || ours.Resource != to.Resource || to.Scope != other.Scope || s.hasAttachments(to) {
 		return false, nil
 	}
-	first, _ := s.Vault.Stat(other.Scope, other.Resource, s.oldest(other)) // Without it, only its present path counts.
-	j := s.joiner(ctx, own.Scope, own.Resource)
-	text := s.Vault.TextOf(vault.Doc{Scope: own.Scope, Resource: own.Resource}, own.Version)
-	untouched := len(ours.Parents) == 0 && j.history.Includes([]item.ID{rival.Version}, []item.ID{text})
-	if ours.Path != first.Path && ours.Path != theirs.Path || !untouched && !s.SameBytes(ctx, ours, theirs) {
+	began, _ := s.Vault.Stat(other.Scope, other.Resource, s.oldest(other)) // Without it, only its present path counts.
+	j := s.joiner(ctx, second.Scope, second.Resource)
+	text := s.Vault.TextOf(vault.Doc{Scope: second.Scope, Resource: second.Resource}, second.Version)
+	untouched := len(ours.Parents) == 0 && j.history.Includes([]item.ID{first.Version}, []item.ID{text})
+	if ours.Path != began.Path && ours.Path != theirs.Path || !untouched && !s.SameBytes(ctx, ours, theirs) {
 		return false, nil
 	}
 	_, err := s.Vault.Supersede(ctx, to.Scope, to.Resource, []item.ID{ours.Version}, other.Resource)
 	return err == nil, err
+}
+
+// Reaches reports whether this device may write where a document has moved to.
+func (s Settler) Reaches(moved vault.Entry) bool {
+	there, found := s.Vault.Successor(moved)
+	return found && s.mayWrite(s.Device, there.Scope)
 }
 
 func (s Settler) oldest(doc vault.Doc) item.ID {
