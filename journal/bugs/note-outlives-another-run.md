@@ -12,6 +12,6 @@ It counts once a majority has answered. A lone host needs an owner's device that
 
 **Tests.** `TestARunThatKeptNoNoteEndsTheInheritance`, `TestAnAbandonedLoneHostThatStartsOutOfReachServesNobody` and `TestALoneHostCountsAfterALongStopOnOneOwnersWord`.
 
-**Cost.** A new message. A lone host that was stopped for longer, while every owner's device was off or restarted, waits as after a reboot.
+**Cost.** A new message. A lone host that was stopped for longer, while every owner's device was off or restarted, waits as after a reboot. In the benchmark of availability, with outages of a minute, its unserved time goes back from 2.8% to 65%.
 
 **What remains.** A lone host does not notice if the other run and the rollback both fit into 15 s while no admin is in reach. Nor do several, if the other run was proven by a lease alone and never met the hosts that are now in reach.
