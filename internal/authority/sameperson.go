@@ -8,3 +8,9 @@ func (g *Graph) SamePerson(a, b identity.DeviceID) bool {
 	second, _ := g.PersonOf(b)
 	return known && first == second
 }
+
+// WasOwner reports whether a person has ever owned the space.
+func (g *Graph) WasOwner(id identity.PersonID) bool {
+	p := g.people[id]
+	return p != nil && len(p.seats) > 0
+}

@@ -57,6 +57,11 @@ func (g *Graph) Lease() LeaseSeconds {
 	return lease
 }
 
+// LeaseRestsOn reports whether retiring a device would shorten the lease.
+func (g *Graph) LeaseRestsOn(device identity.DeviceID) bool {
+	return g.Lease() > DefaultLease && slices.ContainsFunc(g.settings, func(s *setting) bool { return s.signer.chain.Contains(device) })
+}
+
 // SetLease returns an owner's record that changes the length of the lease.
 func (g *Graph) SetLease(signer *identity.Device, lease LeaseSeconds) (*Record, error) {
 	d, e, err := g.draft(KindSetting, signer)

@@ -57,16 +57,28 @@ func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (sch
 			continue
 		}
 		recovering.Go(func() {
-			// A space that is not found is reported as not arrived.
-			found, _ := as.peerOf(kept.Person).Devices.Recover(ctx, schema.RecoveryRequest{Recovery: string(root.Marshal()), Timeout: req.Timeout})
+			// A space that is not found is reported as not arrived, unless an heir has it.
+			q := as.peerOf(kept.Person)
+			found, _ := q.Devices.Recover(ctx, schema.RecoveryRequest{Recovery: string(root.Marshal()), Timeout: req.Timeout})
 			if len(found.Spaces) > 0 {
 				spaces[i] = found.Spaces[0]
+			} else if q.hasLostSpace(ctx) {
+				spaces[i] = schema.RecoveredSpace{}
 			}
 		})
 	}
 	recovering.Wait()
-	out.Spaces = append(out.Spaces, spaces...)
+	out.Spaces = append(out.Spaces, slices.DeleteFunc(spaces, func(s schema.RecoveredSpace) bool { return s.Space == "" })...)
 	return out, nil
+}
+
+// hasLostSpace reports whether an alias has been put out of its space.
+func (p *Peer) hasLostSpace(ctx context.Context) bool {
+	space := p.cover.space
+	if membership := p.catalog.Membership(space); membership != authority.Stranger {
+		return membership == authority.Former && !p.catalog.PersonHasAccess(space)
+	}
+	return p.Joining.IsLost(ctx, space)
 }
 
 // needsOwnKey reports whether this device runs an alias with a key that is retired, that it
@@ -221,7 +233,7 @@ func (as *Aliases) problems() (problems []string) {
 		for _, notice := range own.Retirements {
 			if slices.ContainsFunc(kept.Keys.Under(notice.Device()).Topmost(), func(k alias.Key) bool {
 				grants, _ := q.Devices.AtStake(kept.Space, k.Chain)
-				return len(grants) > 0 || !card.Retired(k.Chain) || q.catalog.Membership(kept.Space) == authority.Stranger
+				return len(grants) > 0 || !card.Retired(k.Chain) || q.catalog.Membership(kept.Space) == authority.Stranger && !q.Joining.WasLost(kept.Space)
 			}) {
 				problems = append(problems, fmt.Sprintf("a retirement is unfinished in the source's space %s: run `harborline device retire %.8s`", as.nameOf(kept), notice.Device()))
 			}

@@ -205,6 +205,7 @@ func (p *Peer) openStore() (err error) {
 		Budget:       p.home.Settings.Get().Budget,
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,
+		Free:         p.freeBytes,
 		Retired:      p.Contacts.IsRetired,
 		OwnCard:      p.Self.Card,
 		AnswerPublic: public.Answer,

@@ -68,6 +68,9 @@ func (s *Service) Exclude(ctx context.Context, x Exclusion, w schema.Waiting) (s
 		return schema.Confirmation{}, schema.Errorf(schema.CodeUnavailable, "the space is not in sync, so its hosts would go on serving the device").
 			WithHint("go online, and wait until `harborline status` says in sync")
 	}
+	for _, key := range x.Keys {
+		s.takeOverLease(x.Space, key.Device())
+	}
 	var cuts []*authority.Record
 	err := s.Ledger.Change(x.Space, func(g *authority.Graph) ([]*authority.Record, error) {
 		for i, key := range x.Keys {

@@ -51,6 +51,9 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 		return schema.LinkedDevice{}, schema.Errorf(schema.CodeExists, "that device has been linked before").
 			WithHint("`harborline device list` shows it; a retired device starts again in a new home")
 	}
+	if err := s.checkRoomForDevice(); err != nil {
+		return schema.LinkedDevice{}, err
+	}
 	w := Welcome{Name: s.Home.Settings.Get().Name, Seeds: s.Reach.SomeSeeds()}
 	w.Known = slices.Concat(s.Home.Settings.Get().KnownDevices, s.Device.Chain().Devices())
 	confined := request.Phone || len(req.Spaces) > 0
@@ -92,6 +95,15 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 		out.QR, _ = qr.PNG(cmp.Or(out.PhoneLink, out.Answer)) // with many spaces it does not fit, and must be sent
 	}
 	return out, nil
+}
+
+// checkRoomForDevice refuses one that would push another off the card.
+func (s *Service) checkRoomForDevice() error {
+	if live := slices.DeleteFunc(slices.Collect(maps.Values(s.ownDevices())), s.Self.Card().Retired); len(live) >= identity.MaxCardDevices {
+		return schema.Errorf(schema.CodeTooLarge, "you have %d devices, which is the most", identity.MaxCardDevices).
+			WithHint("retire one that you no longer use, with `harborline device retire`")
+	}
+	return nil
 }
 
 func (s *Service) certify(request identity.Request, recoveryFile string) (identity.Certificate, error) {

@@ -58,6 +58,9 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
+	for _, space := range s.Node.Spaces() {
+		s.takeOverLease(space, target.Device())
+	}
 	s.planSalvage(target)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
 		return schema.Retirement{}, err

@@ -41,6 +41,8 @@ type Service struct {
 	Node   *replicate.Node
 	Role   mesh.Role
 	Store  *store.Store
+	// MainStore is that of the everyday identity.
+	MainStore *store.Store
 
 	Life     *lifetime.Lifetime
 	Self     *self.Self

@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/sync/store"
 	"harborline/schema"
 )
 
@@ -79,19 +80,22 @@ func (s *Service) announceWithdrawals(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) storeName() string { return fmt.Sprintf("%x", s.Store.Incarnation()) }
+func nameOf(st *store.Store) string { return fmt.Sprintf("%x", st.Incarnation()) }
+
+// storeName goes by the home's main store. An alias's own passes for a copy after a change of passphrase, which rewrites its file.
+func (s *Service) storeName() string { return nameOf(s.MainStore) }
 
 // paused reports whether this device has been put back from a backup since an open invitation was made or kept.
 func (s *Service) paused(i Invitation) bool { return !i.Received && i.Store != s.storeName() }
 
-// AdoptEarlier names the store in the open invitations that have none. It is due at each start.
+// AdoptEarlier names the store in the open invitations that have none, or an alias's. It is due at each start.
 func (s *Service) AdoptEarlier() error {
 	name := s.storeName()
 	if found := s.Store.Recovery(); found.Created || found.Restored {
 		name = "unknown"
 	}
 	for id, i := range s.Table.Get() {
-		if i.Store == "" && !i.Received && i.State == schema.InvitationOpen {
+		if unnamed := i.Store == "" || s.Store != s.MainStore && i.Store == nameOf(s.Store); unnamed && !i.Received && i.State == schema.InvitationOpen {
 			if _, err := s.editInvitation(id, func(i *Invitation) { i.Store = name }); err != nil {
 				return err
 			}

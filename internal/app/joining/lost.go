@@ -36,5 +36,17 @@ func (s *Service) IsLost(ctx context.Context, space authority.SpaceID) bool {
 			out++
 		}
 	}
-	return 2*out > len(link.Hosts)
+	lost := 2*out > len(link.Hosts)
+	if lost {
+		s.OwnList.Publish(lostEntry, space, true)
+	}
+	return lost
+}
+
+// lostEntry is the kind of entry in the person's list that keeps that answer.
+const lostEntry = "lost"
+
+// WasLost reports whether the hosts have ever said so. It only ends a reminder, since the person may have been let in again.
+func (s *Service) WasLost(space authority.SpaceID) bool {
+	return s.Mesh.Get(ownlist.Key(lostEntry, space)) != nil
 }

@@ -46,7 +46,7 @@ func (s *Service) RememberSpaces(spaces []authority.SpaceID) error {
 			})
 			s.OwnList.Publish(ownlist.SpaceEntry, space, link)
 		case authority.Former:
-			if !s.Catalog.PersonHasAccess(space) && s.Role != mesh.RoleSource { // A source has nothing else to tell them that it is closed.
+			if !s.Catalog.PersonHasAccess(space) && s.Role != mesh.RoleSource && !s.Reach.Self.IsAlias { // Nothing else would tell those that it is lost.
 				s.OwnList.Publish(ownlist.SpaceEntry, space, nil)
 			}
 		case authority.Stranger: // still on its way

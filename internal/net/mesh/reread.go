@@ -28,7 +28,7 @@ func (m *Mesh) recoverSome(ctx context.Context, recovery *identity.Recovery, wan
 	if recovery.Person() != m.person() {
 		return errors.New("the recovery file belongs to another person")
 	}
-	return m.readMailbox(ctx, homeWindow, func(p parcel) {
+	return m.readMailbox(ctx, homeWindow, 1, func(p parcel) {
 		if wanted(p) {
 			m.inbox.handle(p, false, recovery)
 		}
@@ -44,7 +44,9 @@ func (m *Mesh) Salvage(ctx context.Context, lost identity.DeviceID, recovery *id
 		key = recovery
 	}
 	var sealed atomic.Bool
-	err := m.readMailbox(ctx, homeCount, func(p parcel) { // Any other peer would answer that there is nothing.
+	m.awaitDirectory(ctx)
+	most := len(m.Homes(m.person()))/2 + 1                      // One may have been off when the list last changed.
+	err := m.readMailbox(ctx, homeCount, most, func(p parcel) { // Any other peer would answer that there is nothing.
 		if p.Kind != listParcel {
 			return
 		}
@@ -68,17 +70,20 @@ func (m *Mesh) Salvage(ctx context.Context, lost identity.DeviceID, recovery *id
 	return err
 }
 
-// readMailbox passes on all that the person's home peers hold. It asks no peer that ranks below depth.
-func (m *Mesh) readMailbox(ctx context.Context, depth int, take func(parcel)) error {
+// readMailbox passes on all that the person's home peers hold. It asks no peer that ranks below depth, and fails unless so many answer.
+func (m *Mesh) readMailbox(ctx context.Context, depth, least int, take func(parcel)) error {
 	m.awaitDirectory(ctx)
 	window := m.directory.view().window(m.person())
-	_, err := canvass[struct{}]{
+	answers, err := canvass[struct{}]{
 		peers: window[:min(len(window), depth)],
 		width: homeCount,
 		try: func(ctx context.Context, home Seed) (struct{}, error) {
 			return struct{}{}, m.readMailboxAt(ctx, home, take)
 		},
 	}.run(ctx, m.attempt()) // slow to hedge: a peer further down has nothing, and says so quickly
+	if err == nil && len(answers) < least {
+		err = errors.New("too few of them answer")
+	}
 	if err != nil {
 		return fmt.Errorf("read this person's list of spaces from their home peers: %w", err)
 	}

@@ -84,7 +84,8 @@ func OutOf(space authority.SpaceID, host identity.DeviceID) Fingerprint {
 // hasRemoved reports whether a device's person once had a grant and now has no access. A host without a lease may be behind, and does not say.
 func (v View) hasRemoved(asker identity.Chain) bool {
 	g, person := v.Graph, authority.Audience{Person: asker.Person()}
-	return v.Lease.Held() && !g.Retired(asker) && len(g.GrantsTo(person)) > 0 && len(g.LiveGrantsTo(person)) == 0 && !slices.Contains(g.Owners(), person.Person)
+	return v.Lease.Held() && !g.Retired(asker) && (len(g.GrantsTo(person)) > 0 || g.WasOwner(person.Person)) &&
+		len(g.LiveGrantsTo(person)) == 0 && !slices.Contains(g.Owners(), person.Person)
 }
 
 // Answer returns the fingerprints of the spaces that some inquiries are about, if this peer hosts them and may name them to the asker.

@@ -68,6 +68,12 @@ func (rt *routes) chooseAt(t time.Time) {
 	rt.space.wakeAt(t)
 }
 
+// missesNotices reports whether this device would hear of a new grant only from the hosts, since it cannot read its person's mail.
+func (s *space) missesNotices() bool {
+	own := s.n.cfg.Device.Chain()
+	return own.IsConfined() && !s.graph.Retired(own)
+}
+
 // choose chooses the space's peers: it dials, opens channels, sets their modes and closes the rest.
 func (rt *routes) choose() {
 	s := rt.space
@@ -112,7 +118,7 @@ func (rt *routes) choose() {
 				rt.join(host, protocol.Quiet, hostBackoff)
 			}
 		}
-	case s.membership != authority.Former || handingOver || len(s.pending.answerable()) > 0 || s.n.now.Before(rt.lingerUntil):
+	case s.membership != authority.Former || handingOver || len(s.pending.answerable()) > 0 || s.n.now.Before(rt.lingerUntil) || s.missesNotices():
 		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
 			rt.chooseAt(rt.lingerUntil)
 		}
