@@ -7,3 +7,5 @@ Two versions with several nearest ancestors get a base that is joined from those
 Such a base now takes all of the loser that clashes with nothing. A merge that still repeats a paragraph of one of those ancestors is a clash.
 
 Test: `TestAParagraphThatTwoJoinsPutInDifferentPlacesIsThereOnce`.
+
+That seed still doubled two paragraphs in a run after this fix, by a route that has not been traced.
