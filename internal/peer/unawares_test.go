@@ -154,3 +154,48 @@ func TestAcceptingALateEditDoesNotMakeAColleaguesChangeTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptingALateEditBringsBackNoChangeThatWasMadeAgainAndErased(t *testing.T) {
+	const story, added = "news:story.md", "\nWe asked Robin Example for comment.\n"
+	c := newColleagues(t)
+	late := c.lateEditReachesBen(func() { c.ben.Write(story, anasEdit+added, client.Local) })
+	c.awaitTexts(c.ana, draft+added)
+	again := currentVersion(t, c.ana, story)
+	c.ana.Write(story, draft, client.Saved)
+	must(c.ana.Erase(t.Context(), eraseOf(story, again.String())))(t)
+	review(t, c.ana, c.awaitSetAside(late.Version), true)
+	if text := textOfVersion(t, c.ana, awaitWaiting(t, c.ana)); text != anasEdit+added {
+		t.Errorf("%q waits for review", text)
+	}
+	c.awaitTexts(c.ben, anasEdit)
+}
+
+func TestAStoryThatWasMovedWithItsHistoryGetsBackWhatALateEditReplaced(t *testing.T) {
+	c, ctx, saved := newColleagues(t), t.Context(), strings.Replace(draft, "sold", "sold to Okonkwo", 1)
+	from := located(t, c.ana, "news:story.md")
+	c.ana.Write("news:story.md", saved, client.Saved)
+	c.cat.AwaitText("news:story.md", saved)
+	c.ben.AwaitText("news:story.md", saved)
+	c.lateEditReachesBen(func() {
+		v, late := c.ben.Running.Guests.Vault, currentVersion(t, c.ben, "news:story.md")
+		must(v.Put(ctx, from.Scope, vault.Write{Path: "moved.md"}, strings.NewReader(saved)))(t)
+		there := must(v.Put(ctx, from.Scope, vault.Write{Path: "moved.md"}, strings.NewReader(anasEdit)))(t)
+		must(v.Supersede(ctx, from.Scope, from.Resource, []item.ID{late}, there.Resource))(t)
+	})
+	c.ana.AwaitText("news:moved.md", saved)
+}
+
+// The end of a move is written only once its copy is saved, and by then its device has heard of the removal.
+func TestKnownIssueAMoveThatEndsAfterTheRemovalIsHeardApprovesALateEdit(t *testing.T) {
+	c := newColleagues(t)
+	c.withDesk()
+	from := located(t, c.ana, "news:story.md")
+	late := c.lateEditReachesBen(func() {
+		must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+	})
+	until(t, "the late edit to count", func() bool {
+		v, id := c.ana.Running.Guests, must(item.ParseID(late.Version))(t)
+		return slices.Contains(v.Node.Reader.RuledOut(from.Scope.Space, from.Resource), id) && v.Vault.Standings(from.Scope, from.Resource).Of(id).Admitted()
+	})
+	c.ana.AwaitText("news/desk:story.md", anasEdit)
+}

@@ -7,6 +7,7 @@
   Withholding support until there is a vouch would have been simpler. But work that colleagues built on before this release has no vouch, and its evidence is gone, so old documents would have been set aside.
 - **What went wrong on the way.** At first a verdict set a colleague's work aside if its signer was a host *now*. A learner disputed a version and was then made a host, and only the peers that restarted or recounted afterwards heeded that (schedules 2408, 2734, 2743 and 2908 with previews). A verdict now has the weight that its signer had by the records that it cites.
   Where two removed writers had taken turns, the outcome depended on the order of the vouches (380, 1167, 1277 and 1735 with previews). A vouch now counts for its author's work even while the version that it names is dormant.
+  A model tester found the words that a late edit had replaced blanked in a moved story, since its history showed them as cut. Only cuts since the move now count there.
 - **Test.** `sim/unawares_test.go` and `internal/peer/unawares_test.go`. The fault schedules no longer excuse a late edit on which someone built unawares. Each ends with the owner declining such edits, and requires that the colleague's text is kept.
 - **Cost.** A saved write whose order cannot be told is now disputed even if a colleague has built on it. An offline move leaves a colleague's concurrent edit for review.
-- **What is left.** An edit by someone whose device has heard of the removal approves the text that it was made on, also in the seconds before the verdict. A copy of a text with late words is its maker's own document. They are taken out of a moved one only if it merges, and the device that sets it right may write there.
+- **What is left.** An edit by someone whose device has heard of the removal approves the text that it was made on, also in the seconds before the verdict. So does a move to another group that was begun with no peer in reach, since its end is written later. A copy of a text with late words is its maker's own document. They are taken out of a moved one only if it merges, and the device that sets it right may write there.

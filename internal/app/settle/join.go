@@ -62,7 +62,7 @@ type joiner struct {
 	// crossed returns [vault.Entry.Crossed].
 	crossed func() []item.ID
 	// repeats has, for a version that was built on late work, the one that repeats it without that. It is nil until it is needed.
-	repeats map[item.ID]item.ID
+	repeats map[item.ID]repeat
 }
 
 type sum [sha256.Size]byte

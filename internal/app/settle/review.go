@@ -84,7 +84,10 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 			out.Copy = &made
 		}
 	}
-	out.Entry, err = j.write(joined, append(slices.Clip(follows), version), document.Accepted)
+	repeated, err := j.repeatedOn(version)
+	if err == nil {
+		out.Entry, err = j.write(joined, slices.Concat(follows, []item.ID{version}, repeated), document.Accepted)
+	}
 	return out, err
 }
 

@@ -120,6 +120,12 @@ func (j *joiner) findOn(parent item.ID, wanted *draft, log []vault.Revision) (it
 	return item.ID{}, nil
 }
 
+// repeat is a version that has another's own changes without the late work. whole is set if it has them all.
+type repeat struct {
+	version item.ID
+	whole   bool
+}
+
 // withRepeats adds to some versions those that repeat their ancestors without late work. Once that work has been approved, the
 // original counts beside its repeat, and has all that is in it. A merge that knew nothing of that would make the change twice.
 func (j *joiner) withRepeats(tips []item.ID) []item.ID {
@@ -129,7 +135,7 @@ func (j *joiner) withRepeats(tips []item.ID) []item.ID {
 	all := slices.Clip(tips)
 	for original, again := range j.repeats {
 		if j.history.Includes(tips, []item.ID{original}) {
-			all = append(all, again)
+			all = append(all, again.version)
 		}
 	}
 	return all
@@ -137,7 +143,7 @@ func (j *joiner) withRepeats(tips []item.ID) []item.ID {
 
 // findRepeats retraces [joiner.redo], and writes nothing.
 func (j *joiner) findRepeats() {
-	j.repeats = map[item.ID]item.ID{}
+	j.repeats = map[item.ID]repeat{}
 	late := j.Node.Reader.RuledOut(j.scope.Space, j.resource)
 	if len(late) == 0 {
 		return
@@ -155,9 +161,9 @@ func (j *joiner) findRepeats() {
 		case isMerge && slices.ContainsFunc(r.Parents, func(id item.ID) bool { return clean[id] != item.ID{} }), onLateWork && removed[r.Author]:
 			clean[r.Version] = cmp.Or(onto, r.Parents[0])
 		case onLateWork:
-			if wanted, _, _ := j.ownChanges(onto, r); wanted != nil { // What cannot be read was not repeated.
+			if wanted, whole, _ := j.ownChanges(onto, r); wanted != nil { // What cannot be read was not repeated.
 				if again, err := j.findOn(onto, wanted, log); again != (item.ID{}) && err == nil {
-					clean[r.Version], j.repeats[r.Version] = again, again
+					clean[r.Version], j.repeats[r.Version] = again, repeat{again, whole}
 				}
 			}
 		}
@@ -183,10 +189,27 @@ func (j *joiner) undoWhereMoved(moved *draft, without item.ID) error {
 			_, err = j.keepOut(text, late)
 		}
 	} else {
-		_, err = j.takeContent(text, taken, clean, true)
+		err = j.putBack(text, taken, clean)
 	}
 	if err == nil {
 		_, err = j.update(there, text)
+	}
+	return err
+}
+
+// putBack gives a moved text the changes from what was taken along to what should have been. Only what has been cut
+// since the move stays out: the history that went along shows the late edit's cuts too, and those are to be undone.
+func (j *joiner) putBack(text, taken, clean *draft) error {
+	moved, _, errMoved := j.wording(taken)
+	now, _, errNow := j.wording(text)
+	before := *text
+	_, err := j.mergeContent(text, taken, clean, true)
+	if err := errors.Join(errMoved, errNow, err); err != nil {
+		return err
+	}
+	gone, err := j.keepOut(text, merge.CutsOf(moved, now, false))
+	if !gone {
+		*text = before
 	}
 	return err
 }
@@ -241,11 +264,52 @@ func (s Settler) spareWorkOn(ctx context.Context, in vault.Scope, resource item.
 		if err != nil || !isOwnWork(r) || !slices.ContainsFunc(unkept, covers(r.Version)) || !covers(r.Version)(declined) && !covers(declined)(r.Version) {
 			continue
 		}
-		var latest *draft
-		if latest, err = j.load(r.Version); err == nil && !latest.Deleted {
-			_, err = s.KeepForReview(ctx, latest.Entry, in, vault.ConflictName(latest.Path, latest.Version.String()[:8]))
+		if !r.Deleted {
+			err = j.keepForReview(r.Version)
 			unkept = slices.DeleteFunc(unkept, covers(r.Version))
 		}
+	}
+	return err
+}
+
+// repeatedOn comes before the acceptance of a version, and returns the dormant work on it that the acceptance must follow too.
+// That has been made again, and may have been cut since, so it must not wake. If an erasure hides whether it was, it waits for a review of its own.
+func (j *joiner) repeatedOn(accepted item.ID) (latest []item.ID, _ error) {
+	log := j.builtOnLateWork(j.scope, j.resource)
+	j.findRepeats()
+	unsure := j.Node.Reader.ErasedSinceCut(j.scope.Space, accepted)
+	followed := map[item.ID]bool{}
+	for _, r := range log {
+		if !r.Standing.SetAside() || j.history.Includes([]item.ID{accepted}, []item.ID{r.Version}) {
+			followed[r.Version] = true
+		} else if r.Standing != standing.Dormant || slices.ContainsFunc(r.Parents, func(id item.ID) bool { return !followed[id] }) {
+			continue
+		} else if followed[r.Version] = !isOwnWork(r); isOwnWork(r) && (j.repeats[r.Version].whole || unsure && j.isText(r.Version)) {
+			followed[r.Version] = true
+			latest = append(slices.DeleteFunc(latest, func(id item.ID) bool { return j.history.Includes(r.Parents, []item.ID{id}) }), r.Version)
+		}
+	}
+	latest = latest[:min(len(latest), MaxHeads)]
+	for _, id := range latest {
+		if !j.repeats[id].whole {
+			if err := j.keepForReview(id); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return latest, nil
+}
+
+func (j *joiner) isText(version item.ID) bool {
+	d, errLoad := j.load(version)
+	text, err := j.text(d)
+	return errLoad == nil && err == nil && merge.Mergeable(text)
+}
+
+func (j *joiner) keepForReview(version item.ID) error {
+	d, err := j.load(version)
+	if err == nil {
+		_, err = j.KeepForReview(j.ctx, d.Entry, j.scope, vault.ConflictName(d.Path, version.String()[:8]))
 	}
 	return err
 }

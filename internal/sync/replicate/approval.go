@@ -220,3 +220,14 @@ func (rd *Reader) RuledOut(space authority.SpaceID, resource item.ResourceID) []
 	}
 	return ids(slices.DeleteFunc(d.scope.judged(), func(e *entry) bool { return e.doc != d || !e.ruledOut() || e.namedInVouch() }))
 }
+
+// ErasedSinceCut reports whether someone who knew that a version's author was cut has erased a version of its document.
+func (rd *Reader) ErasedSinceCut(space authority.SpaceID, version item.ID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	e, err := n.readable(space, version)
+	return err == nil && e.kind == item.Version && slices.ContainsFunc(e.scope.firstCuts(e.signer), func(cut authority.RecordID) bool {
+		return slices.ContainsFunc(e.doc.orders, func(o *order) bool { return o.Extent == item.Listed && e.scope.s.graph.Covers(o.heads, cut) })
+	})
+}
