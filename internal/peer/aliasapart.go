@@ -110,8 +110,8 @@ func (as *Aliases) exposures() (problems []string) {
 	if len(running) == 0 {
 		return nil
 	}
-	circle, homes := as.everyday.circle(), as.everyday.mesh.Homes(as.everyday.device.Person())
-	needed := func(host identity.DeviceID) bool { return slices.Contains(homes, host) || circle[host] == mesh.Insider }
+	circle := as.everyday.circle()
+	needed := func(host identity.DeviceID) bool { return circle[host] >= mesh.Acquainted } // Mail moves before this device hears of that.
 	for _, q := range running {
 		kept, _ := as.table.Lookup(q.device.Person())
 		untold := func(host identity.DeviceID) bool {
@@ -127,7 +127,7 @@ func (as *Aliases) exposures() (problems []string) {
 			problems = append(problems, "a host of the source's space "+as.nameOf(kept)+" has your everyday key or may be sent it, "+
 				"and could match the two by your address: run `harborline serve --source-proxy ADDR`")
 		case as.proxy() == "" && slices.ContainsFunc(kept.Terms.Guarded, func(host identity.DeviceID) bool { return needed(host) && as.guards(host) }):
-			problems = append(problems, "a host of the source's space "+as.nameOf(kept)+" now also keeps your mail or another of your spaces. "+
+			problems = append(problems, "a host of the source's space "+as.nameOf(kept)+" may now also keep your mail or another of your spaces. "+
 				"This device does not call it with your everyday key, so those wait while no other peer has them: run `harborline serve --source-proxy ADDR`")
 		}
 	}
