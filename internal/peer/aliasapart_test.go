@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/alias"
 	"harborline/internal/app/ownlist"
+	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
@@ -63,7 +65,10 @@ func TestTheNeedForAProxyTravelsWithAnAlias(t *testing.T) {
 			until(t, "the laptop to read its mail", laptop.Start().Running.Self.Registered.Load)
 			terms := ownlist.Key("alias-terms", laptop.Running.Identities()[1].Self.Device.Person())
 			list := laptop.Running.Devices.Mesh
-			until(t, "the need to be listed", func() bool { return len(list.List()[terms]) > 1 && list.Published() })
+			until(t, "the need to be listed", func() bool {
+				var listed alias.Terms
+				return codec.Unmarshal(list.Get(terms), &listed) == nil && listed.Proxied && list.Published()
+			})
 			laptop.Stop()
 
 			network := &watchedHost{address: far.Config.Listen}
