@@ -111,7 +111,7 @@ func (as *Aliases) exposures() (problems []string) {
 		return nil
 	}
 	circle := as.everyday.circle()
-	needed := func(host identity.DeviceID) bool { return circle[host] >= mesh.Acquainted } // Mail moves before this device hears of that.
+	needed := func(host identity.DeviceID) bool { return circle[host] >= mesh.Fallback } // Mail moves before this device hears of that.
 	for _, q := range running {
 		kept, _ := as.table.Lookup(q.device.Person())
 		untold := func(host identity.DeviceID) bool {
