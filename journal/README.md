@@ -11,7 +11,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Every cut counts, and admins cannot cut their peers](revocation-rules.md) | Peers with the same records agree, and no later record undoes a revocation |
 | [A peer sends only under a lease from most hosts](lease.md) | A bound on a cut-off host, which had served a revoked reader for 12 minutes |
 | [A host proves itself at every start](proof.md) | A rolled-back disk undoes no removal. Three hosts pause 5 to 10 times as long, and a lone host waits for the admins |
-| [Which faults of hosts need a person](waits-for-a-person.md) | A pact that expires covers a power cut while one of three hosts is gone. Each wait that is left has a twin history in which going on would leak |
+| [Which faults of hosts need a person](waits-for-a-person.md) | A pact that expires was built for a power cut while one of three hosts is gone. It leaked, and was undone. Each wait that is left has a twin history in which going on would leak |
 | [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
 | [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |
 | [A departed writer's version is in time, late or disputed](verdicts.md) | No saved write gives way to an older text in the simulation |

@@ -66,7 +66,7 @@ So a rule can only choose which promise to give up.
 |---|---|
 | Most hosts and every admin's device prove a host | [Built](../experiments/adminproof/proof.patch). With three hosts and outages of 10 minutes, the pause falls from 0.61% to 0.42% (one run of the benchmark above). But a writer's removed invitee is served again: `TestAFellowHostAndEveryAdminDoNotProveAHostThatCrashed` |
 | The same, and a cut is confirmed only once a known admin's device has it | Not built. Whoever has lost the only such device could not lock its thief out while a host is down |
-| While C is away, A promises B to count with nobody else | [Built, as a pact that expires](waits-for-a-person.md#the-pact). If B then fails and C returns, the other two wait for up to five minutes |
+| While C is away, A promises B to count with nobody else | [Built as a pact that expires, and undone](waits-for-a-person.md#the-pact). If B then fails and C returns, the other two wait for up to five minutes |
 | Trust a disk at its first start after an upgrade | Not built. A snapshot from just before an upgrade is the likeliest to be put back |
 | **Otherwise wait** | It costs time, and never an answer |
 

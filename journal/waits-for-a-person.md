@@ -1,10 +1,12 @@
 # Which faults of hosts need a person
 
-A host that reboots [cannot tell that from a rollback](proof.md). This page says what now covers that, and which waits are left. A model wrote the arguments, and nobody has tried to refute them yet.
+A host that reboots [cannot tell that from a rollback](proof.md). This page says what was tried against that, and which waits are left. A model wrote the arguments, and nobody has tried to refute them yet.
 
 ## The pact
 
-Once the third of three hosts, C, has been away for two minutes, A and B keep promising each other to count with nobody else for five. While A's promise runs, nothing is confirmed that B lacks, so B's word proves A's next process, whatever is on its disk. The rules are in `freshness/pact.go`.
+This was built in commit 0d3d3e7b, and undone.
+
+Once the third of three hosts, C, has been away for two minutes, A and B keep promising each other to count with nobody else for five. While A's promise runs, nothing is confirmed that B lacks, so B's word proves A's next process, whatever is on its disk.
 
 | A could count without B by | So |
 |---|---|
@@ -20,21 +22,21 @@ Once the third of three hosts, C, has been away for two minutes, A and B keep pr
 The first version told every peer "I am bound", and not to whom. C then made a pact with A while that was bound to B, and a removed reader was served. `TestAPactProvesNoHostThatHasCountedWithoutItsPartner` showed it.
 `TestAHostLosesPowerWhileAnotherOfThreeIsLongGone` shows the recovery, and `TestFaultSchedulesWithPacts` passed seeds 1 to 160. The election's model has no pact: a host that is choosing is not relied on.
 
+**Why it was undone.** On real processes, a model tester had a removed reader served 65 s after a confirmed removal, with only one host rolled back, in two ways. A bound host that was stopped cleanly parted from C, which replaced the pact in its note while B still relied on it. And a device of 0.6.0 does not know the claim, and counts a bound host's vote. A leak is worse than the wait, and the pact also stopped spaces that had most of their hosts in reach. Another try needs both closed, and a model with clean stops and older devices.
+
 ## What is left
 
 Each wait ends by itself if the missing peer returns. Otherwise it takes `host release`.
 
 | Fault | The history that looks the same, and in which going on leaks |
 |---|---|
-| C is gone, and A loses power within two minutes of that, or of its own or B's last start | A reached C, confirmed a removal, and was rolled back |
-| C is gone, and A stays down for over four and a half minutes after a power cut | The same, after the pact ran out |
-| C is gone, and B restarts while A reboots | B had met C, or had given its word before |
+| C is gone, and A loses power | A reached C, confirmed a removal, and was rolled back |
 | Two of five are gone and a third reboots, or one is gone and two reboot | Those that rebooted confirmed a removal with the absent ones |
 | A parts from B, B crashes for good, and C returns | B is cut off, and will prove A after a later rollback |
 | A lone host reboots, and an admin's device stays off | That device made a removal, and the host was rolled back |
 | A lone host is stopped for over 15 s, and no owner's device has run since | It was abandoned, or ran elsewhere |
 
-The first, second and fourth are choices: an earlier, longer or three-sided pact would narrow them, and pause more spaces. The third could be narrowed by keeping the reliance in B's note.
+The first two are choices: a pact would narrow them, and pause other spaces.
 A lone host could make a pact with an owner's device. No other admin's removal could then be confirmed for five minutes after that laptop was shut, which happens daily.
 
 ## First hosts and an offline retirement

@@ -6,6 +6,6 @@
 
 **Cause.** The host that had rebooted might have confirmed a removal with the absent one, and been rolled back since.
 
-**Fix.** The two that are left make [a pact that expires](../waits-for-a-person.md#the-pact). That page has its cost, and the cases that remain.
+**Not fixed.** [A pact that expires](../waits-for-a-person.md#the-pact) was tried and undone.
 
-**Test.** `TestAHostLosesPowerWhileAnotherOfThreeIsLongGone`.
+**Test.** `TestKnownIssueAHostThatLosesPowerWhileAnotherIsGoneWaitsForAPerson`.

@@ -138,7 +138,6 @@ func (c *Copy) Step(s Situation, parts []Part) time.Time {
 	c.Renew(s)
 	c.advance(s)
 	c.keepVigil(s)
-	c.keepPact(s)
 	state := Current
 	for _, part := range parts {
 		state = min(state, c.judge(part.Situation, part.Scope))
@@ -254,7 +253,6 @@ func (c *Copy) Claims(now time.Time, toHost bool) (st protocol.Standing) {
 	if c.hosting {
 		ready = ready && c.phase > Rebuilding
 		add(protocol.Parting, toHost && c.parted)
-		add(protocol.Relying, toHost && c.relies())
 		add(protocol.Heir, c.isHeir())
 		add(protocol.Bequeathing, !toHost && c.bequeaths)
 		add(protocol.Waiting, toHost && c.Waits())

@@ -12,8 +12,6 @@ type Legacy struct {
 	// LeftWith is the fellow that it parted from, or zero. That one must have stopped waiting before the proof
 	// counts again, since it relies on nothing being confirmed without it.
 	LeftWith identity.DeviceID
-	// ByPact is set if it was only bound to that fellow, which ends by itself.
-	ByPact bool
 	// Ended is when the last process stopped in which it counted, or up to [NoteEvery] before. It is zero if that is this one.
 	Ended time.Time
 }
@@ -45,8 +43,6 @@ func (c *Copy) Legacy() (_ Legacy, some bool) {
 	switch pr := c.proof; {
 	case !pr.needed || c.phase == Unproven || c.Released():
 		return Legacy{}, false
-	case pr.done && c.Bound():
-		return Legacy{LeftWith: pr.pact.partner, ByPact: true}, true
 	case pr.done || pr.legacy == nil:
 		return Legacy{}, pr.done
 	}
@@ -76,8 +72,7 @@ func (c *Copy) hasListened(s Situation) bool {
 func (c *Copy) isExcused(s Situation) bool {
 	l := c.proof.legacy
 	_, met := c.proof.heard[l.LeftWith]
-	return met || l.LeftWith == identity.DeviceID{} || isAfter(s, later(shownLease(s), c.lease.began), l.Ended.Add(NoteEvery)) ||
-		l.ByPact && c.past(s, l.Ended.Add(NoteEvery+pactLasts))
+	return met || l.LeftWith == identity.DeviceID{} || isAfter(s, later(shownLease(s), c.lease.began), l.Ended.Add(NoteEvery))
 }
 
 // isRecognised reports whether a process that kept no note would have been noticed. It would have needed the other hosts for its proof,

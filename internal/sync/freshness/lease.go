@@ -48,7 +48,7 @@ func (l *lease) renew(s Situation, witness bool) {
 		if p.Role == Host {
 			l.take(p.Leased)
 		}
-		if !p.Gave.IsZero() && !p.Estranged && s.Voters.Has(p.ID) {
+		if !p.Gave.IsZero() && s.Voters.Has(p.ID) {
 			votes = append(votes, p)
 		}
 	}

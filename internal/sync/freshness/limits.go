@@ -18,9 +18,6 @@ const (
 	NoteEvery = time.Second
 	// briefStop is how long a lone host may be stopped and count again on nobody's word. It is the shortest lease.
 	briefStop = 15 * time.Second
-	// Two of three hosts make a pact once the third has been away for pactAfter. Each pledge covers a reboot of up to pactLasts.
-	pactAfter = 2 * time.Minute
-	pactLasts = 5 * time.Minute
 	// Patience is how long a catch-up may bring nothing before its peers count as out of reach.
 	Patience = 10 * time.Second
 	// LagAfter is how long an item may wait for its turn to be sent before the receiver is told

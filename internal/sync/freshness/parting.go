@@ -44,7 +44,7 @@ func (c *Copy) amongThree(s Situation) bool {
 // If it is waiting itself, it stops, and takes a last lease for the owners' devices. That tells the host which parted.
 func (c *Copy) Part(s Situation) bool {
 	if c.proof.vigil.sure {
-		c.bequeaths, c.proof.vigil, c.proof.pact.reliesUntil = true, vigil{}, time.Time{}
+		c.bequeaths, c.proof.vigil = true, vigil{}
 		c.lease.take(s.Now)
 	} else if fellow, found := c.onlyFellow(s); found && fellow.testifies() {
 		c.parted, c.proof.done, c.proof.legacy = true, false, &Legacy{LeftWith: fellow.ID}
@@ -76,12 +76,12 @@ func (c *Copy) keepVigil(s Situation) {
 // Waits reports whether this host is waiting for one that has parted, and so must help nobody to a lease.
 func (c *Copy) Waits() bool { return !c.proof.vigil.since.IsZero() }
 
-// Welcome reports whether a peer is the host that this one waits for or relies on. If so, this one has every cut that is confirmed by now, and the wait is over.
-func (c *Copy) Welcome(peer identity.DeviceID, says protocol.Standing, now time.Time) bool {
+// Welcome reports whether a peer is the host that this one waits for. If so, this one has every cut that is confirmed by now, and the wait is over.
+func (c *Copy) Welcome(peer identity.DeviceID, says protocol.Standing) bool {
 	v := &c.proof.vigil
-	back := (v.sure && peer == v.host || c.Expects(peer, says, now)) && says&(protocol.Parting|protocol.Witness) == 0
+	back := v.sure && peer == v.host && says&(protocol.Parting|protocol.Witness) == 0
 	if back {
-		*v, c.proof.pact.reliesUntil = vigil{}, time.Time{}
+		*v = vigil{}
 	}
 	return back
 }

@@ -56,16 +56,16 @@ func TestWhenAHostThatWaitedMayProveTheOneThatParted(t *testing.T) {
 		"not all that it had has come":  {func(h *trio) { answer(h, 0, Comparing) }, false},
 		"the third host has been by":    {func(h *trio) { answer(h, 0, Matched); h.meets(fellow(3, 0)) }, false},
 		"it has been proven since":      {func(h *trio) { answer(h, 0, Matched); h.meets(fellow(2, protocol.Witness)) }, false},
-		"it has been welcomed before":   {func(h *trio) { answer(h, 0, Matched); h.Welcome(identity.DeviceID{2}, 0, h.now) }, false},
+		"it has been welcomed before":   {func(h *trio) { answer(h, 0, Matched); h.Welcome(identity.DeviceID{2}, 0) }, false},
 		"the one that waited has slept": {func(h *trio) { answer(h, 0, Matched); h.Wake(h.now, h.now, time.Minute) }, false},
 	} {
 		h := waiting(t)
 		c.then(h)
 		h.meets()
-		if h.Welcome(identity.DeviceID{3}, 0, h.now) || h.Welcome(identity.DeviceID{2}, protocol.Parting, h.now) {
+		if h.Welcome(identity.DeviceID{3}, 0) || h.Welcome(identity.DeviceID{2}, protocol.Parting) {
 			t.Errorf("%s: it proves a host that has not come back", name)
 		}
-		if got := h.Welcome(identity.DeviceID{2}, 0, h.now); got != c.want {
+		if got := h.Welcome(identity.DeviceID{2}, 0); got != c.want {
 			t.Errorf("%s: it proves the host: %t", name, got)
 		}
 	}

@@ -22,9 +22,8 @@ type proof struct {
 	legacy *Legacy
 	// standby is the device that an owner has called its trustees' standby. That has no store, and so no records to wait for.
 	standby identity.DeviceID
-	// These rest on this process's memory, so they end with the proof.
+	// vigil rests on this process's memory, so it ends with the proof.
 	vigil vigil
-	pact  pact
 }
 
 // Awaited are the peers that a host has yet to hear from, and whose records would prove it.
@@ -46,7 +45,7 @@ func (c *Copy) prove(s Situation) {
 	}
 	c.disinherit(s)
 	// This host may have given its word in the same election, and forgotten it. And one that waits must know if it has proven anyone.
-	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing | protocol.Waiting | protocol.Relying) })
+	s.Peers = slices.DeleteFunc(slices.Clone(s.Peers), func(p Peer) bool { return p.says(protocol.Choosing | protocol.Waiting) })
 	for _, p := range s.Peers {
 		if p.Progress >= Agreed && (p.Role >= Admin || s.Voters.Has(p.ID) || slices.Contains(s.Admins, p.ID)) {
 			if pr.heard == nil {

@@ -87,8 +87,6 @@ type Peer struct {
 	Gave time.Time
 	// Leased is when the lease that it passed on with them began.
 	Leased time.Time
-	// Estranged is set if it is a host whose word makes no majority here. See [Copy.Estranged].
-	Estranged bool
 	// Met is what it has told this host about that one's earlier processes.
 	Met Sighting
 }

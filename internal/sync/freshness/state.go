@@ -167,7 +167,7 @@ func (c *Copy) judgeContent(s Situation) State {
 				late := p.says(protocol.Lagging) && s.Voters.Len() > 2
 				return c.state == Current && p.testifies() && p.says(protocol.CatchingUp) && !p.says(protocol.Ready) && !late
 			}
-			hosts := append(s.those(func(p Peer) bool { return !p.Estranged && (test(p) || empty(p)) }), s.Self)
+			hosts := append(s.those(func(p Peer) bool { return test(p) || empty(p) }), s.Self)
 			missed := func(old Voters) bool { return !old.among(s.Voters).Prevails(hosts) }
 			vouches := func(p Peer) bool { return test(p) && p.says(protocol.Current) }
 			return c.phase == Running && s.Voters.Prevails(hosts) && (!slices.ContainsFunc(c.outgrown, missed) || s.anyHost(vouches))

@@ -16,7 +16,6 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/bootmem"
 	"harborline/internal/base/codec"
-	"harborline/internal/base/flat"
 	"harborline/internal/identity"
 	"harborline/internal/sync/clocks"
 )
@@ -32,8 +31,6 @@ type Proof struct {
 	Space authority.SpaceID
 	// LeftWith is the fellow host that it parted from before it stopped, or zero.
 	LeftWith identity.DeviceID
-	// ByPact is set if it was instead bound to that one.
-	ByPact bool
 	// Ended is when the last process stopped in which it counted. It is zero if that is this one.
 	Ended time.Time
 }
@@ -41,9 +38,7 @@ type Proof struct {
 // token stands for a proof in the note, which so names no space.
 type token [sha256.Size]byte
 
-func (p Proof) token() token {
-	return sha256.Sum256(flat.AppendBool(slices.Concat(p.Space[:], p.LeftWith[:]), p.ByPact))
-}
+func (p Proof) token() token { return sha256.Sum256(slices.Concat(p.Space[:], p.LeftWith[:])) }
 
 // head is the start of the note, which is amended in place.
 type head struct {
@@ -110,7 +105,7 @@ func (b *Book) Hold(p Proof, restsOn uint64) {
 	switch b.held[p.Space] = p; {
 	case !held:
 		b.early[p.Space] = restsOn
-	case old.LeftWith != p.LeftWith, old.ByPact != p.ByPact:
+	case old.LeftWith != p.LeftWith:
 		b.write()
 	case !old.Ended.Equal(p.Ended):
 		b.due = true

@@ -91,11 +91,6 @@ const (
 	Heir
 	// Bequeathing means that it is a host that is about to stop, and has a last lease for the owners' devices.
 	Bequeathing
-	// Bound means that it is a host that counts with one fellow alone, which is not the receiver. Pledging promises that fellow to go on so.
-	// Relying means that it trusts that fellow's promise.
-	Bound
-	Pledging
-	Relying
 )
 
 // Summary is a digest of a space's heads and of every scope that two peers share.

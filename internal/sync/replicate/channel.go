@@ -278,7 +278,6 @@ func (c *channel) standing() protocol.Standing {
 	if !c.host && c.space.fresh.Refuses(c.theirs) {
 		st &^= protocol.Ready
 	}
-	st |= c.space.fresh.PactClaims(c.link.peer)
 	if c.space.elections.choosing() {
 		st |= protocol.Choosing
 	}
@@ -329,7 +328,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 	if gained(protocol.Saving) && was != 0 && c.mode == protocol.Full { // With no lease it compares nothing, and a write would wait out its backoff.
 		s.askAgain()
 	}
-	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready) || was&^st&protocol.Bound != 0) {
+	if c.records.heard && (gained(protocol.Witness) || gained(protocol.Ready)) {
 		c.lease.renewSoon()
 		s.pending.recheck()
 	}

@@ -118,7 +118,7 @@ func (el *elections) wanted() []identity.DeviceID {
 // channelTo returns a working channel to a peer that has taken the space on, or nil.
 func (el *elections) channelTo(peer identity.DeviceID) *channel {
 	for _, c := range el.space.channels {
-		if c.link.peer == peer && c.link.well() && c.answered() && !c.estranged() && c.theirs != 0 && c.theirs&(protocol.Declined|protocol.Removed) == 0 {
+		if c.link.peer == peer && c.link.well() && c.answered() && c.theirs != 0 && c.theirs&(protocol.Declined|protocol.Removed) == 0 {
 			return c
 		}
 	}
@@ -236,7 +236,7 @@ func (el *elections) enact(roster *authority.Record, err error) {
 
 func (el *elections) onMessage(c *channel, m election.Message) error {
 	s := el.space
-	if m.After != el.current.After() || !c.host || c.estranged() || c.records.keptOut != nil || !el.takesPart() {
+	if m.After != el.current.After() || !c.host || c.records.keptOut != nil || !el.takesPart() {
 		return nil
 	}
 	if m.Step == election.Signed && !s.graph.Roster().Next(m.Hosts).ApprovedBy(authority.HostApproval{By: c.link.peer, Signature: m.Signature}, m.Round) {

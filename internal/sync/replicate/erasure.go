@@ -302,7 +302,7 @@ func (o *order) inForce() bool {
 	if voters.Len() == 0 { // 3
 		return o.agreedByOwners()
 	}
-	if !s.signsAsHost() || !s.fresh.Witness() || s.fresh.Stranded() || s.fresh.Paused() {
+	if !s.signsAsHost() || !s.fresh.Witness() || s.fresh.Paused() {
 		return false
 	}
 	heard := []identity.DeviceID{s.n.self}

@@ -77,7 +77,7 @@ func (qs *inquiries) tell(e *entry, r *inquiry, alone bool) {
 	}
 	hosts, holding := qs.space.graph.Hosts(), 0
 	for _, host := range hosts {
-		if host == qs.space.n.self || slices.ContainsFunc(r.by, func(c *channel) bool { return c.link.peer == host && !c.estranged() }) {
+		if host == qs.space.n.self || slices.ContainsFunc(r.by, func(c *channel) bool { return c.link.peer == host }) {
 			holding++
 		}
 	}

@@ -14,10 +14,8 @@ func (sg *standing) inheritProof() {
 		return
 	}
 	for _, fellow := range append(s.pending.voters().All(), identity.DeviceID{}) {
-		for _, byPact := range []bool{false, true} {
-			if ended, had := s.n.proofs.Had(proofs.Proof{Space: s.id, LeftWith: fellow, ByPact: byPact}); had {
-				s.fresh.Inherit(freshness.Legacy{LeftWith: fellow, ByPact: byPact, Ended: ended})
-			}
+		if ended, had := s.n.proofs.Had(proofs.Proof{Space: s.id, LeftWith: fellow}); had {
+			s.fresh.Inherit(freshness.Legacy{LeftWith: fellow, Ended: ended})
 		}
 	}
 }
@@ -34,7 +32,7 @@ func (sg *standing) keepProof() {
 	if !n.proofs.Holds(s.id) && n.cfg.Memory != nil {
 		d.wantSync()
 	}
-	n.proofs.Hold(proofs.Proof{Space: s.id, LeftWith: legacy.LeftWith, ByPact: legacy.ByPact, Ended: legacy.Ended}, uint64(d.last))
+	n.proofs.Hold(proofs.Proof{Space: s.id, LeftWith: legacy.LeftWith, Ended: legacy.Ended}, uint64(d.last))
 }
 
 // sightings is what the two ends of a channel have said of each other's earlier processes.

@@ -56,7 +56,7 @@ func (sg *standing) provesNewHosts() bool {
 func (cl *channelLease) answerWhileWaiting() protocol.Renewal {
 	c := cl.channel
 	s := c.space
-	if slices.ContainsFunc(s.channels, func(o *channel) bool { return o != c && o.link.peer == c.link.peer }) || !s.fresh.Welcome(c.link.peer, c.theirs, s.n.now) {
+	if slices.ContainsFunc(s.channels, func(o *channel) bool { return o != c && o.link.peer == c.link.peer }) || !s.fresh.Welcome(c.link.peer, c.theirs) {
 		return protocol.NotRenewed
 	}
 	s.restep()

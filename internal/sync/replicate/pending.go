@@ -56,7 +56,7 @@ func (p *pending) keptBy() (peers []identity.DeviceID) {
 		return p.heldBy
 	}
 	for _, c := range p.keptOn {
-		if !c.closed && c.link.well() && !c.estranged() {
+		if !c.closed && c.link.well() {
 			peers = append(peers, c.link.peer)
 		}
 	}

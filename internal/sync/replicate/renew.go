@@ -149,7 +149,7 @@ func (cl *channelLease) answer() protocol.Renewal {
 	if s.fresh.AsksOwner() && s.graph.IsOwner(c.link.peer) {
 		return protocol.NotRenewed
 	}
-	if s.fresh.Waits() || s.fresh.Expects(c.link.peer, c.theirs, s.n.now) {
+	if s.fresh.Waits() {
 		return cl.answerWhileWaiting()
 	}
 	if age, held := s.fresh.Lends(s.n.now, leaving || c.host && (!s.n.cfg.Community || c.theirs&protocol.Witness == 0)); held {

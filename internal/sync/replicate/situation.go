@@ -102,16 +102,13 @@ func (c *channel) matters() bool {
 		c.membership == authority.Former && s.pending.concerns(c.link.peer)
 }
 
-// estranged reports whether the other end is a host that a pact keeps out of this node's majorities.
-func (c *channel) estranged() bool { return c.host && c.space.fresh.Estranged(c.link.peer, c.theirs) }
-
 func (c *channel) withAdmin() bool {
 	return c.space.graph.DeviceLevel(c.link.peer, c.space.id.Root()) == authority.Admin
 }
 
 func (sg *standing) describe(c *channel, sc *scope) freshness.Peer {
 	s := c.space
-	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Answered: c.link.renewal.answeredAt, Gave: c.lease.gave, Leased: c.lease.leased, Met: c.sightings.heard, Estranged: c.estranged()}
+	p := freshness.Peer{ID: c.link.peer, Progress: sg.progress(c, sc), Says: c.theirs, Answered: c.link.renewal.answeredAt, Gave: c.lease.gave, Leased: c.lease.leased, Met: c.sightings.heard}
 	if s.membership == authority.Former { // It is owed no records beyond its removal.
 		p.Says &^= protocol.RecordsLate
 	}

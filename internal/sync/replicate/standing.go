@@ -41,8 +41,7 @@ type outlook struct {
 	serves, paused     bool
 	resumed            bool
 	// filled is set for a learner that is ready to be a host.
-	filled          bool
-	bound, stranded bool
+	filled bool
 }
 
 // lease is a space's lease, as the gate asks about it.
@@ -113,12 +112,9 @@ func (sg *standing) step() {
 	s.pending.markNewHosts()
 	was := sg.told
 	sg.told = outlook{s.fresh.Claims(n.now, true), s.fresh.Claims(n.now, false),
-		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.fresh.Resumed(), s.filledLearner(), s.fresh.Bound(), s.fresh.Stranded()}
+		s.fresh.Overall(n.now).State, s.fresh.Serves(n.now), s.fresh.Paused(), s.fresh.Resumed(), s.filledLearner()}
 	n.stepped.fire()
-	if was.bound && !sg.told.bound {
-		s.pending.recheck()
-	}
-	if sg.told.toHosts&^was.toHosts&protocol.Waiting != 0 || was.stranded != sg.told.stranded { // The fellow has to answer once more.
+	if sg.told.toHosts&^was.toHosts&protocol.Waiting != 0 { // The host that parts has to answer once more.
 		for _, c := range s.channels {
 			c.lease.renewSoon()
 		}

@@ -299,8 +299,6 @@ func (rp *reporter) stuck() []item.ResourceID {
 	return list
 }
 
-var errBound = errors.New("a host has promised to wait for another, which may only be rebooting: that ends by itself within five minutes")
-
 var errDeclined = errors.New("a host's operator does not host this space: choose another host")
 
 // trouble returns what is keeping the space's writes from being stored, if anything is known to.
@@ -326,8 +324,6 @@ func (rp *reporter) trouble() error {
 		return errVanished
 	case s.damage.expected(s):
 		return ErrDamaged
-	case !s.fresh.Serves(s.n.now) && slices.ContainsFunc(s.channels, (*channel).estranged):
-		return errBound
 	case says(protocol.NoRoom):
 		return fmt.Errorf("%w on a host", ErrNoRoom)
 	case says(protocol.Declined):

@@ -1,0 +1,15 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestKnownIssueAHostThatLosesPowerWhileAnotherIsGoneWaitsForAPerson(t *testing.T) {
+	w, n := newBureau(t, 3)
+	n.hosts[2].crash()
+	w.run(6 * time.Minute)
+	if n.hosts[0].restart(); w.until(6*time.Minute, n.counts(n.hosts[0])) {
+		t.Error("it counts again, so this is no known issue any more")
+	}
+}
