@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"harborline/client"
@@ -184,7 +185,8 @@ func TestTextsWhoseBaseWasErasedAreNotMerged(t *testing.T) {
 			ann.Start()
 			ann.erase("story.md", named)
 			bob.Start()
-			if got := converge(having(hers, his), ann, bob); got["story.md"] != hers {
+			current := strings.Replace(hers, "More", "[...]", 1) // Bob has cut that, and it may be a name.
+			if got := converge(having(current, hers, his), ann, bob); got["story.md"] != current {
 				t.Errorf("got %q", got)
 			}
 		})
