@@ -6,6 +6,6 @@
 
 **Cause.** With an old index, a file that equalled any version was taken for that version, and brought up to date.
 
-**Fix.** Such a file is held if it is dated after that version. The folder's marker did not go back, so nothing shows that it is a backup's.
+**Fix.** Such a file is held if it is dated after that version, also if the backup is older than the file and has no record of it. The folder's marker did not go back, so nothing shows that it is a backup's.
 
 **Tests.** `TestRestoringTheIndexOverwritesNoUnsentCut`.

@@ -53,17 +53,21 @@ func TestRestoringTheIndexOverwritesNoUnsentCut(t *testing.T) {
 	ann.Stop()
 	check(t, os.CopyFS(backup, os.DirFS(index)))
 	ann.Start()
-	want := files{"story.md": draft + "Ask Robin.\n", "notes.md": "Notes. More."}
+	ann.save(files{"later.md": denial}) // The backup has no record of this one.
+	bob.AwaitText("news:later.md", denial)
+	want := files{"story.md": draft + "Ask Robin.\n", "later.md": denial + "Ask Kim.\n", "notes.md": "Notes. More."}
 	ann.save(want)
 	settle(want, ann, bob)
 	ann.Stop()
-	want = files{"story.md": draft, "notes.md": "Notes. More. Yet more."}
-	ann.save(story(draft))
+	want = files{"story.md": draft, "later.md": denial, "notes.md": "Notes. More. Yet more."}
+	ann.save(files{"story.md": draft, "later.md": denial})
 	bob.Write("news:notes.md", want["notes.md"], client.Saved)
 	check(t, os.RemoveAll(index))
 	check(t, os.Rename(backup, index))
 	ann.Start()
-	ann.awaitProblem(client.ProblemHeld, "story.md")
-	ann.allow("story.md")
+	for _, name := range []string{"story.md", "later.md"} {
+		ann.awaitProblem(client.ProblemHeld, name)
+		ann.allow(name)
+	}
 	settle(want, ann, bob)
 }

@@ -30,8 +30,10 @@ type forerunner struct {
 	taken bool
 	// cleared is set if the folder no longer asks because of words that could not be read in them.
 	cleared bool
-	// inPlainSight reports whether its one file has been deleted, and all its scope's readers can still open that.
+	// inPlainSight reports whether all its scope's readers can still open every file that it has had.
 	inPlainSight func() bool
+	// lostBytes is [revival.Scope.LostBytes].
+	lostBytes func() map[string]bool
 }
 
 // forerunnerOf returns nil for a document that can raise no question: the user's own change is all that could be undone.
@@ -44,7 +46,7 @@ func (f *folder) forerunnerOf(r *record, in vault.Scope) *forerunner {
 			return nil
 		}
 	}
-	d.inPlainSight = sync.OnceValue(d.isInPlainSight)
+	d.inPlainSight, d.lostBytes = sync.OnceValue(d.isInPlainSight), sync.OnceValue(d.findLostBytes)
 	answers := f.index.outlinesOf(r.Resource)
 	d.unanswered, d.cleared = r.Outlines.after(answers), answers.Cleared >= r.Outlines.Unread
 	return d

@@ -20,7 +20,7 @@ func (f *folder) recognise(u *upload) {
 		if rival := f.catalog.holder(u.name); !f.isLeaving(rival) || f.isBack(u, rival) {
 			u.rival = rival
 		}
-		if u.rival != nil && f.index.byResource[u.rival.resource] == nil {
+		if u.rival != nil && f.index.byResource[u.rival.resource] == nil && !f.wentBackForgotten(u) {
 			u.resource, u.version = u.rival.resource, f.findVersion(u.rival.resource, item.ID{}, u.snapshot, maxOldVersions)
 		}
 	case u.renamed:
@@ -29,7 +29,7 @@ func (f *folder) recognise(u *upload) {
 		} else if was.Sum != u.sum {
 			u.undoes = f.goesBack(u)
 		}
-	case was.Outdated && f.wentBackUnrecorded(u):
+	case was.Outdated && f.wentBackUnrecorded(u, was):
 	case was.Sum == u.sum:
 		if was.Stamp.Executable == u.stamp.Executable || was.Doubted {
 			u.resource, u.version = was.Resource, was.Version
@@ -49,18 +49,24 @@ func (f *folder) recognise(u *upload) {
 	}
 }
 
+// wentBackForgotten is wentBackUnrecorded for a file whose record the index may have lost.
+func (f *folder) wentBackForgotten(u *upload) bool {
+	return (f.index.log.HasLoss() || f.standingHold(u) != nil) &&
+		f.wentBackUnrecorded(u, &record{Name: u.name, Resource: u.rival.resource, Stamp: stamp{Executable: u.stamp.Executable}})
+}
+
 // wentBackUnrecorded reports whether a file has an earlier version's bytes, and was written after that version.
 // It may be a cut that was never sent, so it becomes an edit of the current one, about which the user is asked.
-func (f *folder) wentBackUnrecorded(u *upload) bool {
-	doc := f.catalog.docs[u.was.Resource]
-	if doc == nil || u.stamp.Modified == u.was.Stamp.Modified || f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
+func (f *folder) wentBackUnrecorded(u *upload, was *record) bool {
+	doc := f.catalog.docs[was.Resource]
+	if doc == nil || u.stamp.Modified == was.Stamp.Modified || f.hasContent(doc.resource, doc.version, u.stamp.Size, u.sum) {
 		return false
 	}
 	version := f.findVersion(doc.resource, item.ID{}, u.snapshot, maxOldVersions)
 	if earlier, err := f.vault().Stat(f.scope, doc.resource, version); err != nil || version == (item.ID{}) || time.Unix(0, u.stamp.Modified).Sub(earlier.Time) < time.Millisecond {
 		return false
 	}
-	current := *u.was
+	current := *was
 	current.Version, current.Sum, current.Saved = doc.version, sum{}, false
 	u.was, u.asked = &current, &revival.Question{Reason: revival.GoesBack, Resource: doc.resource}
 	return true

@@ -31,7 +31,7 @@ func TestSeededWorkLosesNoWordAndLeaksNone(t *testing.T) {
 			_, d.ann, d.bob, d.closed = withSecond(t, files{}, false)
 			steps := slices.Repeat([]func(string){d.saveOverAddition, d.saveOverCut, d.dragInAndOut, d.dragInAndOut, d.saveOverErasure}, 2)
 			d.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
-			for i, step := range steps {
+			for i, step := range append(steps, d.saveLikeRow) {
 				if len(d.shared) < 2 {
 					d.write(d.ann, fmt.Sprintf("story%d.md", i), d.line()+d.line()+d.line())
 				}
@@ -64,6 +64,15 @@ func (d *day) maybeStopped(who *desk, do func()) {
 		defer who.Start()
 	}
 	do()
+}
+
+// saveLikeRow has Ann's old editor add a line that is Bob's but for a word.
+func (d *day) saveLikeRow(name string) {
+	buffer, row := d.shared[name], d.line()
+	d.write(d.bob, name, buffer+"his "+row)
+	d.maybeStopped(d.ann, func() { d.ann.save(files{name: buffer + "hers " + row}) })
+	d.ann.awaitHolds(holds{name: client.HoldSent})
+	d.ann.discard(name)
 }
 
 // write makes a save that must be sent unasked.

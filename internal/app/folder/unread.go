@@ -4,11 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // Any text may have been copied out of a file whose words could not all be read:
@@ -16,7 +19,8 @@ import (
 //  1. Once someone else has replaced or deleted such a file, a save that adds words to any file is held.
 //  2. An answer covers that file's later saves, until another such file goes.
 //  3. The first answer that comes over a day later ends the question for the whole folder.
-//  4. A file that was only deleted does not count while every reader of the save can still open it, unless the save has its name.
+//  4. A file does not count while every reader of the save can still open it, unless the save has its name.
+//     One that was replaced, which may have been a redaction, also counts for a day if the save gains a word that its bytes may have lost.
 
 // unreadIsOld reports whether the day is over, or never began.
 func (o outlines) unreadIsOld() bool { return time.Since(time.Unix(0, o.Unread)) > nameFor }
@@ -33,7 +37,7 @@ func (u *upload) unreadSum() (sum uint64) {
 func (f *folder) askOfUnread(u *upload, file *revival.File) *revival.Question {
 	i := slices.IndexFunc(u.unread, func(d *forerunner) bool {
 		judged := d.Resource == u.target().Resource && !u.shape.HasWords() // by [folder.askOfEdit], which knows whether its file was replaced
-		return !judged && (!d.cleared || slices.Contains(u.suspects, d.Resource))
+		return !judged && (!d.cleared || slices.Contains(u.suspects, d.Resource)) && !f.hasNothingOf(u, file, d)
 	})
 	if i < 0 || u.was != nil && (u.was.Unread == u.unreadSum() || !f.revival().Adds(f.ctx, file, u.was.Resource, u.parent())) {
 		return nil
@@ -52,19 +56,53 @@ func (f *folder) answerUnread(u *upload) {
 	}
 }
 
-// tellsNothingOf applies rule 4.
+// tellsNothingOf applies rule 4 to a file that was deleted unchanged.
 func (f *folder) tellsNothingOf(u *upload, d *forerunner) bool {
+	doc, _ := d.there.Node.Reader.Document(d.Scope.Space, d.Resource)
+	return d.now.Deleted && doc.Versions == 2 && f.allCanOpen(u, d)
+}
+
+// hasNothingOf applies it to any other.
+func (f *folder) hasNothingOf(u *upload, file *revival.File, d *forerunner) bool {
+	if d.Resource == u.target().Resource || slices.Contains(u.suspects, d.Resource) || !u.shape.HasWords() || !f.allCanOpen(u, d) {
+		return false
+	}
+	var over item.ID
+	if u.was != nil {
+		over = u.parent()
+	}
+	for word := range f.revival().Gains(f.ctx, file, u.target().Resource, over) {
+		if !d.kept.unreadIsOld() && (d.lostBytes() == nil || d.lostBytes()[word]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *folder) allCanOpen(u *upload, d *forerunner) bool {
 	return d.inPlainSight() && stem(u.name) != stem(d.now.Path) && !f.Guard.GainOver(vault.Doc{Scope: d.Scope}, f.scope, u.target()).Any()
 }
 
-func (d *forerunner) isInPlainSight() (open bool) {
+func (d *forerunner) isInPlainSight() bool {
 	history := d.there.Node.Reader.History(d.Scope.Space, d.Resource)
-	if d.unread != nil || d.erased || !d.now.Deleted || d.now.Action == document.MovedAway || len(history) != 2 || history[0].AfterGap || history[1].AfterGap {
+	if d.unread != nil || d.erased || d.now.Action == document.MovedAway || slices.ContainsFunc(history, func(r replicate.Revision) bool { return r.AfterGap }) {
 		return false
 	}
-	start := []authority.RecordID{authority.RecordID(d.Scope.Space)}
+	start, open := []authority.RecordID{authority.RecordID(d.Scope.Space)}, false
 	_ = d.there.Node.Graph(d.Scope.Space, func(g *authority.Graph) { // Of an unknown space nothing is shown.
 		open = !slices.ContainsFunc(g.Readers(d.Scope.ID), func(reader identity.Chain) bool { return !g.MayOpen(reader.Device(), d.Scope.ID, start, true) })
 	})
 	return open
+}
+
+func (d *forerunner) findLostBytes() map[string]bool {
+	var earlier []item.ID
+	for r := range ancestry.Of(&d.there.Node.Reader, d.Scope.Space, d.Resource).NewestFirst() {
+		if len(earlier) == maxFormerFiles {
+			break
+		} else if r.ID != d.now.Version {
+			earlier = append(earlier, r.ID)
+		}
+	}
+	return d.there.LostBytes(d.Resource, d.now.Version, earlier)
 }

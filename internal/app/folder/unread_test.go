@@ -96,3 +96,18 @@ func TestADeletedFileThatEveryReaderCanOpenStopsNoWork(t *testing.T) {
 	ann.save(files{"tides.md": "The tide is low."})
 	ann.awaitHolds(holds{"evidence.txt": client.HoldUndoing, "tides.md": client.HoldUndoing})
 }
+
+func TestAReplacedFileThatEveryReaderCanOpenHoldsOnlyWhatItHasLost(t *testing.T) {
+	n, ann, bob := pair(t, files{"story.md": draft, "evidence.doc": oldWordFile})
+	want := files{"story.md": draft, "evidence.doc": strings.ReplaceAll(oldWordFile, "Robin Example", "a clerk")}
+	bob.save(want)
+	settle(want, ann, bob)
+	want["story.md"], want["plan.md"] = draft+denial, "Call the union."
+	ann.save(want)
+	settle(want, ann, bob)
+	ann.save(files{"name.txt": "Ask Robin."})
+	ann.awaitHolds(holds{"name.txt": client.HoldUndoing})
+	n.admitWithoutHistory()
+	ann.save(files{"tides.md": "The tide is low."})
+	ann.awaitHolds(holds{"name.txt": client.HoldUndoing, "tides.md": client.HoldUndoing})
+}
