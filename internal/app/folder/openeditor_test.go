@@ -127,6 +127,26 @@ func TestCorrectingAColleaguesPassageOrCuttingYourOwnAsksNothing(t *testing.T) {
 	ann.awaitHolds(holds{})
 }
 
+func TestASaveThatMakesAColleaguesChangeInAnotherPlaceIsAskedAbout(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ form, old, changed string }{
+		"a cell":         {"Okonkwo,clerk,port,%s,on the record\nSilva,clerk,port,%s,on the record\n", "yes", "no"},
+		"in one line":    {"Okonkwo says he may%s be named here. Silva says he may%s be named here.\n", "", " not"},
+		"a cut":          {"Okonkwo says he may%s be named here. Silva says he may%s be named here.\n", " not", ""},
+		"a tick":         {"Do now\n- [%s] Call Okonkwo now\n- [%s] Call Silva now\n", " ", "x"},
+		"a stock phrase": {"The mayor\n%sThe union\n%sEnd\n", "", "They did not respond to a request for comment.\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, story(fmt.Sprintf(c.form, c.old, c.old)))
+			his := story(fmt.Sprintf(c.form, c.changed, c.old))
+			bob.save(his)
+			settle(his, ann, bob)
+			ann.save(story(fmt.Sprintf(c.form, c.old, c.changed)))
+			ann.awaitProblem(client.ProblemHeld, "story.md")
+		})
+	}
+}
+
 func TestWorkingBesideAColleaguesChangeAsksNothing(t *testing.T) {
 	_, ann, bob := pair(t, story(draft))
 	text := draft

@@ -151,14 +151,16 @@ func (s *save) lacksAny(older, newer text) bool {
 		return true
 	}
 	mine, over := s.gaps()
-	return len(s.lost) > 0 || lacksGap(mine, over, older.countGaps(), newer.countGaps())
+	return len(s.lost) > 0 || s.putsLineBack(older, newer) || s.misplaces(older, newer) || lacksGap(mine, over, older.countGaps(), newer.countGaps())
 }
 
 // undoesMarks reports whether the save undoes a change to something other than words: it lacks a detail that came, or has a line as it was before.
 func (s *save) undoesMarks(older, newer text) bool {
-	if slices.ContainsFunc(newer.details, func(d uint64) bool { return !older.hasDetail(d) && s.over.hasDetail(d) && !s.mine.hasDetail(d) }) {
-		return true
-	}
+	return s.putsLineBack(older, newer) ||
+		slices.ContainsFunc(newer.details, func(d uint64) bool { return !older.hasDetail(d) && s.over.hasDetail(d) && !s.mine.hasDetail(d) })
+}
+
+func (s *save) putsLineBack(older, newer text) bool {
 	mine, over, changed := s.mine.lines(), s.over.lines(), newer.lines()
 	for line := range older.lines() {
 		if mine[line] && !changed[line] && !over[line] {

@@ -21,6 +21,8 @@ const (
 	maxStock = 5
 	// minProof is how many words of a change, in whole sentences, show that a save was made after it. Two people do not type so many alike.
 	minProof = 16
+	// maxPlaces is how many of a change's places are looked for. A save from before it misses the first.
+	maxPlaces = 16
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.
 	maxRepeats, maxPassage = 64, 1 << 14
 	// minNumber is the length from which a number counts as a name.

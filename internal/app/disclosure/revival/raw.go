@@ -23,7 +23,7 @@ func (s Scope) LostBytes(resource item.ResourceID, current item.ID, versions []i
 	plain := true
 	wordsOf := func(version item.ID) map[string]bool {
 		content, err := s.contentOf(resource, version)
-		plain = plain && err == nil && content != nil && !needsParser(content)
+		plain = plain && err == nil && bytes.IndexByte(content, 0) >= 0 && !isZipped(content) && !bytes.HasPrefix(content, []byte("%PDF-"))
 		words := map[string]bool{}
 		for _, word := range split(string(bytes.ReplaceAll(content, []byte{0}, nil))).words { // That also reads most UTF-16.
 			if len(word) >= minRawWord {
