@@ -187,6 +187,7 @@ linters:
         - {pattern: '^gate\.Port\.Consult$', msg: only a link gives a port its facts}
         - {pattern: '^merge\.(Files|Favouring|Diff|Between)$', msg: outsiders' text goes through package confined}
         - {pattern: '^replicate\.Revision\.Support$', msg: ask the vault for its standing}
+        - {pattern: '^vault\.Vault\.Copy$', msg: a text leaves its scope through the door}
 
   exclusions:
     rules:
@@ -208,6 +209,9 @@ linters:
       - linters: [forbidigo]
         path: '^internal/(sync/replicate/|content/vault/standing\.go$)'
         text: its standing
+      - linters: [forbidigo]
+        path: '^internal/(app/door|content/vault)/'
+        text: through the door
       # Only a switch on a standing has to name every value, so that a new one cannot be overlooked. This lets off those that miss no "standing.X".
       - linters: [exhaustive]
         path-except: '^internal/content/standing/standing\.go$'

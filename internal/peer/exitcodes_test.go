@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
@@ -68,18 +67,14 @@ func TestADeletionThatAFullDiskStopsSaysThatThePublicCopyComesDown(t *testing.T)
 	d, disk := deskThatCanFill(t)
 	ctx, publishing, original := t.Context(), d.ana.Running.Publishing, located(t, d.ana, "desk:public").Doc()
 	link := publishing.Publications().Copies(original)[0].Link
-	// A write to the public scope that waits for its input holds the deletion up after its first step.
-	input, feed := io.Pipe()
-	go func() {
-		_, _ = publishing.MoveToPublic(ctx, publication.ScopeOf(original.Scope.Space), "stalled", input)
-	}()
-	must(feed.Write([]byte("begun")))(t)
+	// Another write to the public scope holds the deletion up after its first step.
+	unlock := must(publishing.LockPublic(ctx, publication.ScopeOf(original.Scope.Space)))(t)
 	removed := make(chan error, 1)
 	go func() { removed <- errorOf(d.ana.Remove(ctx, testnet.Doc("desk:public"), client.WriteOptions{})) }()
 	until(t, "the recall", func() bool { return publishing.Publications().Recalled(link) })
 	disk.SetCapacity(0)
 	noticeFullDisk(d)
-	feed.CloseWithError(io.ErrUnexpectedEOF)
+	unlock()
 
 	err := <-removed
 	if wantCode(t, err, client.CodeInDoubt); !strings.Contains(err.Error(), "the public copy comes down") {

@@ -1,12 +1,9 @@
 package documents
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"io"
 
 	"harborline/internal/app/door"
 	"harborline/internal/app/leftovers"
@@ -153,7 +150,8 @@ func (s *Service) restoreAnew(ctx context.Context, old vault.Entry, consent sche
 }
 
 // copyCleaned begins a move with the cleaned copy that the guard made.
-func (s *Service) copyCleaned(ctx context.Context, original item.ResourceID, to vault.Scope, path string, cleaned io.Reader) (vault.Entry, error) {
+func (s *Service) copyCleaned(ctx context.Context, cleaned door.Cleared) (vault.Entry, error) {
+	original, to, path := cleaned.Exit().From.Resource, cleaned.Exit().To, cleaned.Exit().Path
 	if _, err := s.Vault.Lookup(to, path); err == nil {
 		return vault.Entry{}, vault.ErrExists
 	}
@@ -192,17 +190,15 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	if err != nil {
 		return vault.Entry{}, err
 	}
-	version, content := passed.Entry.Version, io.Reader(passed)
+	version := passed.Entry.Version
 	plan := moves.Plan{From: at.Doc(), To: to, Path: path}
 	if passed.Cleaned || to == publication.ScopeOf(to.Space) {
 		plan.Seen = version
 	}
 	if passed.Cleaned { // It is in memory already.
-		cleaned, err := io.ReadAll(passed)
-		if err != nil {
+		if plan.Cleaned, passed, err = passed.Sum(); err != nil {
 			return vault.Entry{}, err
 		}
-		plan.Cleaned, content = sha256.Sum256(cleaned), bytes.NewReader(cleaned)
 	}
 	done, err := s.Moves().Announce(ctx, plan)
 	defer done()
@@ -213,15 +209,13 @@ func (s *Service) moveGuarded(ctx context.Context, at locate.Document, to vault.
 	seen := []item.ID{version}
 	switch {
 	case to == publication.ScopeOf(to.Space):
-		copied, err = s.Publishing.MoveToPublic(ctx, to, path, content)
+		copied, err = s.Publishing.MoveToPublic(ctx, passed)
 	case passed.Cleaned:
-		copied, err = s.copyCleaned(ctx, at.Resource, to, path, content)
+		copied, err = s.copyCleaned(ctx, passed)
 	default:
-		copied, seen, err = s.Vault.Copy(ctx, at.Scope, at.Resource, version, to, path)
+		copied, seen, err = s.Door.Copy(ctx, passed)
 	}
-	if errors.Is(err, vault.ErrChanged) {
-		err = door.ErrChanged(passed.Current.Path)
-	} else if err == nil {
+	if err == nil {
 		s.Moves().Add(moves.Move{From: at.Doc(), Seen: seen, To: vault.Doc{Scope: to, Resource: copied.Resource}, Copy: copied.Version})
 	}
 	return copied, err

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/audience"
+	"harborline/internal/app/door"
 	"harborline/internal/app/input"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/progress"
@@ -31,7 +32,7 @@ func (s *Service) Put(ctx context.Context, doc schema.Doc, content io.Reader, op
 }
 
 // PutMoved is Put for a document that comes from another identity's space. It says that it was moved, and not from where.
-func (s *Service) PutMoved(ctx context.Context, doc schema.Doc, content io.Reader, opts schema.WriteOptions) (schema.Written, error) {
+func (s *Service) PutMoved(ctx context.Context, doc schema.Doc, content door.Cleared, opts schema.WriteOptions) (schema.Written, error) {
 	return s.put(ctx, doc, content, opts, document.MovedHere)
 }
 

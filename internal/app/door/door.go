@@ -12,7 +12,6 @@ package door
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 
 	"harborline/internal/app/audience"
@@ -67,25 +66,6 @@ type Exit struct {
 	schema.Consent
 }
 
-// Cleared is a text that may leave. Any other value than [Door.Clear] has returned without an error has no content.
-type Cleared struct {
-	Settled
-	schema.Disclosure
-	// Cleaned is set if the content is a cleaned copy, and Size is the content's.
-	Cleaned bool
-	Size    int64
-	content io.Reader
-}
-
-var errNotCleared = errors.New("the text has not been cleared for new readers")
-
-func (c Cleared) Read(p []byte) (int, error) {
-	if c.content == nil {
-		return 0, errNotCleared
-	}
-	return c.content.Read(p)
-}
-
 // Clear applies all three rules. With [schema.CodeHeld] the result still describes what the person is to be asked.
 func (d *Door) Clear(ctx context.Context, exit Exit) (Cleared, error) {
 	settle := d.settleHere
@@ -105,17 +85,14 @@ func (d *Door) Widens(exit Exit) bool {
 	return from.ID != from.Space.Public() && (exit.ToGuest || d.Guard().Gain(from, exit.To).Any())
 }
 
-// Provisional is a text that has passed all but the first rule. It must stay private until it is [Cleared].
-type Provisional struct{ Text Cleared }
-
-// Prepare is Clear for a device that cannot hear from the hosts.
-func (d *Door) Prepare(ctx context.Context, exit Exit) (Provisional, error) {
+// Prepare applies all but the first rule, for a device that cannot hear from the hosts.
+func (d *Door) Prepare(ctx context.Context, exit Exit) (Examined, error) {
 	text, err := d.settleHere(ctx, exit.From, exit.Version)
 	if err != nil {
-		return Provisional{}, err
+		return Examined{}, err
 	}
 	cleared, err := d.ask(ctx, exit, text)
-	return Provisional{cleared}, err
+	return cleared.Examined, err
 }
 
 // ask takes a settled text through the audience guard, and applies the third rule.
@@ -137,7 +114,7 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 	if err != nil {
 		return Cleared{}, err
 	}
-	out := Cleared{Settled: text, Size: cmp.Or(exit.Size, sent.Size)}
+	out := Cleared{Examined: Examined{Settled: text, Size: cmp.Or(exit.Size, sent.Size)}}
 	if _, err := whole.Seek(exit.Offset, io.SeekStart); err != nil {
 		return Cleared{}, err
 	} else if err := audience.CheckSize(exit.To, out.Size); err != nil {
@@ -162,6 +139,6 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 	if err := Agreed(exit.Consent, text.Current.Path, out.Disclosure, err != nil); err != nil {
 		return out, err
 	}
-	out.content = passed.Content
+	out.exit, out.version, out.content = exit, text.Entry.Version, passed.Content
 	return out, nil
 }

@@ -171,7 +171,7 @@ func (s *Service) findToWithdraw(doc schema.Doc) (locate.Document, error) {
 // cancelDeferred ends the deferred publication of a story, or of a public document. It returns that, or nil.
 func (s *Service) cancelDeferred(ctx context.Context, doc vault.Doc) (*Deferred, error) {
 	public := publication.ScopeOf(doc.Scope.Space)
-	unlock, err := s.lockPublic(ctx, public)
+	unlock, err := s.LockPublic(ctx, public)
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func (s *Service) eraseNameIfDue(ctx context.Context, register publication.Regis
 
 // EraseName puts a withdrawal with no name in the place of a withdrawn document's others.
 func (s *Service) EraseName(ctx context.Context, public publication.Doc) ([]item.ID, error) {
-	unlock, err := s.lockPublic(ctx, public.Scope)
+	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {
 		return nil, err
 	}

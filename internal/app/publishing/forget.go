@@ -35,7 +35,7 @@ func (s *Service) settle(ctx context.Context, public publication.Doc) error {
 	if !s.administers(public.Scope) {
 		return nil
 	}
-	unlock, err := s.lockPublic(ctx, public.Scope)
+	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func missedWithdrawal(log []vault.Revision) map[item.ID]bool {
 }
 
 func (s *Service) eraseWithdrawnInTurn(ctx context.Context, public publication.Doc) error {
-	unlock, err := s.lockPublic(ctx, public.Scope)
+	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (s *Service) eraseWithdrawnInTurn(ctx context.Context, public publication.D
 
 // Erase destroys those of some public versions that are still there. With withdraw, it first withdraws their document.
 func (s *Service) Erase(ctx context.Context, public publication.Doc, versions []item.ID, withdraw bool) ([]item.ID, error) {
-	unlock, err := s.lockPublic(ctx, public.Scope)
+	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {
 		return nil, err
 	}

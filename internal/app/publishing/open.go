@@ -44,7 +44,7 @@ func (s *Service) awaitDeferred(ctx context.Context, resource item.ResourceID, u
 			return err
 		}
 	}
-	unlock, err := s.lockPublic(ctx, u.Public)
+	unlock, err := s.LockPublic(ctx, u.Public)
 	if err != nil {
 		return err
 	}

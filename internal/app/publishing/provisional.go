@@ -29,7 +29,7 @@ func (s *Service) clear(ctx context.Context, exit door.Exit) (_ door.Cleared, he
 		return text, true, err
 	}
 	held, err := s.Door.Prepare(ctx, exit)
-	return held.Text, false, err
+	return door.Cleared{Examined: held}, false, err
 }
 
 // clearNow also hears of withdrawals.
@@ -97,7 +97,7 @@ func (s *Service) release(ctx context.Context, held publication.Standing) error 
 	if err != nil {
 		return errors.Join(err, trails.ErrTooEarly)
 	}
-	unlock, err := s.lockPublic(ctx, public.Scope)
+	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {
 		return err
 	}

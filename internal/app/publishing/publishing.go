@@ -73,8 +73,8 @@ func (s *Service) Publications() publication.Register {
 	return publication.NewRegister(s.Catalog)
 }
 
-// lockPublic keeps two writes from taking one public name.
-func (s *Service) lockPublic(ctx context.Context, public vault.Scope) (unlock func(), err error) {
+// LockPublic keeps two writes from taking one public name.
+func (s *Service) LockPublic(ctx context.Context, public vault.Scope) (unlock func(), err error) {
 	if err := s.publishing.Lock(ctx, public.ID); err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	var intent intentFiles
 	var deferred *Unreleased
 	err = func() error {
-		unlock, err := s.lockPublic(ctx, public)
+		unlock, err := s.LockPublic(ctx, public)
 		if err != nil {
 			return err
 		}
@@ -422,9 +422,10 @@ func (s *Service) List(space string) ([]schema.Publication, error) {
 	return list, nil
 }
 
-// MoveToPublic begins such a move with what the guard passed, which may be a cleaned copy.
-func (s *Service) MoveToPublic(ctx context.Context, public vault.Scope, path string, content io.Reader) (vault.Entry, error) {
-	unlock, err := s.lockPublic(ctx, public)
+// MoveToPublic begins such a move with a text, which may be a cleaned copy.
+func (s *Service) MoveToPublic(ctx context.Context, text door.Cleared) (vault.Entry, error) {
+	public, path := text.Exit().To, text.Exit().Path
+	unlock, err := s.LockPublic(ctx, public)
 	if err != nil {
 		return vault.Entry{}, err
 	}
@@ -434,5 +435,5 @@ func (s *Service) MoveToPublic(ctx context.Context, public vault.Scope, path str
 	} else if !errors.Is(err, vault.ErrNotFound) {
 		return vault.Entry{}, err
 	}
-	return s.Vault.Put(ctx, public, vault.Write{Path: path, New: true}, content)
+	return s.Vault.Put(ctx, public, vault.Write{Path: path, New: true}, text)
 }

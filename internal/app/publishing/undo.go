@@ -147,7 +147,7 @@ func (s *Service) writtenAs(all []intended) (made []edition) {
 
 // unpublish undoes a publication that was cancelled or failed after it was written, unless another has followed, and erases it.
 func (s *Service) unpublish(ctx context.Context, written edition) error {
-	unlock, err := s.lockPublic(ctx, written.Scope)
+	unlock, err := s.LockPublic(ctx, written.Scope)
 	if err != nil {
 		return err
 	}

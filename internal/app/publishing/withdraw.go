@@ -265,7 +265,7 @@ func (s *Service) administers(public vault.Scope) bool {
 
 // withdraw deletes a public document unless it has changed, and erases the copies in its history.
 func (s *Service) withdraw(ctx context.Context, public vault.Entry) error {
-	unlock, err := s.lockPublic(ctx, public.Scope)
+	unlock, err := s.LockPublic(ctx, public.Scope)
 	if err != nil {
 		return err
 	}
