@@ -165,8 +165,8 @@ func TestASaveThatWouldUndoACutIsAnsweredUnderReview(t *testing.T) {
 	b := open(t, n.editor)
 	b.click("Inbox")
 	saveAgain := func() {
+		b.see("Nothing waits for you") // first, since a file that is being read is not discarded
 		awaitFile(cut)
-		b.see("Nothing waits for you")
 		if err := os.WriteFile(file, []byte(named+" More."), 0o600); err != nil {
 			t.Fatal(err)
 		}
