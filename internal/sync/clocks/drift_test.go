@@ -12,6 +12,8 @@ type driftStory struct {
 	device, author clock
 	// onDevice is set if the device saves it, and not host 0. byAuthor is set if the author shows the date, and the saver never returns.
 	onDevice, byAuthor bool
+	// wiped is set if host 0 returns all the same, with no disk.
+	wiped bool
 	// The saver had compared so many hosts' clocks, for so long. Each question takes out, and its answer back.
 	read               int
 	watched, out, back time.Duration
@@ -40,7 +42,10 @@ func (s driftStory) verdict() Verdict {
 	offsets := map[Host]Offset{1: {}, 2: s.compare(judge, s.hosts[2], 0, s.healed, s.judged).Offset()}
 	bringer := s.author
 	if !s.byAuthor {
-		bringer, offsets[0] = saver, s.compare(judge, s.hosts[0], s.healed, s.judged).Offset()
+		bringer = saver
+	}
+	if !s.byAuthor || s.wiped {
+		offsets[0] = s.compare(judge, s.hosts[0], s.healed, s.judged).Offset()
 	}
 	held.Claimed = judge.at(s.healed).Add(-bringer.at(s.healed).Sub(bringer.at(s.write)))
 	votes := []Vote{{Host: 1, At: judge.at(s.removal)}, {Host: 2, At: s.hosts[2].at(s.removal)}}
@@ -50,6 +55,7 @@ func (s driftStory) verdict() Verdict {
 func randomDriftStory(r *rand.Rand) driftStory {
 	s := driftStory{onDevice: r.IntN(2) == 0, byAuthor: r.IntN(2) == 0, read: 1 + r.IntN(2), watched: time.Duration(r.IntN(3)) * 6 * time.Second,
 		out: between(r, 0, longestPath/2), back: between(r, 0, longestPath/2), removal: between(r, time.Minute, 2*time.Minute)}
+	s.wiped = r.IntN(2) == 0
 	s.healed = s.removal + between(r, 10*time.Second, time.Minute)
 	s.judged = s.healed + between(r, 0, 3*time.Minute)
 	for _, c := range []*clock{&s.hosts[0], &s.hosts[1], &s.hosts[2], &s.device, &s.author} {
@@ -88,5 +94,12 @@ func TestAVotersWrongClockDisputesNoWriteThatTwoOthersPutFirst(t *testing.T) {
 		if first := present.Judge(held, ballot) == Before; first != want {
 			t.Errorf("dated %v after the votes, it is first: %t", dated.Sub(voted), first)
 		}
+	}
+}
+
+func TestAWriteJustBeforeTheRemovalOutlivesItsHostsDisk(t *testing.T) {
+	s := driftStory{byAuthor: true, wiped: true, read: 2, write: 10 * time.Second, removal: 10100 * time.Millisecond, healed: 13 * time.Second, judged: 14 * time.Second}
+	if got := s.verdict(); got != Before {
+		t.Errorf("the verdict is %d", got)
 	}
 }

@@ -242,6 +242,10 @@ func (p Present) order(held Held, v Vote) order {
 		if !voterCompared && own.Run == v.Run && held.Date.Doubt > 0 && v.At.Sub(reading) > held.Date.Doubt {
 			return itemFirst
 		}
+	// The author's copy allows for drift that no later comparison would show. That is needless if the saver's own clock has been compared since.
+	case read && !held.Borrowed && held.Date.Readings[0].Host != v.Host && measured && lead > 0 && claimedFirst &&
+		reading.Add(max(signer.Path, voter.Path)-held.Date.Slack).Before(v.At):
+		return itemFirst
 	case read && !measured:
 		return voteSeemsFirst
 	case read:
