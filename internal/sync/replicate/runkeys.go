@@ -6,7 +6,6 @@ import (
 
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
-	"harborline/internal/sync/gate"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/store"
 )
@@ -75,7 +74,9 @@ func (c *channel) exchangeRunKeys() {
 	x := c.runKeys()
 	if key := s.runKey(); key != nil && !x.sent {
 		m := &protocol.RunKey{Key: key.SigningKey()}
-		x.sent = c.link.understands(m) && c.put(m) == gate.Send
+		if x.sent = c.link.understands(m); x.sent {
+			c.send(controlLane, m)
+		}
 	}
 	last, known := s.evidence.runKeys.others[c.link.peer]
 	key := last.key

@@ -162,7 +162,7 @@ func (c *channel) wakeWithin(wait time.Duration) {
 	c.link.sendSoon(wait)
 }
 
-// put offers a message to the gate.
+// put offers a message to the gate. Only the link's writer may call it.
 func (c *channel) put(m protocol.Message) gate.Verdict {
 	return c.link.port.Offer(c.number, m)
 }
