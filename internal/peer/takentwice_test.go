@@ -51,3 +51,22 @@ func TestAParagraphThatTwoJoinsPutInDifferentPlacesIsThereOnce(t *testing.T) {
 	}
 	n.awaitPaths(n.ana, "news", "story.md")
 }
+
+func TestAJoinThatAnotherHasOvertakenIsNotWritten(t *testing.T) {
+	n := newColleagues(t)
+	base, at := n.begin("One.\n\nTwo.\n"), located(t, n.ana, "news:story.md")
+	n.ana.Config.NoSettling = true
+	whileOffline(n.ana, func() {
+		n.fork(n.ana, base, "Hers.\n\nOne.\n\nTwo.\n")
+		n.fork(n.ana, base, "One.\n\nTwo.\n\nHis.\n")
+		s := n.ana.Running.Documents.Settler()
+		s.Combine = nil // So only the look after the merge is left.
+		heads := s.Heads(at.Scope, at.Resource)
+		for range 2 {
+			must(0, s.Join(t.Context(), at.Scope, at.Resource, heads))(t)
+		}
+		if now := s.Heads(at.Scope, at.Resource); len(heads) != 2 || len(now) != 1 {
+			t.Errorf("%d heads have become %d", len(heads), len(now))
+		}
+	})
+}

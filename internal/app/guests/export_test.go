@@ -2,6 +2,7 @@ package guests
 
 import (
 	"context"
+	"sync"
 
 	"harborline/internal/app/locate"
 	"harborline/internal/sync/item"
@@ -14,3 +15,15 @@ func (s *Service) TendAsKeeper(ctx context.Context, at locate.Document, justChan
 
 // ErrTyping ends a round that waits for a pause.
 var ErrTyping = errTyping
+
+// HoldTurn keeps the [Keeper] from a document until release is called.
+func (s *Service) HoldTurn(ctx context.Context, at locate.Document) (release func(), _ error) {
+	return sync.OnceFunc(func() { s.turns.Unlock(at.Resource) }), s.turns.Lock(ctx, at.Resource)
+}
+
+// SlowRound runs one round for the first share of a document, and calls meanwhile once it has read both histories.
+func (s *Service) SlowRound(ctx context.Context, at locate.Document, meanwhile func()) error {
+	r, once := s.newRound(ctx, s.linksOf(at)[0], new(sums)), sync.OnceFunc(meanwhile)
+	r.justChanged = func(item.ResourceID) bool { once(); return false }
+	return r.run(item.ID{})
+}

@@ -15,6 +15,8 @@ const (
 	historyWait = 5 * time.Second
 	// cutsWait bounds the wait for word from most hosts. It is longer than they take to renew their leases.
 	cutsWait = 15 * time.Second
+	// maxAttempts is how often a round begins, if other devices keep overtaking it.
+	maxAttempts = 3
 	// maxReadyEnds is how many revocations fit a note. A share has one grant, unless an admin has added others by hand.
 	maxReadyEnds = 4
 	// maxAnswered is how many requests, and how many heads, an answer has room for.

@@ -61,10 +61,13 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 	}
 	r.held.Delete(r.group)
 	w := vault.Write{Resource: r.copyID(), Parents: idsOf(heads), Path: titleOf(original.Entry), Action: document.Mirrored}
-	if sent, err := r.twinsOf(w.Parents); err == nil { // Without them nothing is claimed of the typing.
+	sent, err := r.twinsOf(w.Parents)
+	if err == nil { // Without them nothing is claimed of the typing.
 		w.Edits = typing.Passed(r.settler(), r.original(), original.Entry.Version, sent)
 	}
-	if _, err = r.Vault.Put(r.ctx, r.group, w, original); err != nil {
+	if err := r.checkNotOvertaken(original.Entry.Version, sent, settled); err != nil {
+		return err
+	} else if _, err := r.Vault.Put(r.ctx, r.group, w, original); err != nil {
 		return err
 	}
 	return r.tellOfHold(r.link, false)

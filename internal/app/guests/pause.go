@@ -47,7 +47,7 @@ func haveMet(heads []vault.Revision) bool {
 
 // pauseIfTypedMeanwhile asks [round.awaitsPause] again if a colleague's editor has saved since the round began.
 func (r *round) pauseIfTypedMeanwhile(settled map[item.ID]bool) error {
-	err, seen := r.loadOurs(), r.seenAtFirst()
+	err, seen := r.loadOurs(), setOf(r.oursAtFirst)
 	if err != nil || !slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Typed && !seen[v.Version] }) {
 		return err
 	}
@@ -58,12 +58,12 @@ func (r *round) pauseIfTypedMeanwhile(settled map[item.ID]bool) error {
 	return err
 }
 
-func (r *round) seenAtFirst() map[item.ID]bool {
-	seen := map[item.ID]bool{}
-	for _, v := range r.oursAtFirst {
-		seen[v.Version] = true
+func setOf(versions []vault.Revision) map[item.ID]bool {
+	set := map[item.ID]bool{}
+	for _, v := range versions {
+		set[v.Version] = true
 	}
-	return seen
+	return set
 }
 
 // lateEditAwaitsPause reports whether the team has edited the original since the round began, while a guest is typing.
@@ -72,7 +72,7 @@ func (r *round) lateEditAwaitsPause(settled map[item.ID]bool) (bool, error) {
 	if r.justChanged == nil || !r.isBeingTyped(r.copyID(), r.heads()) {
 		return false, nil
 	}
-	seen := r.seenAtFirst()
+	seen := setOf(r.oursAtFirst)
 	if !slices.ContainsFunc(r.ours, func(v vault.Revision) bool {
 		return !seen[v.Version] && v.Action != document.Mirrored && len(v.Parents) < 2
 	}) {

@@ -46,7 +46,16 @@ func (s *Service) newRound(ctx context.Context, l link, known *sums) *round {
 }
 
 // run applies the rules. agreed is a version of the original that the user has agreed to send, if any.
-func (r *round) run(agreed item.ID) error {
+func (r *round) run(agreed item.ID) (err error) {
+	for range maxAttempts {
+		if err = r.attempt(agreed); !errors.Is(err, errOvertaken) {
+			break
+		}
+	}
+	return err
+}
+
+func (r *round) attempt(agreed item.ID) error {
 	if err := r.load(); err != nil {
 		return err
 	}

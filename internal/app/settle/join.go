@@ -122,6 +122,9 @@ func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*d
 
 // add applies the rules to one more version, and returns those that have lost by it: none, that one, the ones taken so far, or all.
 func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (lost []*draft, _ error) {
+	if same, err := j.sameState(joined, next); same || err != nil { // Rival joins mostly agree, and their base is all of their work over again.
+		return nil, err
+	}
 	done := joined.tips()
 	base, err := j.base(done, next.Version, depth)
 	if err != nil {

@@ -115,6 +115,8 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 	joined, losers, err := j.join(heads, 0)
 	if err != nil || len(losers) > 0 && !copies {
 		return err
+	} else if len(shown.Crossed) == 0 && s.joinedMeanwhile(in, resource, heads, s.Heads(in, resource)) {
+		return nil // A second join would be one more head for everyone to join.
 	}
 	if len(losers) == 0 && len(shown.Crossed) == 0 && j.leftToAnother(heads) {
 		// If everyone joined heads that need no joining, their versions would be new heads for ever.
