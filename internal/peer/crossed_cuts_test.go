@@ -345,3 +345,16 @@ func TestTwoMovesOfOneDocumentBothGetTheCutBeforeEither(t *testing.T) {
 		})
 	}
 }
+
+func TestOfTwoWordFilesThatUndoEachOthersCutsTheOneWithoutTheNameWins(t *testing.T) {
+	t.Parallel()
+	cut, shortened := asWord(t, cutStory), asWord(t, "We were told by Robin Example.")
+	for name, texts := range map[string][2]string{"cut online": {cut, shortened}, "cut offline": {shortened, cut}} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.begin(asWord(t, namedStory))
+			n.apart(func() { n.ana.Write("news:story.md", texts[0], client.Saved) }, func() { n.ben.Write("news:story.md", texts[1], client.Local) })
+			n.awaitTexts(n.cat, cut, "copy: "+shortened)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -11,10 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"harborline/client"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -158,5 +161,24 @@ func TestErasingNamesTheDeletedDocumentThatAFileWasInAnotherScope(t *testing.T) 
 	must(n.editor.Remove(ctx, testnet.Doc("paper/probe:memo.md"), client.WriteOptions{}))(t)
 	if stays := must(n.editor.Erase(ctx, eraseOf("paper:memo.md", "")))(t).Stays; !slices.Equal(stays, []string{`the deleted copy "paper/probe:memo.md"`}) {
 		t.Errorf("it says that %q stay", stays)
+	}
+}
+
+func TestAWaitForTheHostsEndsWhenItsVersionIsErased(t *testing.T) {
+	t.Parallel()
+	hosts := testnet.Community(t, 3)
+	ana := testnet.Device(t, "Ana", hosts...)
+	newSpace(t, ana, "news", hosts...)
+	ana.Write("news:story.md", "One.", client.Replicated)
+	hosts[1].Stop()
+	hosts[2].Stop()
+	in, written := must(ana.Running.Names.Scope("news"))(t), ana.Write("news:story.md", "Two.", client.Saved)
+	ctx, cancel := context.WithTimeout(t.Context(), testnet.Patience)
+	var erasing sync.WaitGroup
+	defer erasing.Wait()
+	defer cancel()
+	erasing.Go(func() { _, _ = ana.Erase(ctx, eraseOf("news:story.md", written.Version)) }) // It cannot be confirmed.
+	if _, err := ana.Running.Documents.Node.Cuts.AwaitItemConfirmed(ctx, in.Space, must(item.ParseID(written.Version))(t)); err == nil {
+		t.Error("the wait ran out")
 	}
 }

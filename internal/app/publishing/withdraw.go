@@ -160,10 +160,19 @@ func (s *Service) ConfirmTakedown(ctx context.Context, takedown *schema.Takedown
 	for i := 0; takedown.Withdrawn && i < len(copies); i++ {
 		public := copies[i]
 		s.Life.LogFailure("erasing a withdrawn copy", s.eraseWithdrawnInTurn(s.Life.Ctx, publication.Doc{Scope: public.Scope, Resource: public.Resource}))
-		reached, _ := s.Node.Cuts.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version) // a failure leaves it unconfirmed
-		takedown.Confirmed = takedown.Confirmed && reached.Confirmed
+		takedown.Confirmed = s.awaitWithdrawal(ctx, public) && takedown.Confirmed
 	}
 	return cmp.Or(takedown.Check(opts.Wait), err)
+}
+
+// awaitWithdrawal reports whether most hosts come to have a withdrawal, or the one that takes its place when its name is erased.
+func (s *Service) awaitWithdrawal(ctx context.Context, public vault.Entry) bool {
+	reached, err := s.Node.Cuts.AwaitItemConfirmed(ctx, public.Scope.Space, public.Version)
+	if err == nil {
+		return reached.Confirmed
+	}
+	next, err := s.Publications().Current(public.Resource)
+	return err == nil && next.Deleted && next.Version != public.Version && s.awaitWithdrawal(ctx, next)
 }
 
 func allDown(copies []vault.Entry) bool {

@@ -109,11 +109,10 @@ func (s Settler) Harm(ctx context.Context, of vault.Doc, head, other item.ID) (h
 		} else if words == 0 {
 			continue
 		}
-		cuts, errCuts := j.cuts(cutter, base, d)
-		text, _, err := j.wording(d)
-		if harm = vault.UndoesWords; errCuts != nil || err != nil || cuts.HasNameIn(text) {
-			return vault.UndoesName, cmp.Or(errCuts, err)
+		if named, err := j.undoesName(d, base, cutter); named || err != nil {
+			return vault.UndoesName, err
 		}
+		harm = vault.UndoesWords
 	}
 	return harm, nil
 }
@@ -126,6 +125,8 @@ type claim struct {
 	// words counts those of it that the other side took out. It is harmless if there are known to be none.
 	words           int
 	harmless, apart bool
+	// exposes is set if one of those words is written like a name, in a file where it cannot be blanked.
+	exposes bool
 }
 
 // claim gives a side the other's changes that clash with nothing, if it would undo them or partly is set.
@@ -137,15 +138,33 @@ func (j *joiner) claim(side, base, other *draft, partly bool) (c claim, err erro
 			c.words, known, err = j.bringsBack(&c.draft, base, other)
 		}
 	}
-	c.harmless = known && c.words == 0
+	if c.harmless = known && c.words == 0; c.words > 0 && err == nil {
+		c.exposes, err = j.exposesName(&c.draft, base, other)
+	}
 	return c, err
 }
 
-// beats prefers the claim that brings nothing back, then the one that was not written apart, then the one that brings back less.
+func (j *joiner) exposesName(d, base, cutter *draft) (bool, error) {
+	if content, err := j.text(d); unlessUnmergeable(err) != nil || err == nil && merge.Mergeable(content) {
+		return false, err
+	}
+	return j.undoesName(d, base, cutter)
+}
+
+// undoesName reports whether a draft has a name that cutter has taken out since base.
+func (j *joiner) undoesName(d, base, cutter *draft) (bool, error) {
+	cuts, errCuts := j.cuts(cutter, base, d)
+	text, _, err := j.wording(d)
+	return cuts.HasNameIn(text), cmp.Or(errCuts, err)
+}
+
+// beats prefers the claim that brings nothing back, then the one that exposes no name, then the one that was not written apart, then the one that brings back less.
 func (c claim) beats(other claim) bool {
 	switch {
 	case c.harmless || other.harmless:
 		return !other.harmless
+	case c.exposes != other.exposes:
+		return other.exposes
 	case c.apart != other.apart:
 		return other.apart
 	}

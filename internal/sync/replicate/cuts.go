@@ -121,6 +121,9 @@ func (cs *Cuts) AwaitItemConfirmed(ctx context.Context, id authority.SpaceID, ve
 			}
 			s.outbox.retry.start(s, 0)
 		}
+		if e.erased && !s.itemConfirmed(e) {
+			return Confirmation{}, nil, ErrErased
+		}
 		return Confirmation{Confirmed: s.itemConfirmed(e)}, n.Writes.awaiting(e), nil
 	})
 }
