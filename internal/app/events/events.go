@@ -216,14 +216,16 @@ func (w *Watch) describe(h *Happening) schema.Event {
 	if h.Resource == (item.ResourceID{}) {
 		return event
 	}
+	if h.Kind == schema.EventErased || h.Kind == schema.EventDocument {
+		s.Vault.Relist(h.Scope)
+	}
 	// The scope may have been lost since. The event then goes out with its IDs alone.
 	entry, err := s.Vault.Stat(h.Scope, h.Resource, h.Version)
 	if err == nil {
-		event.Version, event.Path, event.Size, event.Deleted = entry.Version.String(), s.Vault.NameOf(entry), entry.Size, entry.Deleted
+		event.Version, event.Path, event.Size, event.Deleted = entry.Version.String(), s.Vault.NameOnArrival(entry), entry.Size, entry.Deleted
 	}
 	switch {
 	case h.Kind == schema.EventErased:
-		s.Vault.Relist(h.Scope)
 		event.Deleted = s.Node.Eraser.WasErased(h.Scope.Space, h.Scope.ID, h.Resource)
 	case h.Kind == schema.EventState && err == nil:
 		event.State = describe.State(s.Node.Writes.State(h.Scope.Space, entry.Version))

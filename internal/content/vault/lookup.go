@@ -159,10 +159,17 @@ func (v *Vault) lookup(in Scope, name string) (Entry, view, error) {
 }
 
 // NameOf returns the name under which a document's current version is listed. That is not its path if another had the path first.
-func (v *Vault) NameOf(current Entry) string {
+func (v *Vault) NameOf(current Entry) string { return v.nameOf(current, (*pathIndex).takeStale) }
+
+// NameOnArrival is NameOf for a caller that asks about every version in turn, and heeds [Relisted]. An edit costs it no read.
+func (v *Vault) NameOnArrival(e Entry) string {
+	return v.nameOf(e, func(x *pathIndex) map[item.ResourceID]change { return x.takeStaleFor(e) })
+}
+
+func (v *Vault) nameOf(current Entry, take func(*pathIndex) map[item.ResourceID]change) string {
 	name := current.Path
 	if s, err := v.scope(current.Scope); err == nil {
-		s.withPaths(func(x *pathIndex) {
+		s.withSomePaths(take, func(x *pathIndex) {
 			if _, clashes := x.clashes[current.Path]; !clashes {
 				return
 			}

@@ -124,9 +124,12 @@ func (s *scope) refreshPaths() {
 }
 
 // withPaths runs fn with the index locked and up to date.
-func (s *scope) withPaths(fn func(*pathIndex)) {
+func (s *scope) withPaths(fn func(*pathIndex)) { s.withSomePaths((*pathIndex).takeStale, fn) }
+
+// withSomePaths is withPaths, but reads only the stale documents that take returns.
+func (s *scope) withSomePaths(take func(*pathIndex) map[item.ResourceID]change, fn func(*pathIndex)) {
 	s.paths.mu.Lock()
-	s.updatePaths()
+	s.updatePaths(take(&s.paths))
 	fn(&s.paths)
 	contested, relisted := s.paths.contested, s.paths.relisted
 	s.paths.contested, s.paths.relisted = nil, nil
@@ -147,15 +150,31 @@ func (v *Vault) Relist(in Scope) {
 	}
 }
 
-func (s *scope) updatePaths() {
-	x := &s.paths
+func (x *pathIndex) takeStale() (stale map[item.ResourceID]change) {
 	x.staleMu.Lock()
-	var stale map[item.ResourceID]change
+	defer x.staleMu.Unlock()
 	if x.stale == nil || len(x.stale) > 0 {
 		stale, x.stale = x.stale, map[item.ResourceID]change{}
 	}
-	x.staleMu.Unlock()
+	return stale
+}
 
+// takeStaleFor is takeStale for just the document of a version that may take or leave a path.
+func (x *pathIndex) takeStaleFor(e Entry) map[item.ResourceID]change {
+	sl := x.slots[e.Resource]
+	if _, clashes := x.clashes[e.Path]; x.slots == nil || clashes {
+		return x.takeStale()
+	} else if sl != nil && sl.live && !e.Deleted && sl.path == e.Path {
+		return nil
+	}
+	x.staleMu.Lock()
+	defer x.staleMu.Unlock()
+	delete(x.stale, e.Resource)
+	return map[item.ResourceID]change{e.Resource: {}}
+}
+
+func (s *scope) updatePaths(stale map[item.ResourceID]change) {
+	x := &s.paths
 	var docs []replicate.Document
 	if x.slots == nil {
 		docs = s.v.node.Latest.Documents(s.Space, s.ID)
