@@ -57,7 +57,9 @@ func playSeed(t *testing.T, seed uint64) {
 
 func runSchedule(t *testing.T, seed uint64, kind string, play func(*testing.T)) {
 	t.Helper()
-	t.Run(strings.TrimSpace(fmt.Sprint(seed, " ", kind)), play)
+	if name := strings.TrimSpace(fmt.Sprint(seed, " ", kind)); openSchedules[name] == "" || *playOpen {
+		t.Run(name, play)
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

@@ -6,4 +6,4 @@
 
 **Cause.** Several versions of a document of 700 kB were erased apart. Three devices then made five salvages of 668 to 742 kB in turn, over 30 s, and the slow device fetched each whole. It also twice waited 10 s or more with its link nearly idle, which has not been traced.
 
-**Not fixed.** The schedule passes on later commits only because their timing differs, so no test shows this.
+**Not fixed.** `TestKnownIssueSomeSchedulesOfCIFail` expects the schedule to fail.
