@@ -90,7 +90,7 @@ func TestAFollowedDocumentIsReadInTheApp(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
 	n.editor.Write("Courier:story.md", "# The harbor\n\nIt was **dredged** twice. <script>alert(1)</script>\n\n![A chart](https://example.invalid/chart.png) ![Ours](ours.png)", client.Saved)
-	published := must(n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("Courier:story.md"), Consent: client.Consent{Confirmed: true}}))(t) // The script is hidden text.
+	published := must(n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("Courier:story.md"), Despite: true}))(t) // The script is hidden text.
 	reader := testnet.Device(t, "Reader")
 	testnet.Eventually(t, "the hosts to have it", func() error {
 		_, err := reader.Follow(t.Context(), published.Link)
