@@ -279,6 +279,49 @@ func TestAWriterWhoIsLetBackInIsNoWitnessForHerOwnLateEdit(t *testing.T) {
 	}
 }
 
+// signWithoutRunKey has a host send only the receipts that its device has signed, as releases up to 0.6.0 do.
+func (p *peer) signWithoutRunKey() {
+	p.w.net.withhold = func(from *end, frame []byte) bool {
+		if from.owner != p {
+			return false
+		}
+		_, m, _ := protocol.Decode(frame)
+		switch m := m.(type) {
+		case *protocol.RunKey:
+			return true
+		case *protocol.Dated:
+			return !m.Verify(p.id)
+		case *protocol.Evidence:
+			return m.Signer == p.id && !m.Dated.Verify(p.id)
+		}
+		return false
+	}
+}
+
+func TestAReplacedHostBringsBackNothingThatAnEarlierReleasesRemovalSetAside(t *testing.T) {
+	w, d := newOffice(t, 5, 3, 3)
+	host := d.peers[0]
+	host.signWithoutRunKey()
+	d.owner.start()
+	w.run(20 * time.Second)
+	w.net.split(host, d.ada)
+	w.run(6 * time.Second)
+	early := d.save(d.ada, d.root, "early")
+	w.run(10 * time.Second)
+	_, err := d.change(d.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		hers := g.GrantsTo(authority.Audience{Person: d.ada.device.Person()})[0].ID
+		now, err := g.Revoke(d.owner.device, hers, false)
+		w.must(err)
+		return one(authority.Draft{Kind: now.Kind(), Space: d.id, Seen: now.Seen(), DeviceRecord: now.DeviceRecord(), Target: hers}.Sign(d.owner.device))
+	})
+	w.must(err)
+	w.within(testWaits.Urgent+3*reviewEvery, "the host is replaced", func() bool { return !d.ben.graphs[d.id].IsHost(host.id) })
+	w.net.heal()
+	if w.run(time.Minute); !early.setAsideOn(d.ben) {
+		t.Error("it counts")
+	}
+}
+
 func TestWorkThatOnlyReadersHaveIsDisputedAfterARetirementIsPassedOn(t *testing.T) {
 	for name, c := range map[string]struct{ desktop, restarts, restored bool }{
 		"her only device made it":    {},
