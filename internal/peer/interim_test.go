@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -134,6 +135,9 @@ func TestAnEditOfTheInterimTextBuildsOnTheJoin(t *testing.T) {
 	until(t, "both cuts to reach Cat", func() bool { return len(c.stat(c.cat, "news:story.md").Concurrent) == 1 })
 	read := must(c.cat.Get(t.Context(), testnet.Doc("news:story.md"), ""))(t)
 	defer read.Close()
+	if text := must(io.ReadAll(read))(t); string(text) != withoutEither {
+		t.Fatalf("Cat reads %q", text)
+	}
 	edit := func() error {
 		_, err := c.cat.Put(t.Context(), testnet.Doc("news:story.md"), strings.NewReader(withoutEither+lastWords), client.WriteOptions{Base: read.Version})
 		return err
