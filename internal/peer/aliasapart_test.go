@@ -98,10 +98,10 @@ func TestTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace(t *testing.T)
 	hosts, far := testnet.Community(t, 2), testnet.Community(t, 1)[0]
 	rita, editor := testnet.New(t, peer.InitOptions{Name: "Rita"}, hosts...), testnet.Device(t, "Ed", hosts...)
 	var shown atomic.Bool
-	rita.Start()
+	everyday := rita.Start().Self.Device
 	far.Stop()
 	far.Config.Tap = func(to identity.DeviceID, _ [][]byte) {
-		if to.String() == rita.Self.Device {
+		if to.String() == everyday {
 			shown.Store(true)
 		}
 	}
