@@ -74,8 +74,19 @@ func TestANameIsAskedAboutWhereverAFileHidesIt(t *testing.T) {
 		"an unused link":       {"A clerk.\n\n> [1]:\n> https://example.org/Robin\n", "Robin"},
 		"a link defined twice": {"A [clerk].\n\n[clerk]: /a\n[clerk]: /a 'Robin'\n", "Robin"},
 		"an unused footnote":   {"A clerk.\n\n[^1]: A clerk,\n    Robin.\n", "Robin"},
-		"ordinary Markdown":    {"A [clerk][1][^n], <b>twice</b> <long pause>.\n\n[1]: https://example.org/ø 'Port'\n\n[^n]: In May.\n\n```html\n<p hidden>Code</p>\n```\n", ""},
-		"a chat's log":         {strings.Repeat("<ann> Hello.\n", 1000), ""},
+
+		"a mark in a comment":      {"A clerk <!-- [^1] -->.\n\n[^1]: She is Robin.\n", "Robin"},
+		"a mark in a link comment": {"A clerk 1.\n\n[//]: # ([^1])\n\n[^1]: She is Robin.\n", "Robin"},
+		"a mark in code":           {"A clerk `[^1]`.\n\n    [^1]\n\n[^1]: She is Robin.\n", "Robin"},
+		"an escaped mark":          {"A clerk \\[^1] [\\^1] &#91;^1].\n\n[^1]: She is Robin.\n", "Robin"},
+		"a mark in HTML":           {"A <b title='[^1]'>clerk</b>.\n\n<div>[^1]</div>\n\n[^1]: She is Robin.\n", "Robin"},
+		"a mark in its own note":   {"A clerk.\n\n[^1]: She is Robin[^1].\n", "Robin"},
+		"a note defined twice":     {"A clerk[^1].\n\n[^1]: A clerk.\n[^1]: She is Robin.\n", "Robin"},
+		"a note in a comment":      {"A clerk[^1].\n\n<!--\n[^1]: She is Robin.\n-->\n", "Robin"},
+		"a note to a note":         {"A clerk[^1][^a_b].\n\n[^1]: In May[^2].\n[^2]: Or in June.\n[^a_b]: Or never.\n", ""},
+
+		"ordinary Markdown": {"A [clerk][1][^n], <b>twice</b> <long pause>.\n\n[1]: https://example.org/ø 'Port'\n\n[^n]: In May.\n\n```html\n<p hidden>Code</p>\n```\n", ""},
+		"a chat's log":      {strings.Repeat("<ann> Hello.\n", 1000), ""},
 	} {
 		_, cleaned := examine([]byte(c.file), true)
 		if left, _ := examine(cleaned, false); (len(left) == 0) != (c.want == "") || !strings.Contains(fmt.Sprint(left), c.want) {

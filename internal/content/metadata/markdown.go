@@ -8,6 +8,8 @@ import (
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
+	"github.com/yuin/goldmark/extension"
+	notation "github.com/yuin/goldmark/extension/ast"
 	markup "github.com/yuin/goldmark/renderer/html"
 	"github.com/yuin/goldmark/text"
 	"golang.org/x/net/html"
@@ -17,8 +19,7 @@ import (
 var (
 	// markdownComments match HTML's, and the definition of a link to nowhere, which writers use as one. Programs differ on where those may stand.
 	markdownComments = []*regexp.Regexp{regexp.MustCompile(`(?s)<!--(.*?)-->`), regexp.MustCompile(`\]: *(?:#|<>) +(.*)`)}
-	footnoteMark     = regexp.MustCompile(`(?m)(^ *)?(\[\^[^\]\s]+\])(:?)`)
-	footnoteText     = regexp.MustCompile(`(?m)^ *(\[\^[^\]\s]+\]):(.*(?:\n[^\[\r\n].*|\n\s*\n(?:\t|    ).*)*)`)
+	footnoteText     = regexp.MustCompile(`(?m)^ *\[\^([^\]\s]+)\]:(.*(?:\n[^\[\r\n].*|\n\s*\n(?:\t|    ).*)*)`)
 	// definitionStart matches the line on which the label of a link's definition ends.
 	definitionStart = regexp.MustCompile(`^[-+*>.)\d \t]*\[?(?:[^\[\]\\]|\\.)*\]:`)
 	// tagStart's group is the name of a tag with nothing else in it.
@@ -62,11 +63,13 @@ func (p part) reportMarkdown(source []byte) {
 	}
 }
 
-func (r *rendering) show(words string) {
+func (r *rendering) show(words string) { r.shown.learn(withoutComments(words)) }
+
+func withoutComments(words string) string {
 	for _, comment := range markdownComments {
 		words = comment.ReplaceAllString(words, " ")
 	}
-	r.shown.learn(words)
+	return words
 }
 
 // hasMarkup spares the parsing of plain text, even with words in angle brackets, as in a chat's log.
@@ -82,13 +85,10 @@ func hasMarkup(source []byte) bool {
 }
 
 func (r *rendering) withoutUnusedFootnotes(source []byte) []byte {
-	if !bytes.Contains(source, []byte("[^")) {
+	if !bytes.Contains(source, []byte("[^")) || !footnoteText.Match(source) {
 		return source
 	}
-	used := map[string]bool{}
-	for _, mark := range footnoteMark.FindAllSubmatch(source, -1) {
-		used[string(mark[2])] = used[string(mark[2])] || mark[1] == nil || len(mark[3]) == 0
-	}
+	used := usedFootnotes(source)
 	return footnoteText.ReplaceAllFunc(source, func(note []byte) []byte {
 		parts := footnoteText.FindSubmatch(note)
 		if used[string(parts[1])] {
@@ -97,6 +97,38 @@ func (r *rendering) withoutUnusedFootnotes(source []byte) []byte {
 		r.hide("an unused footnote", string(parts[2]))
 		return nil
 	})
+}
+
+// usedFootnotes returns the labels that have one definition, and that the story leads to, by itself or through other footnotes.
+func usedFootnotes(source []byte) map[string]bool {
+	definitions := map[string]int{}
+	for _, note := range footnoteText.FindAllSubmatch(source, -1) {
+		definitions[string(note[1])]++
+	}
+	markdown := goldmark.New(goldmark.WithExtensions(extension.Footnote))
+	root := markdown.Parser().Parse(text.NewReader([]byte(withoutComments(string(source)))))
+	notes := map[int]*notation.Footnote{}
+	if list, ok := root.LastChild().(*notation.FootnoteList); ok {
+		for child := list.FirstChild(); child != nil; child = child.NextSibling() {
+			if note, ok := child.(*notation.Footnote); ok && definitions[string(note.Ref)] == 1 {
+				notes[note.Index] = note
+			}
+		}
+		root.RemoveChild(root, list)
+	}
+	used := map[string]bool{}
+	for shown := []ast.Node{root}; len(shown) > 0; shown = shown[1:] {
+		_ = ast.Walk(shown[0], func(node ast.Node, _ bool) (ast.WalkStatus, error) { // it returns no error
+			if node.Kind() == ast.KindImage {
+				return ast.WalkSkipChildren, nil
+			} else if mark, ok := node.(*notation.FootnoteLink); ok && notes[mark.Index] != nil {
+				used[string(notes[mark.Index].Ref)], shown = true, append(shown, notes[mark.Index])
+				delete(notes, mark.Index)
+			}
+			return ast.WalkContinue, nil
+		})
+	}
+	return used
 }
 
 func (r *rendering) render(source []byte) error {
