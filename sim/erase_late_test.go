@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 )
 
@@ -89,7 +92,7 @@ func TestAnErasureThatCameInTimeOutlastsTheRemovalOfItsSignerAndItsHost(t *testi
 	}
 }
 
-func TestAnErasureReachesAnOwnerWhoWasAwayWhileItsSignerAndItsHostsLeft(t *testing.T) {
+func TestHostsPassALeaversErasureOnToTheirSuccessors(t *testing.T) {
 	w, d := newOffice(t, 3, 3, 3)
 	d.owner.start()
 	story := d.save(d.ben, d.root, "story")
@@ -104,6 +107,104 @@ func TestAnErasureReachesAnOwnerWhoWasAwayWhileItsSignerAndItsHostsLeft(t *testi
 	d.owner.start()
 	d.findsHosts(d.owner)
 	w.within(2*time.Minute, "the owner erases it", func() bool { return d.owner.destroyed[story.entry.Version] == d.root })
+}
+
+// abandonHosts has the owner give up all the hosts, which are never seen again, for a new one.
+func (d *desk) abandonHosts() {
+	d.w.must(d.grant(d.owner, d.w.host("next"), d.root, authority.Hold))
+	for _, host := range d.hosts {
+		host.crash()
+		d.w.must(d.remove(d.owner, host, d.root))
+	}
+	d.w.must(d.owner.node.Cuts.Override(d.id, d.recovery))
+	d.owner.settle()
+}
+
+// rejoin restarts some devices that were cut off, and tells them of the new host.
+func (d *desk) rejoin(devices ...*peer) {
+	for _, p := range devices {
+		p.node.Commit()
+		p.crash()
+	}
+	d.w.run(time.Minute) // What the old hosts had sent is lost.
+	d.w.net.heal()
+	for _, p := range devices {
+		d.invite(d.owner, p)
+		p.start()
+	}
+}
+
+// The new host never meets the old ones, so only Bert's device can show when the erasure was made.
+func TestAnErasureReachesAnOwnerWhoWasAwayWhileItsSignerAndItsHostsLeft(t *testing.T) {
+	for _, signer := range []string{"leaves", "is removed first", "is removed last"} {
+		for _, witness := range []authority.Level{authority.Write, authority.Read} {
+			for _, hosts := range []int{1, 3} {
+				t.Run(fmt.Sprintf("she %s, he may %v, %d hosts", signer, witness, hosts), func(t *testing.T) {
+					d := newDesk(t, hosts)
+					if witness != authority.Write {
+						d.w.must(d.grant(d.owner, d.bert, d.root, witness))
+						d.w.must(d.revokeFirstGrant(d.bert))
+					}
+					story := d.story(d.ann, 60_000)
+					d.converge(20 * time.Second)
+					d.w.net.split(append(slices.Clone(d.hosts), d.admin, d.bert)...)
+					d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, story, true).isConfirmed)
+					endIf := func(when string, by *peer) {
+						if d.w.run(5 * time.Second); signer == when {
+							d.w.must(d.remove(by, d.admin, d.root))
+						}
+					}
+					endIf("leaves", d.admin)
+					endIf("is removed first", d.owner)
+					d.admin.crash()
+					d.abandonHosts()
+					endIf("is removed last", d.owner)
+					d.rejoin(d.ann, d.bert)
+					d.w.run(2 * time.Minute)
+					for _, p := range d.w.peers {
+						if p.running() && p.has(d.id, story.entry.Version) {
+							t.Errorf("%s has the erased story", p)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestKnownIssueAnErasureThatNoRemainingMemberSawGoesWithItsHosts(t *testing.T) {
+	d := newDesk(t, 1)
+	story := d.story(d.ann, 60_000)
+	d.converge(5 * time.Second)
+	d.w.net.split(d.hosts[0], d.admin)
+	d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, story, true).isConfirmed)
+	d.w.run(5 * time.Second)
+	d.w.must(d.remove(d.owner, d.admin, d.root))
+	d.abandonHosts()
+	d.rejoin(d.ann, d.bert)
+	d.hosts[0].start()
+	d.erasures = nil
+	d.w.run(2 * time.Minute)
+	d.w.must(story.readBy(d.owner))
+}
+
+func TestAbandonedHostsCarryNoErasureFromAfterItsSignersRemovalToTheRest(t *testing.T) {
+	d := newDesk(t, 1)
+	story := d.story(d.ann, 60_000)
+	d.converge(5 * time.Second)
+	d.w.net.split(d.hosts[0], d.admin, d.bert)
+	d.w.must(d.remove(d.owner, d.admin, d.root))
+	d.w.run(time.Second)
+	d.w.within(5*time.Second, "the erasure is confirmed", d.erase(d.admin, story, true).isConfirmed)
+	d.w.run(5 * time.Second)
+	d.w.must(d.remove(d.admin, d.admin, d.root)) // The owner hears of this cut only after the erasure.
+	d.w.run(5 * time.Second)
+	d.admin.crash()
+	d.abandonHosts()
+	d.rejoin(d.ann, d.bert)
+	d.erasures = nil
+	d.w.run(2 * time.Minute)
+	d.mustKeep(story)
 }
 
 func TestWhatAWritersErasureLeavesInAnAdminsSalvageGoesToo(t *testing.T) {

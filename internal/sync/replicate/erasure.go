@@ -171,11 +171,16 @@ func (o *order) signerLive() bool {
 
 // rightInherited reports whether the signer has had that right all along, under new terms. No heir makes an owner.
 func (o *order) rightInherited() bool {
-	sc, signer, level := o.entry.scope, o.entry.signer, authority.Write
+	sc, signer := o.entry.scope, o.entry.signer
+	return o.Heritable && o.Extent != item.WholeScope && sc.s.graph.HasKept(signer.device, sc.id, o.level(), signer.grants)
+}
+
+// level returns the one that its signer used.
+func (o *order) level() authority.Level {
 	if o.byAdmin() {
-		level = authority.Admin
+		return authority.Admin
 	}
-	return o.Heritable && o.Extent != item.WholeScope && sc.s.graph.HasKept(signer.device, sc.id, level, signer.grants)
+	return authority.Write
 }
 
 func (o *order) reportedBy(who func(*entry) bool) bool {

@@ -13,8 +13,8 @@ import (
 // stay decide which came first. They set the date of someone's answer to the order against when they first had the cut.
 //
 //  1. Without hosts, an order stands once it has a dated consent. An owner's device that had the cut by then refuses it.
-//  2. If its hosts have gone too, whoever made the cut carries it out, provided that most of those hosts had,
-//     and a writer had followed them before the cut. Its report then backs the order. For a signer who left, an owner's device does.
+//  2. If its hosts have gone too, whoever made the cut carries it out, provided that most hosts of some time since its signing had,
+//     and a member who stays had followed them before the cut. Its report then backs the order. For a signer who left, an owner's device does.
 //
 // A wrong clock can decide only about an order that an owner's device or most hosts had accepted while its signer seemed to have the right.
 
@@ -70,17 +70,25 @@ func (o *order) outlivesItsHosts() bool {
 	}
 	for _, cut := range o.cuts() {
 		by := g.Record(cut).Signer()
-		if decides := by == s.n.self || !o.couldSign(by) && g.IsOwner(s.n.self); !decides || !o.reportedByMost(g.HostingAt(cut).Hosts) {
+		if decides := by == s.n.self || !o.couldSign(by) && g.IsOwner(s.n.self); !decides {
 			return false
 		}
 	}
-	return o.reportedBy(func(report *entry) bool {
-		if g.DeviceLevel(report.signer.device, sc.id) < authority.Write || report.signer.device == o.entry.signer.device {
+	return slices.ContainsFunc(o.formerHosts(), o.reportedByMost) && o.reportedBy(func(report *entry) bool {
+		if !o.canBeDatedBy(report.signer.device) {
 			return false
 		}
 		at := report.answeredAt()
 		return !at.IsZero() && !o.hadCutBy(at)
 	})
+}
+
+// canBeDatedBy reports whether a device's word on when it had the order counts. A signer who was only demoted is no witness for herself.
+func (o *order) canBeDatedBy(device identity.DeviceID) bool {
+	sc := o.entry.scope
+	g := sc.s.graph
+	return g.DeviceLevel(device, sc.id) >= authority.Read && !g.SamePerson(device, o.entry.signer.device) ||
+		device != o.entry.signer.device && g.DeviceLevel(device, sc.id) >= o.level()
 }
 
 func (o *order) reportedByMost(hosts []identity.DeviceID) bool {

@@ -51,12 +51,18 @@ func (o *order) judges() []identity.DeviceID {
 	if s.hostless() {
 		hosts = o.entry.scope.ownersDevices()
 	}
+	return append(hosts, slices.Concat(o.formerHosts()...)...)
+}
+
+// formerHosts returns each set of hosts whose time has ended, and had not when the order was signed.
+func (o *order) formerHosts() (sets [][]identity.DeviceID) {
+	s := o.entry.scope.s
 	for _, t := range s.voting.past.terms {
 		if !s.graph.Covers(o.heads, t.EndedBy) {
-			hosts = append(hosts, t.Hosts...)
+			sets = append(sets, t.Hosts)
 		}
 	}
-	return hosts
+	return sets
 }
 
 func (o *order) owesRefusal() bool {
