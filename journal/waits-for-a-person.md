@@ -1,6 +1,6 @@
 # Which faults of hosts need a person
 
-A host that reboots [cannot tell that from a rollback](proof.md). This page says what was tried against that, and which waits are left. A model wrote the arguments. Another tried to refute those in the last two sections and could not, by reading and, for the lone host that is stopped, by a run. It found [one more wait](bugs/an-old-sighting-voids-a-good-note.md).
+A host that reboots [cannot tell that from a rollback](proof.md). This page says what was tried against that, and which waits are left. A model wrote the arguments. Another tried to refute those in the last two sections and could not, by reading and, for the lone host that is stopped, by a run.
 
 ## The pact
 

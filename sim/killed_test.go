@@ -151,6 +151,37 @@ func TestARunThatKeptNoNoteEndsTheInheritance(t *testing.T) {
 	}
 }
 
+// The fellow that was away last met a process that the note does not name. The proof is newer than that one.
+func TestASightingFromBeforeTheProofLeavesTheInheritance(t *testing.T) {
+	reboot := func(p *peer) { p.memory = new(crashfs.Memory); p.restart() }
+	for name, meanwhile := range map[string]func(*peer){
+		"a reboot":    reboot,
+		"two reboots": func(p *peer) { reboot(p); p.w.run(20 * time.Second); reboot(p) },
+		"a new disk":  (*peer).wipe,
+	} {
+		for _, fellowRestarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", and the fellow restarts: ", fellowRestarts), func(t *testing.T) {
+				w, n := newBureau(t, 5)
+				keepMachinesUp(n.hosts)
+				n.owner.crash()
+				heir, fellow := n.hosts[0], n.hosts[4]
+				w.net.split(fellow)
+				meanwhile(heir)
+				if w.run(30 * time.Second); fellowRestarts {
+					fellow.restart()
+				}
+				for _, p := range []*peer{n.hosts[2], n.hosts[3], heir} {
+					p.crash()
+				}
+				w.net.heal()
+				heir.start()
+				w.run(pastLease)
+				n.delivers(n.ben, n.cam)
+			})
+		}
+	}
+}
+
 func TestALoneHostCountsAfterALongStopOnOneOwnersWord(t *testing.T) {
 	w, n := newBureau(t, 1)
 	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))

@@ -25,7 +25,7 @@ const (
 	Untold Sighting = iota
 	// MetNone means that it remembers none.
 	MetNone
-	// MetForebear means one of those that handed the legacy on.
+	// MetForebear means one of those that handed the legacy on, or one that they [Copy.Outlived].
 	MetForebear
 	// MetOutsider means any other, such as one of another release or in another container. That may have confirmed what the disk now lacks.
 	MetOutsider
@@ -50,6 +50,16 @@ func (c *Copy) Legacy() (_ Legacy, some bool) {
 }
 
 func (c *Copy) isHeir() bool { return c.Proving() && !c.parted && c.proof.legacy != nil }
+
+// Outlived reports whether the inherited proof still counted after a process that another peer met some time ago, and so covers that too.
+// It allows for drift in both clocks.
+func (c *Copy) Outlived(now time.Time, ago time.Duration) bool {
+	pr := c.proof
+	if pr.legacy == nil || pr.legacy.Ended.IsZero() {
+		return false
+	}
+	return ago-2*ago/leaseMargin > now.Sub(pr.since)+pr.since.Sub(pr.legacy.Ended)+NoteEvery // The wall clock times only the stop.
+}
 
 // disinherit gives the legacy up if a peer has met a process that it does not account for.
 func (c *Copy) disinherit(s Situation) {

@@ -17,7 +17,6 @@ import (
 	"harborline/internal/base/bootmem"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
-	"harborline/internal/sync/clocks"
 )
 
 // Position is how far one store is durable.
@@ -56,7 +55,7 @@ func (h head) encode() []byte {
 type body struct {
 	// Ended has each proof's, in Unix nanoseconds, or zero.
 	Ended map[token]int64 `cbor:"1,keyasint"`
-	Runs  runs            `cbor:"2,keyasint"`
+	Runs  notedRuns       `cbor:"2,keyasint"`
 }
 
 // Book keeps the note up to date.
@@ -64,6 +63,10 @@ type Book struct {
 	note bootmem.Note
 	head head
 	runs runs
+	// now is the latest time that it was told.
+	now time.Time
+	// setBack is how far the wall clock has been set back since the start.
+	setBack time.Duration
 	// found are the last process's proofs, with when they ended.
 	found map[token]time.Time
 	held  map[authority.SpaceID]Proof
@@ -73,9 +76,9 @@ type Book struct {
 	due bool
 }
 
-// Open reads the note of a store that is durable up to a position, for a new run. A note that does not fit it is erased, since the store will grow.
-func Open(note bootmem.Note, at Position, run clocks.Run) *Book {
-	b := &Book{note: note, head: head{Position: at}, found: map[token]time.Time{}, held: map[authority.SpaceID]Proof{}, early: map[authority.SpaceID]uint64{}, due: true}
+// Open reads the note of a store that is durable up to a position, for a process that starts now. A note that does not fit it is erased, since the store will grow.
+func Open(note bootmem.Note, at Position, now time.Time) *Book {
+	b := &Book{note: note, now: now, head: head{Position: at}, found: map[token]time.Time{}, held: map[authority.SpaceID]Proof{}, early: map[authority.SpaceID]uint64{}, due: true}
 	raw := note.Recall()
 	var was head
 	var had body
@@ -87,7 +90,7 @@ func Open(note bootmem.Note, at Position, run clocks.Run) *Book {
 	for t, ended := range had.Ended {
 		b.found[t] = time.Unix(0, cmp.Or(ended, was.At))
 	}
-	b.runs = had.Runs.followedBy(run)
+	b.runs = had.Runs.followedBy(now)
 	return b
 }
 
@@ -134,9 +137,12 @@ func (b *Book) DropAll() {
 	b.write()
 }
 
+// SetBack follows a step back of the wall clock, by which the next process will tell how long ago each proof ended.
+func (b *Book) SetBack(by time.Duration) { b.setBack, b.due = b.setBack+by, true }
+
 // Durable comes before anything relies on the store's being durable up to an entry. It also notes that this process still runs.
 func (b *Book) Durable(ref uint64, now time.Time) {
-	b.head.Ref, b.head.At = max(b.head.Ref, ref), now.UnixNano()
+	b.head.Ref, b.head.At, b.now = max(b.head.Ref, ref), now.UnixNano(), now
 	early := len(b.early)
 	maps.DeleteFunc(b.early, func(_ authority.SpaceID, restsOn uint64) bool { return restsOn <= b.head.Ref })
 	if b.due || len(b.early) < early || len(b.held) > len(b.early) && !b.note.Amend(b.head.encode()) {
@@ -149,14 +155,14 @@ func (b *Book) write() {
 		b.note.Keep(nil)
 		return
 	}
-	rest := body{map[token]int64{}, b.runs}
+	rest := body{map[token]int64{}, b.notedRuns()}
 	for space, p := range b.held {
 		switch _, early := b.early[space]; {
 		case early:
 		case p.Ended.IsZero():
 			rest.Ended[p.token()] = 0
 		default:
-			rest.Ended[p.token()] = p.Ended.UnixNano()
+			rest.Ended[p.token()] = p.Ended.Add(-b.setBack).UnixNano()
 		}
 	}
 	b.note.Keep(append(b.head.encode(), codec.Marshal(rest)...))

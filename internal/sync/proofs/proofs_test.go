@@ -27,15 +27,15 @@ func TestWhichProofsTheNextProcessFinds(t *testing.T) {
 			b.Durable(5, now)
 			b.Hold(Proof{Space: p.Space, LeftWith: identity.DeviceID{3}}, 9)
 		}, Position{store, 6}, false},
-		"a short store has grown since":  {func(b *Book, m *crashfs.Memory) { b.Durable(5, now); Open(m, Position{store, 2}, 1) }, Position{store, 6}, false},
-		"a process between did not hold": {func(b *Book, m *crashfs.Memory) { b.Durable(5, now); Open(m, Position{store, 5}, 1).Durable(7, now) }, Position{store, 6}, false},
+		"a short store has grown since":  {func(b *Book, m *crashfs.Memory) { b.Durable(5, now); Open(m, Position{store, 2}, now) }, Position{store, 6}, false},
+		"a process between did not hold": {func(b *Book, m *crashfs.Memory) { b.Durable(5, now); Open(m, Position{store, 5}, now).Durable(7, now) }, Position{store, 6}, false},
 		"a lost note is written again":   {func(b *Book, m *crashfs.Memory) { b.Durable(5, now); m.Keep(nil); b.Durable(6, now) }, Position{store, 6}, true},
 	} {
 		memory := new(crashfs.Memory)
-		b := Open(memory, Position{store, 1}, 1)
+		b := Open(memory, Position{store, 1}, now)
 		b.Hold(p, 5)
 		c.then(b, memory)
-		if _, had := Open(memory, c.next, 1).Had(p); had != c.want {
+		if _, had := Open(memory, c.next, now).Had(p); had != c.want {
 			t.Errorf("%s: it finds the proof: %t", name, !c.want)
 		}
 	}

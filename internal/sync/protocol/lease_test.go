@@ -7,7 +7,6 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/sync/clocks"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/votes"
 )
@@ -19,7 +18,7 @@ func TestTheMessagesOfALeaseSurviveTheWire(t *testing.T) {
 		1: {&protocol.Check{Cuts: a, Changes: b}, &protocol.Voids{IDs: b}, &protocol.Dismiss{IDs: a},
 			&protocol.WantVotes{After: []votes.Mark{{Voter: [32]byte{6}, Serial: 7}}}, &protocol.Checked{Unheard: []identity.DeviceID{{8}}},
 			&protocol.Votes{Answer: true, List: []*votes.Vote{{Serial: 7, At: time.Unix(9, 0), Heads: a, Void: b}}},
-			&protocol.Checked{Kept: a, Confirmed: b}, &protocol.Met{Runs: [2]clocks.Run{4, 5}}},
+			&protocol.Checked{Kept: a, Confirmed: b}, &protocol.Met{Last: [2]protocol.Meeting{{Run: 4, Age: time.Minute}, {Run: 5, Age: time.Hour}}}},
 	} {
 		for _, m := range messages {
 			if _, got, err := protocol.Decode(encode(number, m)); err != nil || !reflect.DeepEqual(got, m) {

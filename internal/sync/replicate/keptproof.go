@@ -45,18 +45,19 @@ type sightings struct {
 func (c *channel) tellHeir() {
 	if c.host && c.theirs&protocol.Heir != 0 && !c.sightings.told {
 		c.sightings.told = true
-		c.put(&protocol.Met{Runs: c.link.n.proofs.Met(c.link.peer)})
+		c.put(&protocol.Met{Last: c.link.n.proofs.Met(c.link.peer, c.link.n.now)})
 	}
 }
 
 func (c *channel) onMet(m *protocol.Met) {
-	switch some, own := c.link.n.proofs.Recognises(m.Runs); {
-	case own:
-		c.sightings.heard = freshness.MetForebear
-	case some:
-		c.sightings.heard = freshness.MetOutsider
-	default:
+	n := c.link.n
+	switch last, own := n.proofs.Recognises(m.Last); {
+	case last.Run == 0:
 		c.sightings.heard = freshness.MetNone
+	case own, c.space.fresh.Outlived(n.now, last.Age):
+		c.sightings.heard = freshness.MetForebear
+	default:
+		c.sightings.heard = freshness.MetOutsider
 	}
 	c.restep()
 }

@@ -203,7 +203,7 @@ func Open(cfg Config) (*Node, error) {
 		n.slept = cfg.Slept()
 	}
 	n.disk.commitNow, n.events.ready = await.NewBell(), await.NewBell()
-	n.proofs = proofs.Open(cmp.Or[bootmem.Note](cfg.Memory, bootmem.None{}), proofs.Position{Incarnation: cfg.Store.Incarnation(), Ref: uint64(cfg.Store.Recovery().Last)}, n.clockRun())
+	n.proofs = proofs.Open(cmp.Or[bootmem.Note](cfg.Memory, bootmem.None{}), proofs.Position{Incarnation: cfg.Store.Incarnation(), Ref: uint64(cfg.Store.Recovery().Last)}, n.born)
 	if err := n.replay(); n.archiver.err != nil && n.archiver.inherited && n.archiver.file.Discard() == nil {
 		return Open(cfg)
 	} else if err = errors.Join(err, n.archiver.err); err != nil {
@@ -233,6 +233,7 @@ func (n *Node) lock() {
 		slept, n.slept = n.cfg.Slept()-n.slept, n.cfg.Slept()
 	}
 	if slept < -clockGap {
+		n.proofs.SetBack(-slept)
 		for _, s := range n.order {
 			s.fresh.SetBack()
 			s.restep()

@@ -174,7 +174,7 @@ func (r *renewal) onRenewed(m *protocol.Renewed) {
 		}
 		r.clock.Add(r.askedByClock, time.Unix(0, m.Clock), n.clock())
 		put(&n.clocks.compared, r.link.peer, r.clock)
-		n.proofs.Meet(r.link.peer, m.Run)
+		n.proofs.Meet(r.link.peer, m.Run, n.now)
 	}
 	for _, c := range channels {
 		if c.space == nil || c.space.graph == nil || !c.matters() {
