@@ -78,6 +78,8 @@ type RetireRequest struct {
 	// is locked out too, but its grants stand until they are reviewed.
 	Reviewed []string `json:"reviewed,omitempty"`
 	Keep     []string `json:"keep,omitempty"`
+	// KeepLeases are the IDs of the spaces where a long lease that the device set is to stay.
+	KeepLeases []string `json:"keep_leases,omitempty"`
 	// EndUnseenHosts goes ahead though the device may have given a space its first hosts, unknown to this one. Those end with it.
 	EndUnseenHosts bool `json:"end_unseen_hosts,omitempty"`
 	Waiting
@@ -138,6 +140,8 @@ type SpaceRetirement struct {
 	// Grants are those that the device signed, and whether each is still live.
 	Grants []Grant `json:"grants"`
 	Names  Names   `json:"names"`
+	// Lease is a long one that the device set. It ends with the device. Outside a dry run, one that was kept is left out.
+	Lease *Lease `json:"lease,omitempty"`
 	// Stale is set if this device is not in sync, and so may not know of them all.
 	Stale bool `json:"stale,omitempty"`
 	// Record made the retirement final here. It is empty while a review is owed.

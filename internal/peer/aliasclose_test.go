@@ -22,7 +22,11 @@ func linkedDevice(t *testing.T, to *testnet.Peer) *testnet.Peer {
 	linked := must(to.LinkDevice(t.Context(), client.LinkDeviceRequest{Request: request.String(), Name: "desktop"}))(t)
 	must(peer.FinishLink(p.Config.Home, linked.Answer, ""))(t)
 	p.Config.ReviewEvery = 50 * time.Millisecond
-	return p.Start()
+	p.Start()
+	until(t, "the device that linked it to hear from it", func() bool {
+		return slices.ContainsFunc(to.Running.Devices.List(), func(d client.Device) bool { return d.Device == p.Self.Device })
+	})
+	return p
 }
 
 func aliasHomes(t *testing.T, p *testnet.Peer) int {

@@ -46,6 +46,27 @@ func TestWhatAnOwnerSetOutlastsTheKeyThatSignedIt(t *testing.T) {
 	}
 }
 
+func TestARetirementEndsALeaseThatIsNotKept(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	desktop := testnet.Device(t, "Sam", testnet.Community(t, 3)...)
+	paper := newSpace(t, desktop, "paper").Space
+	desktop.Write("paper:story", "hers", client.Replicated)
+	stolen := linkedDevice(t, desktop)
+	stolen.AwaitText("paper:story", "hers")
+	must(stolen.SetLease(ctx, client.LeaseRequest{Space: "paper", None: true, Waiting: patiently}))(t)
+	until(t, "the desktop to see the lease", func() bool { return must(desktop.Lease(ctx, "paper"))(t).Seconds == 0 })
+	stolen.Stop()
+
+	done := must(desktop.RetireDevice(ctx, client.RetireRequest{Device: stolen.Self.Device, Reviewed: []string{paper}, Waiting: patiently}))(t)
+	if len(done.Spaces) != 1 || done.Spaces[0].Lease == nil {
+		t.Errorf("she is not told of the lease: %+v", done.Spaces)
+	}
+	if lease := must(desktop.Lease(ctx, "paper"))(t); lease.Seconds != 60 {
+		t.Errorf("the lease is %+v", lease)
+	}
+}
+
 func TestADevicePastTheCapIsRefused(t *testing.T) {
 	t.Parallel()
 	key := identity.NewRecovery()

@@ -26,7 +26,7 @@ func tryRetiring(t *testing.T, by *testnet.Peer, device, recovery string) error 
 	t.Helper()
 	req := client.RetireRequest{Device: device, Recovery: recovery, DryRun: true, Waiting: client.Waiting{Timeout: client.Duration(time.Second)}}
 	for _, space := range must(by.RetireDevice(t.Context(), req))(t).Spaces {
-		req.Reviewed = append(req.Reviewed, space.Space)
+		req.Reviewed, req.KeepLeases = append(req.Reviewed, space.Space), append(req.KeepLeases, space.Space)
 		for _, grant := range space.Grants {
 			req.Keep = append(req.Keep, grant.Grant)
 		}

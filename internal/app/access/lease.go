@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/describe"
 	"harborline/internal/app/input"
 	"harborline/internal/app/records"
 	"harborline/internal/authority"
@@ -17,14 +18,7 @@ func (s *Service) Lease(space string) (schema.Lease, error) {
 	if err != nil {
 		return schema.Lease{}, err
 	}
-	return catalog.InGraph(s.Node, id, func(g *authority.Graph) (schema.Lease, error) { return describeLease(g.Lease()), nil })
-}
-
-func describeLease(lease authority.LeaseSeconds) schema.Lease {
-	if lease == authority.NoLease {
-		return schema.Lease{}
-	}
-	return schema.Lease{Seconds: int(lease)}
+	return catalog.InGraph(s.Node, id, func(g *authority.Graph) (schema.Lease, error) { return describe.Lease(g.Lease()), nil })
 }
 
 // SetLease changes a space's lease, and waits until that is confirmed.
@@ -44,7 +38,7 @@ func (s *Service) SetLease(ctx context.Context, req schema.LeaseRequest) (schema
 	}); err != nil {
 		return schema.Lease{}, err
 	}
-	out := describeLease(lease)
+	out := describe.Lease(lease)
 	confirmation, err := s.Ledger.ConfirmRecords(ctx, catalog.RootOf(space), req.Waiting, record)
 	out.Confirmation = &confirmation
 	return out, err

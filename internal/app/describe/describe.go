@@ -128,3 +128,11 @@ func Audience(id authority.ScopeID) string {
 func Written(entry vault.Entry) schema.Written {
 	return schema.Written{Resource: entry.Resource.String(), Version: entry.Version.String(), Blobs: IDs(entry.Blobs), Path: entry.Path}
 }
+
+// Lease describes the length of a lease.
+func Lease(lease authority.LeaseSeconds) schema.Lease {
+	if lease == authority.NoLease {
+		return schema.Lease{}
+	}
+	return schema.Lease{Seconds: int(lease)}
+}

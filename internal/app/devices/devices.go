@@ -127,7 +127,8 @@ func (s *Service) resolveDevice(text string) (identity.Chain, error) {
 	}
 	switch len(found) {
 	case 0:
-		return identity.Chain{}, schema.Errorf(schema.CodeNotFound, "you have no device %q", input.Clip(text)).WithHint("`harborline device list` shows them")
+		return identity.Chain{}, schema.Errorf(schema.CodeNotFound, "you have no device %q that this one has heard from", input.Clip(text)).
+			WithHint("`harborline device list` shows them; one that was just linked appears once it and this one have been online")
 	case 1:
 		return devices[found[0]], nil
 	default:

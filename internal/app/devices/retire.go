@@ -58,8 +58,11 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
-	for _, space := range s.Node.Spaces() {
-		s.takeOverLease(space, target.Device())
+	for i, reviewed := range out.Spaces {
+		if space, _ := authority.ParseSpaceID(reviewed.Space); slices.Contains(req.KeepLeases, reviewed.Space) { // review wrote it
+			s.takeOverLease(space, target.Device())
+			out.Spaces[i].Lease = s.leaseAtStake(space, target.Device())
+		}
 	}
 	s.planSalvage(target)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
@@ -152,7 +155,7 @@ func (s *Service) review(notice identity.Retirement) schema.Retirement {
 		if grants, owed := s.AtStake(space, notice.Chain()); owed {
 			out.Spaces = append(out.Spaces, schema.SpaceRetirement{
 				Space: space.String(), Name: s.Catalog.ScopeNames(space)[space.Root()],
-				Grants: describe.Grants(grants), Names: s.Names.In(space), Stale: stale,
+				Grants: describe.Grants(grants), Names: s.Names.In(space), Lease: s.leaseAtStake(space, notice.Device()), Stale: stale,
 			})
 		}
 	}

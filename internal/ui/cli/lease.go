@@ -44,3 +44,10 @@ func (l leaseCmd) ask(ctx context.Context, c *client.Client) (client.Lease, erro
 	}
 	return c.SetLease(ctx, req)
 }
+
+func leaseLength(lease client.Lease) string {
+	if lease.Seconds == 0 {
+		return "none"
+	}
+	return (time.Duration(lease.Seconds) * time.Second).String()
+}

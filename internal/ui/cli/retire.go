@@ -41,6 +41,9 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 	if req.Keep, err = r.choose(ctx, e, review); err != nil {
 		return err
 	}
+	if req.KeepLeases, err = r.chooseLeases(ctx, e, review); err != nil {
+		return err
+	}
 	if !r.Yes {
 		if err := e.confirm(ctx, "Retire it? This cannot be undone."); err != nil {
 			return err
@@ -98,6 +101,25 @@ func (r deviceRetireCmd) choose(ctx context.Context, e *env, review client.Retir
 	return keep, nil
 }
 
+// chooseLeases returns the spaces whose long lease is to stay. A thief may have set it, so only the user's word keeps it.
+func (r deviceRetireCmd) chooseLeases(ctx context.Context, e *env, review client.Retirement) (keep []string, err error) {
+	for _, space := range review.Spaces {
+		if space.Lease == nil {
+			continue
+		}
+		kept := slices.Contains(r.Keep, "all")
+		if len(r.Keep) == 0 && !r.Yes && isTerminal(e.Stdin) {
+			if kept, err = e.decide(ctx, "Keep the lease of "+cmp.Or(space.Name, short(space.Space))+" at "+leaseLength(*space.Lease)+"?"); err != nil {
+				return nil, err
+			}
+		}
+		if kept {
+			keep = append(keep, space.Space)
+		}
+	}
+	return keep, nil
+}
+
 func describeReview(line func(string, ...any), review client.Retirement) {
 	line("Device %s is to be locked out of %s.", short(review.Device), count(len(review.Spaces), "space"))
 	describeCustody(line, review)
@@ -115,6 +137,9 @@ func describeReview(line func(string, ...any), review client.Retirement) {
 		}
 		for _, g := range space.Grants {
 			line("  %s  %s%s", short(g.Grant), describeGrant(space.Names, g), when(g.Level == client.Hold, " (a host)"))
+		}
+		if space.Lease != nil {
+			line("It set the lease of %s to %s. That ends unless you keep it, as --keep all does.", name, leaseLength(*space.Lease))
 		}
 		if space.Stale {
 			line("%s is not in sync. Any grant of that device that has not arrived here will end.", name)
@@ -152,6 +177,9 @@ func describeRetirement(e *env, done client.Retirement) {
 			if !g.Live {
 				e.say("Ended: %s", describeGrant(space.Names, g))
 			}
+		}
+		if space.Lease != nil {
+			e.say("Ended: the lease that it set in %s. `harborline space lease` sets another.", cmp.Or(space.Name, short(space.Space)))
 		}
 		if space.Record == "" && len(space.Grants) > 0 {
 			e.say("%s arrived after the review. Run this again for its grants.", cmp.Or(space.Name, short(space.Space)))

@@ -11,7 +11,7 @@ import { allowance, count, grantee, list, when } from './words.js';
 /**
  * @typedef {import('./devices.js').Device} Device
  * @typedef {{grant: string, level: string}} Grant
- * @typedef {{space: string, name?: string, grants: Grant[], names: Record<string, string>, stale?: boolean, record?: string}} Space
+ * @typedef {{space: string, name?: string, grants: Grant[], names: Record<string, string>, lease?: {seconds: number}, stale?: boolean, record?: string}} Space
  * @typedef {{also: Device[], spaces: Space[], new_key?: boolean, pending?: string[], recovery: string, recovery_until?: string}} Retirement
  */
 
@@ -40,6 +40,7 @@ export async function retire(target) {
     body: [custodyWarning(review), review.also.map(alsoRetired), review.spaces.map(spaceReview), h('p.muted', 'This cannot be undone.')],
     submit: (choices) => call('device/retire', {
       device, recovery, new_key: review.new_key, reviewed: review.spaces.map((s) => s.space), keep: grants.map((g) => g.grant).filter((id) => choices[id] === 'keep'),
+      keep_leases: review.spaces.map((s) => s.space).filter((id) => choices[`lease-${id}`] === 'keep'),
     }),
   });
   const everywhere = () => store.spaces.every((/** @type {{space: string, removed?: boolean}} */ s) => s.removed || (rootOf(s.space) && isSettled(s.space)));
@@ -65,13 +66,17 @@ const alsoRetired = (d) => banner('note', d.this ? 'It linked this device, which
  * No person is kept or removed by default, since a thief may have let any of them in. Without its hosts a space would stop syncing.
  * @param {Space} space
  */
-function spaceReview({ name = 'a space', grants, names, stale }) {
+function spaceReview({ space, name = 'a space', grants, names, lease, stale }) {
   const choice = (/** @type {Grant} */ g) => {
     const control = select(g.grant, [['', 'Choose…'], ['keep', 'Keep'], ['end', 'Remove']], g.level === 'hold' ? 'keep' : '');
     return field(named(`${grantee(g, names)} can ${allowance(g)}`), Object.assign(control, { required: true }));
   };
   return [
     grants.length > 0 && [h('h3', 'It let these into ', named(name)), grants.map(choice)],
+    lease && field(
+      named(`It let ${name} serve a removed person ${lease.seconds ? `for ${count(Math.ceil(lease.seconds / 60), 'minute')}` : 'without end'} while cut off`),
+      select(`lease-${space}`, [['end', 'Go back to one minute'], ['keep', 'Keep']], 'end'),
+    ),
     stale && banner('warn', [named(name), ' is not up to date here. Anyone whom it let in since then loses access. A host that it added may stay, so check the hosts once you are up to date.']),
   ];
 }
