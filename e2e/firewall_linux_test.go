@@ -47,9 +47,9 @@ func shell(t *testing.T, script string) {
 }
 
 // certify writes a certificate for an IP address, which is its own authority, and its key.
-func certify(t *testing.T, ip string) (certFile, keyFile string) {
+func certify(t *testing.T, ip string, lasts time.Duration) (certFile, keyFile string) {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(ip)}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(ip)}, NotAfter: time.Now().Add(lasts)}
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	key, other := x509.MarshalPKCS8PrivateKey(private)
 	certFile, keyFile = filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
@@ -76,7 +76,7 @@ func TestALaptopBehindAFirewallThatPassesOnly443SavesAndReceives(t *testing.T) {
 
 	hosts, people := network(t, 3, 1)
 	editor := people[0]
-	cert, key := certify(t, outside)
+	cert, key := certify(t, outside, time.Hour)
 	stop(hosts[0])
 	hosts[0].refuses("needs a certificate", "serve", "--bridge", outside)
 	hosts[0].refuses("cannot use the bridge's certificate", "serve", "--bridge", outside, "--bridge-cert", key, "--bridge-key", key)

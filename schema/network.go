@@ -39,6 +39,8 @@ type PeerHealth struct {
 	Version string `json:"version"`
 	// Unreachable is set while other community peers try to dial it, and cannot.
 	Unreachable bool `json:"unreachable"`
+	// BadCertificate is set on a bridge whose certificate has expired, or is for another name.
+	BadCertificate bool `json:"bad_certificate"`
 	// Spaces counts those that it hosts.
 	Spaces int `json:"spaces"`
 	// ShortOfCopies counts those with a host that is down, full or catching up.

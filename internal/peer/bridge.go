@@ -77,7 +77,7 @@ func (p *Peer) closeAtEnd(listener net.Listener) {
 
 // parseHTTPProxy returns nil for no proxy.
 func parseHTTPProxy(text string) (*url.URL, error) {
-	if text == "" {
+	if text == "" || text == Off {
 		return nil, nil
 	}
 	if !strings.Contains(text, "://") {

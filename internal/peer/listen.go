@@ -43,7 +43,7 @@ func (c Config) apply(s home.Settings) (home.Settings, error) {
 	if c.SourceProxy != "" {
 		s.SourcesDirect = c.SourceProxy == Off
 	}
-	s.HTTPProxy = orOff(c.HTTPProxy, s.HTTPProxy)
+	s.HTTPProxy = cmp.Or(c.HTTPProxy, s.HTTPProxy) // Off is remembered, since empty means the environment's.
 	if s.Bridge, err = applyBridge(c.Bridge, s); err != nil {
 		return s, err
 	}

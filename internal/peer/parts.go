@@ -176,7 +176,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.reach = reach.Service{
 		Device: p.device, Dialer: dialer, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
 		Node: p.node, Role: p.role,
-		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle, ProxyProblem: p.endpoint.ProxyProblem,
+		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle, DialObstacle: p.endpoint.Obstacle,
 	}
 	*p.Arrival = arrival.Waiter{
 		Cancelled: kept.cancelled, Home: p.home, Mesh: p.mesh, Node: p.node, Role: p.role, Store: p.store,

@@ -283,7 +283,8 @@ func (p *Peer) openNetwork() error {
 		return err
 	}
 	if p.endpoint, err = wire.New(wire.Config{
-		Device: p.device, Network: network, HTTPProxy: httpProxy, Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch, MayShow: p.mayShow,
+		Device: p.device, Network: network, HTTPProxy: httpProxy, NoHTTPProxy: settings.HTTPProxy == Off,
+		Tap: p.config.Tap, OnMismatch: p.reach.NoteMismatch, MayShow: p.mayShow,
 	}); err != nil {
 		return err
 	}

@@ -40,11 +40,11 @@ type Monitor struct {
 
 // Own describes this peer.
 func (m *Monitor) Own() schema.PeerHealth {
-	copies, uplink := m.Node.Copies(), m.Node.Uplink()
+	copies, uplink, network := m.Node.Copies(), m.Node.Uplink(), m.Mesh.Status()
 	h := schema.PeerHealth{
 		Version: m.Version, Spaces: copies.Hosted, ShortOfCopies: copies.Short, WithoutMajority: copies.WithoutMajority,
 		Released: copies.Released, Full: copies.Full, HandingOver: copies.HandingOver,
-		SlowReceipts: m.slowReceipts.Load(), SlowUplink: m.slowUplink.Load(), Unreachable: m.Mesh.Status().Unreachable,
+		SlowReceipts: m.slowReceipts.Load(), SlowUplink: m.slowUplink.Load(), Unreachable: network.Unreachable, BadCertificate: network.BadCertificate != nil,
 	}
 	if uplink.Capacity > 0 {
 		h.UplinkUse = math.Round(100*min(uplink.Sending/uplink.Capacity, 1)) / 100
@@ -86,6 +86,8 @@ var conditions = [...]condition{
 		func(h schema.PeerHealth) []any {
 			return when(h.Unreachable, "check", "the firewall, --listen and --advertise")
 		}},
+	{"no device can use the bridge: its certificate has expired, or is for another name", "the bridge's certificate is valid",
+		func(h schema.PeerHealth) []any { return when(h.BadCertificate, "check", "--bridge and --bridge-cert") }},
 	{"spaces are short of a copy: one of their hosts is down, full or catching up", "every space has all its copies",
 		spaces(func(h schema.PeerHealth) int { return h.ShortOfCopies })},
 	{"spaces have too few hosts in reach for a majority, so their delivery pauses", "every space has a majority of its hosts",

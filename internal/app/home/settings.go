@@ -40,7 +40,7 @@ type Settings struct {
 	Metrics       string `json:"metrics,omitempty"`
 	Gateway       string `json:"gateway,omitempty"`
 	Bridge        Bridge `json:"bridge,omitzero"`
-	// HTTPProxy is a device's way to bridges.
+	// HTTPProxy is a device's way to bridges, or "off". Empty means the environment's.
 	HTTPProxy string `json:"http_proxy,omitempty"`
 	// ListenPicked says that the peer picked Listen itself, so that it follows the port of Advertise.
 	ListenPicked bool `json:"listen_picked,omitempty"`

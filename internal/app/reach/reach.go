@@ -37,8 +37,8 @@ type Service struct {
 
 	// Circle returns the community peers that an alias keeps away from.
 	Circle func() mesh.Circle
-	// ProxyProblem is [wire.Endpoint.ProxyProblem].
-	ProxyProblem func() error
+	// DialObstacle is [wire.Endpoint.Obstacle].
+	DialObstacle func() error
 
 	// unanswered holds the community peers whose last dial failed, as keys.
 	unanswered sync.Map

@@ -2,7 +2,6 @@ package reach
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
-	"harborline/internal/net/wire"
 	"harborline/schema"
 )
 
@@ -89,17 +87,6 @@ func (s *Service) VersionProblems() (lines []string) {
 		lines = append(lines, fmt.Sprintf("devices of this peer's spaces that speak another version of the protocol, and so are not in sync with it: %d; %s", count, upgradeHint))
 	}
 	return lines
-}
-
-// Obstacle returns what keeps this peer from others that waiting will not cure, if it knows of anything.
-func (s *Service) Obstacle() *schema.Error {
-	switch problem := s.ProxyProblem(); {
-	case errors.Is(problem, wire.ErrProxyRefuses):
-		return schema.Errorf(schema.CodeUnavailable, "%v", problem).WithHint("give the proxy as socks5://USER:PASSWORD@IP:PORT")
-	case problem != nil:
-		return schema.Errorf(schema.CodeUnavailable, "%v", problem).WithHint("check that Tor or the other proxy is running, and its address")
-	}
-	return s.VersionProblem()
 }
 
 // VersionProblem names the peers that were lately dialled and spoke another version of the protocol, if there are any.

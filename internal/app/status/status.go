@@ -100,6 +100,12 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 		out.Problems = append(out.Problems, "other community peers cannot dial this one at "+out.Address+", and it listens on "+r.Self.Home.Settings.Get().Listen+
 			": open or forward the port, or correct --listen or --advertise")
 	}
+	if network.BadCertificate != nil {
+		out.Problems = append(out.Problems, "no device can use this bridge, so renew its certificate: "+network.BadCertificate.Error())
+	}
+	if problem := r.Reach.DialProblem(); problem != nil && !network.Attached {
+		out.Problems = append(out.Problems, problem.Message+": "+problem.Hint)
+	}
 	if network.Unadmitted {
 		out.Problems = append(out.Problems, "the network is for members only, and has not admitted this peer: "+
 			"send the card from `harborline id` to a member's operator, who runs `harborline network admit CARD`")
@@ -308,6 +314,9 @@ const leastRoom = 1 << 20
 func (r *Reporter) Health() (schema.Health, error) {
 	if free, known := r.Free(); known && free < leastRoom || r.DiskProblem() != nil { // its text has a path, and strangers may ask
 		return schema.Health{}, schema.Errorf(schema.CodeFull, "the disk is full or failing").WithHint("free some space, or check the disk")
+	}
+	if r.Mesh.Status().BadCertificate != nil {
+		return schema.Health{}, schema.Errorf(schema.CodeUnavailable, "the bridge's certificate has expired, or is for another name").WithHint("renew it")
 	}
 	return schema.Health{Ready: r.Life.Ctx.Err() == nil}, nil
 }

@@ -297,6 +297,8 @@ type Status struct {
 	Unadmitted bool
 	// Unreachable is set on one that the others have tried to dial, and could not.
 	Unreachable bool
+	// BadCertificate says why no device can use this peer's bridge, if that is so.
+	BadCertificate error
 	// Expelled is set on one that its network has put out.
 	Expelled  bool
 	Outbox    int // notices not yet acknowledged
@@ -309,6 +311,9 @@ func (m *Mesh) Status() Status {
 	listings := m.directory.view().listings
 	s := Status{Peers: len(listings), Attached: m.resident.current() != nil, Outbox: m.outbox.count(0), Splices: int(m.calls.Load())}
 	s.Bridged = m.config.Endpoint.Bridged()
+	if bridge := m.config.Bridge; bridge.Certificate != nil {
+		s.BadCertificate = bridge.Certificate.Problem(bridge.Address)
+	}
 	for i := range listings {
 		if !listings[i].down() {
 			s.Live++

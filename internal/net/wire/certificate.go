@@ -2,6 +2,8 @@ package wire
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"net"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -31,4 +33,15 @@ func (c *Certificate) load() error {
 func (c *Certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	c.reload.Do(func() { _ = c.load() }) // halfway through a renewal, the old pair still serves
 	return c.loaded.Load(), nil
+}
+
+// Problem returns why no device would accept the certificate from the bridge at a host:port, or nil.
+// Whether they trust its authority is for each device to say.
+func (c *Certificate) Problem(address string) error {
+	pair, _ := c.current(nil) // it never fails
+	own := x509.NewCertPool()
+	own.AddCert(pair.Leaf)
+	host, _, _ := net.SplitHostPort(address)
+	_, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: host, Roots: own})
+	return err
 }

@@ -25,6 +25,8 @@ type Config struct {
 	Network Network
 	// HTTPProxy is the way to bridges. The default is what the environment says, in HTTPS_PROXY.
 	HTTPProxy *url.URL
+	// NoHTTPProxy has bridges dialled directly, whatever the environment says.
+	NoHTTPProxy bool
 	// BridgeAuthorities sign bridges' certificates. The default is the system's.
 	BridgeAuthorities *x509.CertPool
 	// Tap, if set, sees each Sync frame just before its first byte is written. It must not keep the frame.

@@ -131,25 +131,6 @@ func (s socks) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return c, err
 }
 
-var (
-	// ErrProxyRefuses reports that a proxy will carry nothing for these credentials.
-	ErrProxyRefuses = errors.New("the proxy refuses the user name and password")
-	// ErrProxyDown reports that the proxy itself cannot be reached.
-	ErrProxyDown = errors.New("nothing goes through the proxy, which does not answer")
-)
-
-// ProxyProblem returns [ErrProxyRefuses] or [ErrProxyDown] if the latest dial ended so, and otherwise nil.
-func (e *Endpoint) ProxyProblem() error {
-	e.dials.mu.Lock()
-	defer e.dials.mu.Unlock()
-	for _, problem := range []error{ErrProxyRefuses, ErrProxyDown} {
-		if errors.Is(e.dials.failure, problem) {
-			return problem
-		}
-	}
-	return nil
-}
-
 // forward presents a Network as the dialer that package proxy wants.
 type forward struct{ via Network }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"net"
+	"time"
 
 	"github.com/coder/websocket"
 )
@@ -22,5 +23,5 @@ func newWebStream(socket *websocket.Conn) net.Conn {
 // Close does not wait for the other side, as a WebSocket's own would.
 func (s *webStream) Close() error {
 	s.cancel()
-	return nil
+	return s.SetDeadline(time.Time{}) // Its timers would keep it in memory.
 }

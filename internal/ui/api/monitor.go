@@ -11,7 +11,7 @@ import (
 // no person, space or path.
 func monitorRoutes() []route {
 	return []route{
-		get("/healthz", "Whether the peer is up and can write to its disk", nil,
+		get("/healthz", "Whether the peer is up, can write to its disk and, if it is a bridge, has a valid certificate", nil,
 			func(c *call) (client.Health, error) { return c.peer.Peer.Status.Health() }),
 		{
 			method: http.MethodGet, path: "/metrics", summary: "Prometheus metrics",

@@ -66,7 +66,7 @@ func (networkHealthCmd) Run(ctx context.Context, e *env, c *client.Client) error
 
 func troubles(h client.PeerHealth) string {
 	some := func(n int, what string) string { return when(n > 0, fmt.Sprint(n, " ", what)) }
-	return marks(when(h.Unreachable, "others cannot dial it"),
+	return marks(when(h.Unreachable, "others cannot dial it"), when(h.BadCertificate, "bad certificate"),
 		some(h.WithoutMajority, "without a majority"), some(h.ShortOfCopies, "short of a copy"), some(h.Released, "released"),
 		some(h.Full, "full"), some(h.HandingOver, "to hand over"), when(h.SlowUplink, "slow uplink"), when(h.SlowReceipts, "slow disk"))
 }
