@@ -67,8 +67,11 @@ func isNamedWithdrawal(version vault.Entry) bool {
 
 // eraseNameIfDue erases the name of a withdrawn copy whose original has been erased.
 func (s *Service) eraseNameIfDue(ctx context.Context, register publication.Register, public publication.Doc) error {
+	if !s.administers(public.Scope) {
+		return nil
+	}
 	shown, _ := s.Vault.Stat(public.Scope, public.Resource, item.ID{}) // One that cannot be read is left.
-	if !shown.Deleted || shown.Path == document.NoName && len(s.namedWithdrawals(public)) == 0 || !s.administers(public.Scope) {
+	if !shown.Deleted || shown.Path == document.NoName && len(s.namedWithdrawals(public)) == 0 {
 		return nil
 	}
 	links := register.LinksTo(public.Resource)

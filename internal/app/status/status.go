@@ -315,7 +315,7 @@ func (r *Reporter) Health() (schema.Health, error) {
 	if free, known := r.Free(); known && free < leastRoom || r.DiskProblem() != nil { // its text has a path, and strangers may ask
 		return schema.Health{}, schema.Errorf(schema.CodeFull, "the disk is full or failing").WithHint("free some space, or check the disk")
 	}
-	if r.Mesh.Status().BadCertificate != nil {
+	if r.Role == mesh.RoleCommunity && r.Mesh.Status().BadCertificate != nil {
 		return schema.Health{}, schema.Errorf(schema.CodeUnavailable, "the bridge's certificate has expired, or is for another name").WithHint("renew it")
 	}
 	return schema.Health{Ready: r.Life.Ctx.Err() == nil}, nil
