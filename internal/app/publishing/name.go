@@ -15,7 +15,7 @@ func (s *Service) publicName(doc vault.Doc, old vault.Entry, story string, req s
 	switch {
 	case req.As != "":
 		return req.As, nil
-	case old.Path == "" && !req.DryRun && s.Publications().MayHaveHadOtherName(doc, story):
+	case old.Path == "" && s.Publications().MayHaveHadOtherName(doc, story):
 		return "", schema.Errorf(schema.CodeInvalid, "%q may last have been public under another name, which is no longer known", input.Clip(story)).
 			WithHint("choose its public name with --as NAME")
 	case old.Path == "" || old.Path == story:
@@ -26,7 +26,7 @@ func (s *Service) publicName(doc vault.Doc, old vault.Entry, story string, req s
 	switch had, known := s.storyHadName(old); {
 	case had:
 		return story, nil
-	case known || req.DryRun:
+	case known:
 		return old.Path, nil
 	}
 	return "", schema.Errorf(schema.CodeInvalid, "%q was last public as %q, and either name may be one that must not go out", input.Clip(story), input.Clip(old.Path)).

@@ -10,13 +10,27 @@ import { baseName, docHref, folderHref, place } from './words.js';
 export const isMarkdown = (path) => /\.(md|markdown)$/i.test(path);
 export const isProse = (path) => isMarkdown(path) || /\.(txt|docx|odt)$/i.test(path);
 
+const isBlank = (/** @type {string} */ path) => !/[^\s\p{Cf}]/u.test(baseName(path));
+
+/** Only these are carried over. What follows another dot may be a part of a private name. */
+const knownExtension = /\.(md|markdown|txt|rtf|pdf|docx?|xlsx?|pptx?|od[tsp]|[ct]sv|json|xml|html?|eml|mbox|zip|png|jpe?g|gif|webp|heic|tiff?|svg|mp[34]|m4[av]|mov|webm|mkv|og[gav]|opus|wav|flac|aac)$/i;
+
+/**
+ * Returns the name that the user typed for a file. If that has no extension, it keeps the old one.
+ * @type {(typed: string, old: string) => string}
+ */
+export function newName(typed, old) {
+  if (isBlank(typed)) throw new Error('the name is empty');
+  return typed.trim() + (/\.\d?[a-z][a-z\d]*$/i.test(typed.trim()) ? '' : (old.match(knownExtension)?.[0] ?? ''));
+}
+
 export async function newDocument(scope, folder) {
   const made = await dialog({
     title: 'New document',
     action: 'Create',
     body: field('Title', input('title'), 'To put it in a folder, write the folder’s name and a / first.'),
     submit: ({ title }) => {
-      if (!/[^\s\p{Cf}]/u.test(baseName(title))) throw new Error('the title is empty');
+      if (isBlank(title)) throw new Error('the title is empty');
       const path = folder + title.trim().replace(/(?<!\.(md|markdown|txt))$/i, '.md');
       const text = isMarkdown(path) ? `# ${baseName(path).replace(/\.\w+$/, '')}\n\n` : '';
       return upload({ scope, path }, text).catch((error) => Promise.reject(error.code === 'conflict' ? new Error('a document with this title is already here') : error));
@@ -84,7 +98,7 @@ export async function moveDocument(doc, erased) {
       placeField(doc.scope),
     ],
     submit: async (to) => {
-      const written = await move(to, await unrenamed());
+      const written = await move({ ...to, path: to.path === known || to.path.endsWith('/') ? to.path : newName(to.path, known) }, await unrenamed());
       return Boolean(written) && { scope: to.scope, ...written };
     },
   });

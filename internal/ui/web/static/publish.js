@@ -2,7 +2,7 @@
 import { call, ref } from './api.js';
 import { metadataFields } from './consent.js';
 import { banner, fill, h, icon, link, named } from './dom.js';
-import { settled } from './files.js';
+import { newName, settled } from './files.js';
 import { standing } from './followed.js';
 import { aboutScope, changed, live, may, rootOf, scopeOf } from './store.js';
 import { button, checkbox, copyBox, dialog, field, input, pasteBox } from './ui.js';
@@ -14,10 +14,10 @@ export const mayPublish = (scope) => may('admin', rootOf(scopeOf(scope)?.space)?
 export async function publish(doc) {
   await settled(doc);
   if ((await call('document', ref(doc))).concurrent) throw new Error('this was changed in two places at once; settle which text stands, then publish');
-  const plan = await call('publish', { doc: ref(doc), dry_run: true }).catch((error) => {
-    // The default name belongs to another public document, so the user has to pick one.
-    if (error.code !== 'exists') throw error;
-    return call('publish', { doc: ref(doc), dry_run: true, as: `${Date.now()}-${doc.path.split('/').pop()}` });
+  const plan = await call('publish', { doc: ref(doc), dry_run: true }).catch(async (error) => {
+    // The name is taken or lost, so the user has to give one. The story's own may be private, and is not proposed.
+    if (!['exists', 'invalid'].includes(error.code)) throw error;
+    return { ...(await call('publish', { doc: ref(doc), dry_run: true, as: crypto.randomUUID() })), path: '', whyNoName: explain({ message: error.message }) };
   });
   const removed = plan.removed ?? [];
   const staying = (plan.warnings ?? []).filter((w) => !removed.some((r) => JSON.stringify(r) === JSON.stringify(w)));
@@ -26,7 +26,7 @@ export async function publish(doc) {
     action: 'Publish',
     body: [
       h('p', 'The public copy is the document as it is now, with no history and no authors. Later edits stay private until you publish again.'),
-      field('Public name', input('as', { value: plan.path })),
+      field('Public name', input('as', { value: plan.path }), plan.whyNoName),
       metadataFields(staying, removed),
       staying.length > 0 && checkbox('Publish it anyway', { required: true }),
     ],
@@ -34,7 +34,7 @@ export async function publish(doc) {
       const now = await call('document', ref(doc));
       if (now.version !== plan.from || now.concurrent) throw new Error('this has been changed since you chose Publish; cancel, read it, and publish again');
       const keep = 'keep_metadata' in form;
-      return call('publish', { doc: ref(doc), answers: plan.question, as: form.as, keep_metadata: keep, despite: keep || staying.length > 0, wait: 'local' }, cancelled);
+      return call('publish', { doc: ref(doc), answers: plan.question, as: form.as === plan.path ? form.as : newName(form.as, doc.path), keep_metadata: keep, despite: keep || staying.length > 0, wait: 'local' }, cancelled);
     },
   });
   if (done) await showLink(done);
