@@ -8,8 +8,9 @@ import { settled } from './files.js';
 import { noteFocus } from './focus.js';
 import { mentions } from './mention.js';
 import { Passages } from './passages.js';
-import { aboutAccess, aboutErasure, isMe, listen, live, may, scopeOf } from './store.js';
+import { aboutAccess, fromStore, isMe, listen, live, may, scopeOf, update } from './store.js';
 import { button, checkbox, dialog, field, onSubmit, toast } from './ui.js';
+import { unfinished, unfinishedAt } from './unfinished.js';
 import { count, explain, stateChip, subject, when } from './words.js';
 
 /**
@@ -21,9 +22,9 @@ import { count, explain, stateChip, subject, when } from './words.js';
 
 const quietFor = 1500; // after a change to the text, before the peer is asked where the passages are now
 
-const textBox = (/** @type {object} */ more) => h('textarea', {
-  name: 'text', required: true, dir: 'auto', spellcheck: 'false', ...more,
-  onkeydown: (/** @type {KeyboardEvent & { target: HTMLTextAreaElement }} */ e) => void (e.key === 'Enter' && (e.ctrlKey || e.metaKey) && e.target.form?.requestSubmit()),
+/** @type {(box: HTMLTextAreaElement, more?: object) => HTMLTextAreaElement} */
+const sendingOnCtrlEnter = (box, more) => Object.assign(box, more, {
+  onkeydown: (/** @type {KeyboardEvent} */ e) => void (e.key === 'Enter' && (e.ctrlKey || e.metaKey) && box.form?.requestSubmit()),
 });
 
 const suggestionWords = {
@@ -55,7 +56,7 @@ export class CommentPanel {
   #ended = false;
   #showResolved = false;
   #current = '';
-  /** @type {Map<string, HTMLElement>} The forms for replies outlive redraws, with what has been typed in them. */
+  /** @type {Map<string, HTMLElement>} The forms for replies outlive redraws, with any that is being sent. */
   #replies = new Map();
 
   /**
@@ -75,6 +76,7 @@ export class CommentPanel {
       draw: (/** @type {{ threads: Thread[] }} */ loaded) => {
         if (!this.#loaded && loaded.threads.some((t) => !t.resolved) && matchMedia('(min-width: 1000px)').matches) this.#show(true);
         const first = !this.#loaded;
+        if (first && this.#unfinished.length > 0) this.#show(true);
         this.#loaded = loaded;
         if (first) this.#showResolved = loaded.threads.some((t) => t.comment === wanted && t.resolved);
         if (first && wanted) this.#focus(wanted);
@@ -82,6 +84,7 @@ export class CommentPanel {
         this.passages.show(new Map(loaded.threads.flatMap((t) => (t.passage && !t.resolved ? [[t.comment, t.passage]] : []))));
       },
     });
+    fromStore(signal, () => this.#setDown, () => this.#draw());
     let timer = 0;
     listen(signal, (/** @type {PeerEvent} */ e) => {
       if (e.kind !== 'in_sync' && (e.resource !== at.resource || this.#all.length === 0)) return;
@@ -103,9 +106,19 @@ export class CommentPanel {
     return Boolean(scopeOf(this.#at.scope)?.original);
   }
 
+  get #unfinished() {
+    return unfinished().filter(({ place }) => place.resource === this.#at.resource);
+  }
+
+  /** The words of a new comment whose dialog was closed. */
+  get #setDown() {
+    const { text, words } = unfinishedAt(this.#at);
+    return text.isConnected ? '' : words;
+  }
+
   /** @param {string} thread */
   #halfWritten(thread) {
-    return Boolean(this.#replies.get(thread)?.querySelector('textarea')?.value);
+    return Boolean(unfinishedAt({ ...this.#at, thread }).words);
   }
 
   /** A deleted document's comments can only be read. */
@@ -141,15 +154,16 @@ export class CommentPanel {
     const [open, resolved] = [threads.filter((t) => !t.resolved), threads.filter((t) => t.resolved)];
     // Nothing that a colleague does takes away a reply that is being written.
     const inSight = threads.filter((t) => !t.resolved || this.#halfWritten(t.comment));
-    const stranded = [...this.#replies].filter(([thread]) => this.#halfWritten(thread) && !threads.some((t) => t.comment === thread));
+    const stranded = this.#unfinished.flatMap(({ place }) => place.thread ?? []).filter((thread) => !threads.some((t) => t.comment === thread));
     this.toggle.ariaLabel = open.length ? `Comments, ${open.length} open` : 'Comments';
     fill(this.toggle, icon('comment'), h('span.roomy', 'Comments'), open.length > 0 && h('strong', String(open.length)));
     const refocus = this.el.contains(document.activeElement) && noteFocus(); // a form loses it as soon as its new thread is made
     const flip = () => ((this.#showResolved = !this.#showResolved), this.#draw());
     fill(this.el, this.#heading(),
       locked && banner('note', 'Some comments are still locked. They open as soon as a colleague is online.'),
+      this.#setDown && this.#reminder(),
       inSight.map((t) => this.#thread(t)),
-      stranded.map(([, form]) => h('section.thread', h('small', 'The thread that you were answering has been erased.'), form)),
+      stranded.map((comment) => h('section.thread', h('small', 'The thread that you were answering has been erased.'), this.#replyForm({ comment }))),
       inSight.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
       this.#onGuestCopy
         ? h('p.muted', 'Answer the guest’s comments on the team’s document.')
@@ -157,6 +171,12 @@ export class CommentPanel {
       resolved.length > 0 && button(`${this.#showResolved ? 'Hide' : 'Show'} ${count(resolved.length, 'resolved thread')}`, flip, { style: '.link', 'data-key': 'resolved' }),
       this.#showResolved && resolved.filter((t) => !inSight.includes(t)).map((t) => this.#thread(t)));
     if (refocus) refocus(this.el);
+  }
+
+  #reminder() {
+    const begun = unfinishedAt(this.#at);
+    return h('section.thread', h('small', 'You have not sent this comment.', begun.quote && ' Select its passage again before you continue.'), h('p', { dir: 'auto' }, begun.words),
+      h('.actions', this.#writable && button('Continue', () => this.#begin()), button('Discard', () => begun.discard())));
   }
 
   /** @param {Thread} t */
@@ -217,14 +237,15 @@ export class CommentPanel {
     return made;
   }
 
-  /** @param {Thread} t */
+  /** @param {Pick<Thread, 'comment' | 'guest'>} t */
   #replyForm({ comment: thread, guest }) {
     if (!this.#replies.has(thread)) {
       const problem = h('', { role: 'alert' });
-      const box = textBox({ rows: 1, placeholder: 'Reply…', 'aria-label': 'Reply' });
+      const reply = unfinishedAt({ ...this.#at, thread });
+      const box = sendingOnCtrlEnter(reply.text, { rows: 1, placeholder: 'Reply…', ariaLabel: 'Reply' });
       const form = h('form.reply', box, h('button', 'Send'), !guest && mentions(box, this.#at.scope), problem);
       onSubmit(form, problem, async (/** @type {{ text: string }} */ { text }) => {
-        if (await this.#send({ thread, text }) && box.value.startsWith(text)) box.value = box.value.slice(text.length); // the user may have typed on
+        if (await this.#send({ thread, text })) reply.sent(text);
         this.#reload();
       });
       this.#replies.set(thread, form);
@@ -236,22 +257,22 @@ export class CommentPanel {
     const passage = this.passages.selection;
     let onPassage = Boolean(passage);
     const quotation = passage && h('.quotation', h('span', named(passage.quote)));
-    const comment = textBox({ rows: 4 });
-    const words = textBox({ name: 'replacement', rows: 3, required: false, disabled: true });
-    const suggested = Object.assign(field('Your wording', words, 'A writer accepts or declines it. Leave it empty to suggest a cut.'), { hidden: true });
-    const suggest = (/** @type {{ target: HTMLInputElement }} */ { target: { checked } }) => {
+    const begun = unfinishedAt(this.#at);
+    const [comment, words, suggests] = [sendingOnCtrlEnter(begun.text, { rows: 4 }), sendingOnCtrlEnter(begun.wording), begun.suggests];
+    const suggested = field('Your wording', words, 'A writer accepts or declines it. Leave it empty to suggest a cut.');
+    const suggest = (/** @type {{ target: { checked: boolean } }} */ { target: { checked } }) => {
       suggested.hidden = words.disabled = comment.required = !checked;
     };
-    words.value = passage?.quote ?? '';
+    suggest({ target: { checked: suggests } });
+    if (!suggests) words.value = passage?.quote ?? '';
+    if (passage || !suggests) begun.quote = passage?.quote ?? '';
     const readers = scopeOf(this.#at.scope)?.for_guest ? 'The team’s admins see it.' : 'Everyone who can read the document sees it.';
     const made = await dialog({
       title: passage ? 'Comment on this passage' : 'Comment on the whole document',
       action: 'Comment',
-      body: [quotation, field('Your comment', comment, `${readers} It is never published. Type @ to mention someone.`), mentions(comment, this.#at.scope), passage && [checkbox('Suggest other words', { onchange: suggest }), suggested]],
-      opened: ({ closed }) => quotation && this.#ifErased(passage.quote, closed, () => {
-        fill(quotation, h('span.muted', 'These words are no longer in the text.'));
-        words.value = '';
-      }),
+      body: [quotation, field('Your comment', comment, `${readers} It is never published. Type @ to mention someone.`), mentions(comment, this.#at.scope), passage && [checkbox('Suggest other words', { checked: suggests, onchange: suggest }), suggested]],
+      opened: ({ closed }) => quotation && fromStore(closed, () => begun.quote, () => begun.quote || fill(quotation, h('span.muted', 'These words are no longer in the text.'))),
+      cancelled: () => begun.discard(),
       submit: async ({ text, replacement }) => {
         await settled(this.#at);
         // Colleagues may have typed meanwhile, and the selection has followed that.
@@ -261,25 +282,16 @@ export class CommentPanel {
           onPassage = false; // the same words elsewhere are another passage
           throw new Error('The words that you selected have just been changed. Press Comment again to comment on the whole document');
         }
-        return (await this.#send({ text, passage: now, replacement })) ?? false;
+        const sent = await this.#send({ text, passage: now, replacement });
+        if (!sent) return false;
+        begun.sent(text);
+        if (replacement !== undefined || !begun.suggests) begun.unquote();
+        return sent;
       },
     });
+    update({}); // so that whatever was left in it shows
     if (!made) return;
     this.passages.unselect();
     this.#focus(made.thread);
-  }
-
-  /**
-   * Calls back if an erasure leaves the document without some words.
-   * @param {string} quote
-   * @param {AbortSignal} signal
-   * @param {() => void} drop
-   */
-  #ifErased(quote, signal, drop) {
-    listen(signal, async (/** @type {PeerEvent} */ e) => {
-      if (!aboutErasure(e)) return;
-      const { text = '' } = await call('read', this.#at).catch(() => ({}));
-      if (!text.replaceAll('\r', '').includes(quote)) drop();
-    });
   }
 }

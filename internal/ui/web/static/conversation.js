@@ -5,6 +5,7 @@ import { withConsent } from './consent.js';
 import { banner, fill, h, icon, named } from './dom.js';
 import { aboutScope, live } from './store.js';
 import { button, onSubmit, report } from './ui.js';
+import { unfinishedAt } from './unfinished.js';
 import { explain, size, when } from './words.js';
 
 /** @typedef {{scope: string, resource: string, version: string, path: string, size: number, written?: string, state: string, mine: boolean, text?: string}} Remark */
@@ -19,7 +20,8 @@ const pageSize = 100;
  */
 export function conversation(el, signal, { scope, other, sendFiles, download }) {
   const [log, problem] = [h('ol.conversation', { 'aria-label': 'Conversation' }), h('', { role: 'alert' })];
-  const text = h('textarea', { name: 'text', rows: 3, required: true, spellcheck: 'false', dir: 'auto', 'aria-label': 'Message', placeholder: 'Write a message' });
+  const message = unfinishedAt({ scope });
+  const text = Object.assign(message.text, { rows: 3, ariaLabel: 'Message', placeholder: 'Write a message' });
   const picker = h('input', { type: 'file', multiple: true, hidden: true, onchange: sendPicked });
   const form = h('form.compose', { autocomplete: 'off' }, h('.field', text), problem, h('.actions', picker, button('Send files', () => picker.click(), { drawing: 'up' }), h('button.primary', 'Send')));
   let limit = pageSize;
@@ -42,7 +44,7 @@ export function conversation(el, signal, { scope, other, sendFiles, download }) 
     // The time is in UTC, so the name does not give away where its author is.
     const path = `messages/${new Date().toISOString().replaceAll(':', '.')}.txt`;
     if (!(await withConsent((consent) => upload({ scope, path, ...consent }, sent)))) return;
-    if (text.value.startsWith(sent)) text.value = text.value.slice(sent.length);
+    message.sent(sent);
     reload();
   });
 

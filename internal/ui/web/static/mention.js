@@ -31,6 +31,15 @@ export function mentions(box, scope) {
     fill(choices, found.slice(0, mostOffered).map(({ person, name }) => button(['@', named(name)], () => pick(name), { 'aria-label': `Mention ${name}`, 'data-key': person })),
       found.length > mostOffered && h('small', 'Type on for others.'));
   }
-  box.addEventListener('input', offer);
+  box.oninput = offer;
+  // Esc closes the list, and not the dialog around it.
+  for (const el of [box, choices]) {
+    el.addEventListener('keydown', (/** @type {KeyboardEvent} */ event) => {
+      if (event.key !== 'Escape' || !choices.checkVisibility()) return;
+      event.preventDefault();
+      choices.hidden = true;
+      box.focus();
+    });
+  }
   return choices;
 }

@@ -62,17 +62,18 @@ export function onSubmit(form, problem, submit) {
 /**
  * Opens a modal form. `submit` gets its values: if it throws the form shows why, and
  * if it returns false the form stays open. Resolves to its result, or to nothing if it is cancelled or `until` ends.
+ * `cancelled` is called only if the user chooses Cancel.
  * @type {(options: {
- *   title: unknown, body?: unknown, action?: string | false, danger?: boolean, until?: AbortSignal,
+ *   title: unknown, body?: unknown, action?: string | false, danger?: boolean, until?: AbortSignal, cancelled?: () => void,
  *   submit?: (values: Record<string, any>, closed: AbortSignal) => unknown,
  *   opened?: (parts: { form: HTMLFormElement, confirm: HTMLButtonElement, closed: AbortSignal }) => void,
  * }) => Promise<any>}
  */
-export function dialog({ title, body, action, danger, until, submit = () => true, opened }) {
+export function dialog({ title, body, action, danger, until, cancelled, submit = () => true, opened }) {
   const id = 'dialog-title-' + document.querySelectorAll('dialog').length; // one can open over another
   const problem = h('', { role: 'alert' });
   const confirm = action && h(danger ? 'button.danger' : 'button.primary', action);
-  const cancel = h('button', { type: 'button', onclick: () => el.close() }, action ? 'Cancel' : 'Done');
+  const cancel = h('button', { type: 'button', onclick: () => (cancelled?.(), el.close()) }, action ? 'Cancel' : 'Done');
   const form = h('form', { autocomplete: 'off' }, h('h2', { id }, title), body, problem, h('.actions', cancel, confirm));
   const el = h('dialog', { 'aria-labelledby': id }, form);
   const closed = new AbortController();

@@ -8,11 +8,14 @@ import { download } from './files.js';
 import { showAlone, step } from './steps.js';
 import { sleep } from './store.js';
 import { button, checkbox, dialog, field, input, pasteBox, report, toast } from './ui.js';
+import { unfinished } from './unfinished.js';
 import { count, explain } from './words.js';
 
 /** @typedef {{code?: string, space?: string, delay?: string, failure?: object, safety_code?: string, unsaved: number}} Visit */
 
 const pollEvery = 700;
+
+const forget = () => unfinished().forEach((message) => message.discard());
 
 /**
  * Asks for the link and the way to connect, and then goes to the visit's own address.
@@ -50,7 +53,7 @@ export async function visitPage() {
   /** @type {Visit} */
   let visit = { unsaved: 0 };
   let [reload, uploading] = [() => {}, 0];
-  const unsent = () => visit.unsaved + uploading > 0;
+  const unsent = () => visit.unsaved + uploading + unfinished().length > 0;
 
   async function leave() {
     visit = await call('stage');
@@ -62,6 +65,7 @@ export async function visitPage() {
 
   function end(why = 'Harborline has stopped, and has kept nothing of your visit.') {
     left.abort();
+    forget();
     sessionStorage.clear();
     showAlone(empty('You have left', why, 'Close this tab, and clear the browser’s history if someone else may look at it.'));
   }
@@ -87,6 +91,7 @@ export async function visitPage() {
     if (visit.safety_code && !before.safety_code) fill(safety, h('details', h('summary', 'Safety code'), safetyCode(visit.safety_code, 'the reporter')));
     if (visit.failure) {
       closed.abort();
+      forget();
       for (const el of [code, talk, safety]) fill(el);
     } else if (visit.space && !before.space) reload = conversation(talk, AbortSignal.any([left.signal, closed.signal]), { scope: visit.space, other: 'The reporter', sendFiles, download: saveHere });
     if (JSON.stringify(visit) !== JSON.stringify(before)) fill(standing, describe(visit));
