@@ -11,7 +11,7 @@ import (
 
 // pagePolicy is the computer's, and lets the page start its two workers and read what the peer hands it.
 // The page itself cannot reach the network.
-const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; connect-src blob:; manifest-src 'self'; " +
+const pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; media-src blob:; connect-src blob:; manifest-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types preview workers"
 
 var policies = map[string]string{

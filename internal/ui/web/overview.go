@@ -26,6 +26,8 @@ type overview struct {
 	SourceSpaces []string `json:"source_spaces"`
 	// Light is set if the device has a budget, or is short of room.
 	Light bool `json:"light"`
+	// Attached is set while the device is in touch with the network.
+	Attached bool `json:"attached"`
 }
 
 type lateCut struct {
@@ -38,7 +40,7 @@ func (s *Server) overview(ctx context.Context, _ client.Done) (o overview, err e
 	if err != nil {
 		return o, err
 	}
-	o.Spaces, o.Problems = status.Spaces, status.Problems
+	o.Spaces, o.Problems, o.Attached = status.Spaces, status.Problems, status.Attached
 	if o.Me, err = s.peer.Identity(ctx); err != nil {
 		return o, err
 	}

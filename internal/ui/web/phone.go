@@ -2,9 +2,9 @@ package web
 
 import (
 	"context"
-	"crypto/rand"
 	"io/fs"
 	"net/http"
+	"slices"
 
 	"harborline/client"
 )
@@ -14,9 +14,8 @@ var notOnPhones = []string{"directory", "folder/add", "recover", "device/renew",
 
 // ForPhone returns the app of a peer that runs inside the browser. It has no port, and takes its requests through ServeHTTP.
 func ForPhone(peer *client.Client, more Operations) *Server {
-	s := &Server{peer: peer, token: rand.Text()}
-	s.ctx, s.stop = context.WithCancel(context.Background())
-	refused := Operations{}
+	s := newServer(peer, "")
+	refused := Operations{"device/keep-off": call(s.keepOffAnother)}
 	for _, name := range notOnPhones {
 		refused[name] = func(w http.ResponseWriter, _ *http.Request) {
 			fail(w, client.Errorf(client.CodeForbidden, "a phone cannot do that").WithHint("use Harborline on a computer"))
@@ -28,6 +27,20 @@ func ForPhone(peer *client.Client, more Operations) *Server {
 		routes.ServeHTTP(w, r)
 	})}
 	return s
+}
+
+// keepOffAnother takes no space off the phone itself, since getting it back takes the recovery code.
+func (s *Server) keepOffAnother(ctx context.Context, req client.KeepOffRequest) (client.KeptOff, error) {
+	trial := req
+	trial.DryRun = true
+	plan, err := s.peer.KeepOff(ctx, trial)
+	if err != nil {
+		return client.KeptOff{}, err
+	}
+	if slices.ContainsFunc(plan.Devices, func(d client.Device) bool { return d.This }) {
+		return client.KeptOff{}, client.Errorf(client.CodeForbidden, "this phone would lose the space, and a phone cannot get one back").WithHint("use Harborline on a computer")
+	}
+	return s.peer.KeepOff(ctx, req)
 }
 
 // ServeHTTP answers one request of a page.

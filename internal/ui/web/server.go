@@ -49,6 +49,13 @@ type Server struct {
 	recordings *lru.Cache[string, recording]
 }
 
+func newServer(peer *client.Client, host string) *Server {
+	s := &Server{peer: peer, host: host, token: rand.Text()}
+	s.recordings, _ = lru.New[string, recording](maxRecordings) // The size is positive.
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
 // Listen starts the app for a peer on a loopback port, or on a free one if port is 0. The peer need not be running yet.
 func Listen(peer *client.Client, port uint16, more ...Operations) (*Server, error) {
 	return listen(peer, port, func(s *Server) []Operations { return append(s.operations(), more...) })
@@ -65,9 +72,7 @@ func listen(peer *client.Client, port uint16, operations func(*Server) []Operati
 		return nil, client.Errorf(client.CodeUnavailable, "cannot serve the web app: %v", err).
 			WithHint("pick another port with --port, or leave it out")
 	}
-	s := &Server{peer: peer, host: listener.Addr().String(), token: rand.Text()}
-	s.recordings, _ = lru.New[string, recording](maxRecordings) // The size is positive.
-	s.ctx, s.stop = context.WithCancel(context.Background())
+	s := newServer(peer, listener.Addr().String())
 	s.http = &http.Server{Handler: s.guard(s.routes(operations(s))), ReadHeaderTimeout: headerTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = s.http.Serve(listener) }() // ends with Close
 	return s, nil

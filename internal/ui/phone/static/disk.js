@@ -13,6 +13,8 @@ const systemCalls = 'chmod chown close fchmod fchown fstat fsync ftruncate lchow
 const tableNames = ['table-a', 'table-b'];
 /** The table's files grow by this much, so that a full quota does not stop a deletion. */
 const tableStep = 1 << 16;
+/** How long another worker may take to let go of the files. */
+const mountPatience = 30000;
 const [sumSize, headerSize] = [32, 36];
 
 const errno = (/** @type {string} */ code) => Object.assign(new Error(code), { errno: code });
@@ -239,18 +241,23 @@ async function mount(/** @type {Files} */ files) {
   const table = JSON.parse(text);
   const named = Object.values(table.names).filter(Boolean);
   for (const name of stored) if (!named.includes(Number(name))) await files.remove(name);
-  for (const number of named) await files.get(number, true);
+  // A file that the browser has lost is missing, as the peer would find it on any disk. An empty one could pass for sound.
+  for (const [path, number] of Object.entries(table.names)) {
+    if (stored.includes(String(number))) await files.get(number);
+    else if (number) delete table.names[path];
+  }
   return new Disk(files, copies, table);
 }
 
 /** Returns what Go expects as `fs`, kept in a directory. It does one call at a time. */
-export async function openDisk(/** @type {FileSystemDirectoryHandle} */ directory) {
-  const files = new Files(directory);
+export async function openDisk(/** @type {FileSystemDirectoryHandle} */ directory, patience = mountPatience) {
+  const [files, deadline] = [new Files(directory), performance.now() + patience];
   /** @type {Disk | undefined} */
   let disk;
   while (!disk) {
     disk = await mount(files).catch((error) => {
       if (error.name !== 'NoModificationAllowedError') throw error;
+      if (performance.now() > deadline) throw new Error('another tab or window still has Harborline’s files open');
       return new Promise((resume) => setTimeout(resume, 100)); // A worker that has ended lets go of its files a little later.
     });
   }

@@ -79,10 +79,17 @@ export async function upload(target, body, onProgress) {
 const downloadLife = 60000;
 
 /** Its type keeps a browser from showing the file as a page of the app's. */
-export async function addressOf(/** @type {string} */ ticket) {
-  const response = await exchange('GET', '/download/' + ticket, {});
+async function fetched(/** @type {string} */ path, /** @type {() => AbortSignal} */ until) {
+  const response = await exchange('GET', path, {});
   if (!response.ok) throw new Failure((await response.json()).error);
   const address = URL.createObjectURL(new Blob([await response.blob()], { type: 'application/octet-stream' }));
-  setTimeout(() => URL.revokeObjectURL(address), downloadLife);
+  const ended = until();
+  if (ended.aborted) URL.revokeObjectURL(address);
+  ended.addEventListener('abort', () => URL.revokeObjectURL(address));
   return address;
 }
+
+export const addressOf = (/** @type {string} */ ticket) => fetched('/download/' + ticket, () => AbortSignal.timeout(downloadLife));
+
+/** A player cannot ask the worker for ranges, so it gets the whole recording. */
+export const playingAddress = (/** @type {string} */ ticket, /** @type {AbortSignal} */ signal) => fetched('/play/' + ticket, () => signal);

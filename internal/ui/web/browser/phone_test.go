@@ -43,6 +43,8 @@ type cooperative struct {
 	origin string
 	// served is nil while phones are offline.
 	served atomic.Pointer[phone.Site]
+	// stalled is set while the site takes requests, and answers none.
+	stalled atomic.Bool
 }
 
 func newCooperative(t *testing.T) *cooperative {
@@ -51,6 +53,9 @@ func newCooperative(t *testing.T) *cooperative {
 	c := new(cooperative)
 	c.served.Store(new(must(phoneApp())(t)))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.stalled.Load() {
+			<-r.Context().Done()
+		}
 		site := c.served.Load()
 		if site == nil {
 			panic(http.ErrAbortHandler)

@@ -56,7 +56,7 @@ function deviceRow(d) {
   return h('li.row', icon('device'),
     h('span.what', h('strong', named(d.name || 'Unnamed device'), d.this && h('span.tag.note', 'This one'), d.confined && h('span.tag', 'Chosen spaces only'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
     h('.actions', d.new && confirm(d), !d.retired && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }),
-      !d.retired && button('Keep a space off', () => keepOff(d), { 'aria-label': `Keep a space off ${d.this ? 'this device' : deviceName(d)}` }),
+      !d.retired && !(onPhone && d.this) && !isConfined() && button('Keep a space off', () => keepOff(d), { 'aria-label': `Keep a space off ${d.this ? 'this device' : deviceName(d)}` }),
       !d.this && (!d.retired || d.unreviewed) && retireButton(d)));
 }
 

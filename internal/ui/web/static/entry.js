@@ -3,9 +3,11 @@
 import { call, shareSession } from './api.js';
 import { banner, empty, h } from './dom.js';
 import { firstRun } from './firstrun.js';
+import { opening } from './platform.js';
+import { joinSpace } from './spaces.js';
 import { showAlone, step } from './steps.js';
 import { sleep } from './store.js';
-import { field, input } from './ui.js';
+import { field, input, toast } from './ui.js';
 import { visitPage } from './visit.js';
 import { explain } from './words.js';
 
@@ -29,8 +31,14 @@ export async function enter() {
       else startPeer(standing, done);
     });
     shareSession();
-    return next;
+    return standing.stage === 'vacant' ? next : offerOpening;
   }
+}
+
+/** Anyone can send a link, and joining tells them who the user is. So it waits for a yes. */
+function offerOpening() {
+  if (opening.startsWith('hlanswer1')) toast('This phone is set up already, so it has no use for that answer.');
+  else if (opening) joinSpace(opening, { ask: true });
 }
 
 /**

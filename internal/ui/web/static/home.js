@@ -43,6 +43,6 @@ const retired = () => empty('This device has been retired', 'It is locked out of
 
 const welcome = () => isConfined() ? empty('No space is here', 'This device has only the spaces that were chosen for it, once they have arrived and while you are in them.') : h('.cards',
   h('section.card', h('h2', 'Start a space'), h('p', 'A space holds a newsroom’s or a story’s documents. You decide who is in it, and nobody else can read it.'), primary('New space', newSpace, { drawing: 'plus' })),
-  h('section.card', h('h2', 'Join colleagues'), h('p', 'Paste an invitation, or send your card to someone who can share a space with you.'), copyBox('Your card', store.me.card), button('Join with a link', joinSpace)),
+  h('section.card', h('h2', 'Join colleagues'), h('p', 'Paste an invitation, or send your card to someone who can share a space with you.'), copyBox('Your card', store.me.card), button('Join with a link', () => joinSpace())),
   !onPhone && h('section.card', h('h2', 'Had spaces before?'), h('p', 'Your recovery code finds them again, once this computer knows where the network is.'), button('Find my spaces', () => findSpaces())),
 );

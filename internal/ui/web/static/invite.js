@@ -1,13 +1,14 @@
 // Single-use invitations, for colleagues and for outside sources.
 import { call } from './api.js';
 import { fill, h, named } from './dom.js';
-import { aboutAccess, changed, live } from './store.js';
+import { aboutAccess, changed, live, store } from './store.js';
 import { button, copyBox, dialog, field, input, qrCode, select } from './ui.js';
-import { explain, levels, when } from './words.js';
+import { explain, levels, thisDevice, when } from './words.js';
 
 const states = {
   open: 'Not used yet',
   waiting: 'Accepted; completes when the inviter’s device is online',
+  offline: `Waits, since ${thisDevice} is offline`,
   admitted: 'Joined',
   used: 'Someone else used it first. Tell the person who sent it',
   expired: 'Expired',
@@ -64,7 +65,7 @@ export function invitationList(el, signal, wanted) {
     signal,
     when: (event) => aboutAccess(event) || event.kind === 'overview',
     gap: 500,
-    load: async () => (await call('invitations')).filter(wanted),
+    load: async () => (await call('invitations')).filter(wanted).map((i) => (i.state === 'waiting' && !store.attached ? { ...i, state: 'offline' } : i)),
     draw: (all) => fill(el, all.length > 0 && [h('h2.section', 'Invitations'), h('ul.rows', all.map(row))]),
     failed: () => fill(el),
   });

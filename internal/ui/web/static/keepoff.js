@@ -36,7 +36,7 @@ export async function keepOff(target) {
     danger: true,
     body: [
       others.map((/** @type {Device} */ d) => banner('warn', [named(d.this ? 'This device' : deviceName(d)), ' loses it too, because its key depends on that one’s.'])),
-      h('p', 'Getting it back there takes your recovery code. Do not carry the code with you.'),
+      h('p', 'Getting it back there takes your recovery code. Do not carry the code with you. A phone never takes the code, and must be linked afresh.'),
     ],
     submit: () => call('device/keep-off', asked.request),
   });

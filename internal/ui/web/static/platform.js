@@ -91,3 +91,9 @@ export async function upload(target, body, onProgress = () => {}) {
 
 /** Returns the address at which a ticket gives a file. */
 export const addressOf = async (/** @type {string} */ ticket) => '/download/' + ticket;
+
+/**
+ * Returns the address at which a ticket gives a recording, at least until the signal ends.
+ * @type {(ticket: string, signal: AbortSignal) => Promise<string>}
+ */
+export const playingAddress = async (ticket) => '/play/' + ticket;

@@ -1,9 +1,9 @@
 // Making, joining and renaming spaces and groups.
 import { call } from './api.js';
 import { h } from './dom.js';
-import { readable, rootOf } from './store.js';
+import { readable, rootOf, store } from './store.js';
 import { checkbox, dialog, field, input, pasteBox, toast } from './ui.js';
-import { scopeHref, scopeName } from './words.js';
+import { scopeHref, scopeName, thisDevice } from './words.js';
 
 export async function newSpace() {
   const made = await dialog({
@@ -37,13 +37,13 @@ export const renameScope = (scope) => dialog({
   submit: ({ name }) => call('rename', { scope: scope.scope, name }),
 });
 
-/** Given a link, it starts at once. */
-export async function joinSpace(given = '') {
+/** Given a link, it starts at once, unless it is to ask. */
+export async function joinSpace(given = '', { ask = false } = {}) {
   const joined = await dialog({
-    title: given ? 'Accepting your invitation' : 'Join with a link',
+    title: given && !ask ? 'Accepting your invitation' : 'Join with a link',
     action: 'Join',
     body: field('Link', Object.assign(pasteBox('link'), { value: given }), 'Paste the invitation or link that a colleague sent you.'),
-    opened: ({ form }) => given && form.requestSubmit(),
+    opened: ({ form }) => given && !ask && form.requestSubmit(),
     submit: ({ link }, closed) => call('join', { link }, closed),
   });
   if (joined) showJoined(joined);
@@ -52,5 +52,6 @@ export async function joinSpace(given = '') {
 export function showJoined({ space, waiting }) {
   const first = readable().find((s) => s.space === space);
   if (first) location.hash = scopeHref(first.scope);
+  else if (waiting && !store.attached) toast(`Not sent yet, since ${thisDevice} is offline. Keep Harborline open once it is online.`);
   else toast(waiting ? 'Accepted. The space appears here once the person who invited you is online.' : 'Accepted. The space is on its way.');
 }

@@ -5,6 +5,7 @@ import { withConsent } from './consent.js';
 import { copyDialog } from './copy.js';
 import { h, named } from './dom.js';
 import { placeField, save } from './files.js';
+import { addressOf } from './platform.js';
 import { may } from './store.js';
 import { button, dialog, field, input, toast } from './ui.js';
 import { baseName, count, folderHref, place, scopeHref } from './words.js';
@@ -27,7 +28,7 @@ export const folderActions = (folder, documents) => [
 /** @param {Folder} folder */
 async function download(folder) {
   const { ticket, left_out } = await call('tree/download', folder);
-  save('/download/' + ticket, baseName(folder.path) + '.zip');
+  save(await addressOf(ticket), baseName(folder.path) + '.zip');
   if (left_out) toast(`Left out ${count(left_out, 'file')} of a repository’s own, which could make it run a program.`);
 }
 

@@ -4,6 +4,7 @@ import { banner, empty, fill, h, link, named } from './dom.js';
 import { mailHeaders, partList, prose, tables, titleOf } from './evidence.js';
 import { saveFrom } from './files.js';
 import { isPDF, pdfPages } from './pdf.js';
+import { onPhone, playingAddress } from './platform.js';
 import { reasons } from './search.js';
 import { button, primary } from './ui.js';
 import { docHref, explain, size } from './words.js';
@@ -45,7 +46,7 @@ const noPreview = (doc, title = 'This file has no preview') => empty(title, size
 
 /** A whole document is fetched by ranges as it plays. */
 async function player(doc, signal) {
-  const src = doc.trail ? await inMemory(doc, signal, 'application/octet-stream') : '/play/' + (await call('view/play', sourceOf(doc), signal)).ticket;
+  const src = doc.trail ? await inMemory(doc, signal, 'application/octet-stream') : await playingAddress((await call('view/play', sourceOf(doc), signal)).ticket, signal);
   const el = h(playerFor(doc.path), { src, controls: true, preload: 'metadata', disableremoteplayback: true, 'aria-label': doc.path, onerror: () => el.replaceWith(noPreview(doc, 'This cannot be played here')) });
   return el;
 }
@@ -95,7 +96,7 @@ async function show(body, signal, doc, words) {
 }
 
 function notes(doc, { layout, gap }) {
-  const change = doc.followed || doc.trail ? '' : ' To change this file, download it and upload it again, or use a synced folder.';
+  const change = doc.followed || doc.trail ? '' : ` To change this file, download it and upload it again${onPhone ? '' : ', or use a synced folder'}.`;
   return [
     layout === 'text' && (change || !/\.(txt|md|markdown)$/i.test(doc.path)) && banner('note', `These are the words alone.${change}`),
     gap && banner('warn', `Some of the file could not be read: ${reasons[gap]}.`)];
