@@ -6,6 +6,6 @@
 
 **Cause.** Any text may be copied from a file that cannot be read, and the question took no account of who could open that file anyway. Only errors made a folder `incomplete`.
 
-**Fix.** A file that was deleted unchanged holds nothing back while every reader of the save can open it. One that was replaced may have been redacted, so for a day it holds a save that gains a word which its bytes have lost. A held, unsent, missing or outdated file makes the folder `incomplete`.
+**Fix.** A file that was deleted unchanged holds nothing back while every reader of the save can open it. One that was replaced may have been redacted, so for a day it holds a save that gains any word. A held, unsent, missing or outdated file makes the folder `incomplete`.
 
-**Tests.** `TestADeletedFileThatEveryReaderCanOpenStopsNoWork`, `TestAReplacedFileThatEveryReaderCanOpenHoldsOnlyWhatItHasLost`. Every test that waits for a hold checks the state.
+**Tests.** `TestADeletedFileThatEveryReaderCanOpenStopsNoWork`. Every test that waits for a hold checks the state.

@@ -32,8 +32,6 @@ type forerunner struct {
 	cleared bool
 	// inPlainSight reports whether all its scope's readers can still open every file that it has had.
 	inPlainSight func() bool
-	// lostBytes is [revival.Scope.LostBytes].
-	lostBytes func() map[string]bool
 }
 
 // forerunnerOf returns nil for a document that can raise no question: the user's own change is all that could be undone.
@@ -46,7 +44,7 @@ func (f *folder) forerunnerOf(r *record, in vault.Scope) *forerunner {
 			return nil
 		}
 	}
-	d.inPlainSight, d.lostBytes = sync.OnceValue(d.isInPlainSight), sync.OnceValue(d.findLostBytes)
+	d.inPlainSight = sync.OnceValue(d.isInPlainSight)
 	answers := f.index.outlinesOf(r.Resource)
 	d.unanswered, d.cleared = r.Outlines.after(answers), answers.Cleared >= r.Outlines.Unread
 	return d

@@ -116,15 +116,44 @@ func TestASaveThatCannotWaitIsSentAndThenAskedAbout(t *testing.T) {
 	}
 }
 
-func TestCorrectingAColleaguesPassageOrCuttingYourOwnAsksNothing(t *testing.T) {
-	const denial = denial + "She has held the post for nine years, and signed both of the contracts with the dredging firm herself.\n"
-	_, ann, bob := pair(t, story(draft))
-	corrected := strings.Replace(denial, "office", "lawyer", 1)
-	for i, text := range []string{oneMoreLine + draft, oneMoreLine + draft + denial, draft + corrected} {
-		[]*desk{ann, bob}[i%2].save(story(text))
-		settle(story(text), ann, bob)
+const statement = "\nShe has held the post for nine years, and signed both of the contracts with the dredging firm herself.\n"
+
+// Both paste one statement, so the save has much of his change though its editor never read that.
+func TestNoPartOfAChangeProvesThatASaveHasSeenTheRest(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ his, hers string }{
+		"a row like hers": {draft + statement + "\nPort Authority,Acme Dredging Ltd,9100\n", draft + statement + "\nPort Authority,Acme Dredging Ltd,720\n"},
+		"a mark":          {strings.Replace(draft, "voted", "~~voted~~", 1) + statement, draft + statement},
+		"one word":        {draft + statement + denial, draft + statement + strings.Replace(denial, "office", "lawyer", 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, story(draft))
+			bob.save(story(c.his))
+			settle(story(c.his), ann, bob)
+			ann.save(story(c.hers))
+			ann.awaitHolds(holds{"story.md": client.HoldSent})
+		})
 	}
-	ann.awaitHolds(holds{})
+}
+
+func TestASaveWithAllOfAColleaguesChangeAsksNothing(t *testing.T) {
+	t.Parallel()
+	const said = "The council met on Tuesday.\n\nThe mayor said that the budget was sound.\n\nA vote is due in March.\n"
+	claimed := strings.Replace(said, "said", "claimed", 1)
+	for name, texts := range map[string][]string{
+		"she cuts her own line":     {oneMoreLine + draft, oneMoreLine + draft + statement, draft + statement},
+		"she adds within his words": {oneMoreLine + draft, oneMoreLine + draft + statement, oneMoreLine + draft + strings.Replace(statement, "nine", "nearly nine", 1)},
+		"she uses the word he cut":  {draft + said, draft + claimed, draft + claimed + "\nOn Friday the mayor said he would not resign.\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, ann, bob := pair(t, story(draft))
+			for i, text := range texts {
+				[]*desk{ann, bob}[i%2].save(story(text))
+				settle(story(text), ann, bob)
+			}
+			ann.awaitHolds(holds{})
+		})
+	}
 }
 
 func TestASaveThatMakesAColleaguesChangeInAnotherPlaceIsAskedAbout(t *testing.T) {

@@ -4,13 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/ancestry"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
-	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
 
@@ -20,7 +18,7 @@ import (
 //  2. An answer covers that file's later saves, until another such file goes.
 //  3. The first answer that comes over a day later ends the question for the whole folder.
 //  4. A file does not count while every reader of the save can still open it, unless the save has its name.
-//     One that was replaced, which may have been a redaction, also counts for a day if the save gains a word that its bytes may have lost.
+//     One that was replaced, which may have been a redaction, also counts for a day. Its bytes do not tell which words it has lost.
 
 // unreadIsOld reports whether the day is over, or never began.
 func (o outlines) unreadIsOld() bool { return time.Since(time.Unix(0, o.Unread)) > nameFor }
@@ -37,7 +35,7 @@ func (u *upload) unreadSum() (sum uint64) {
 func (f *folder) askOfUnread(u *upload, file *revival.File) *revival.Question {
 	i := slices.IndexFunc(u.unread, func(d *forerunner) bool {
 		judged := d.Resource == u.target().Resource && !u.shape.HasWords() // by [folder.askOfEdit], which knows whether its file was replaced
-		return !judged && (!d.cleared || slices.Contains(u.suspects, d.Resource)) && !f.hasNothingOf(u, file, d)
+		return !judged && (!d.cleared || slices.Contains(u.suspects, d.Resource)) && !f.hasLapsed(u, d)
 	})
 	if i < 0 || u.was != nil && (u.was.Unread == u.unreadSum() || !f.revival().Adds(f.ctx, file, u.was.Resource, u.parent())) {
 		return nil
@@ -62,21 +60,9 @@ func (f *folder) tellsNothingOf(u *upload, d *forerunner) bool {
 	return d.now.Deleted && doc.Versions == 2 && f.allCanOpen(u, d)
 }
 
-// hasNothingOf applies it to any other.
-func (f *folder) hasNothingOf(u *upload, file *revival.File, d *forerunner) bool {
-	if d.Resource == u.target().Resource || slices.Contains(u.suspects, d.Resource) || !u.shape.HasWords() || !f.allCanOpen(u, d) {
-		return false
-	}
-	var over item.ID
-	if u.was != nil {
-		over = u.parent()
-	}
-	for word := range f.revival().Gains(f.ctx, file, u.target().Resource, over) {
-		if !d.kept.unreadIsOld() && (d.lostBytes() == nil || d.lostBytes()[word]) {
-			return false
-		}
-	}
-	return true
+// hasLapsed applies it to any other.
+func (f *folder) hasLapsed(u *upload, d *forerunner) bool {
+	return d.kept.unreadIsOld() && d.Resource != u.target().Resource && !slices.Contains(u.suspects, d.Resource) && u.shape.HasWords() && f.allCanOpen(u, d)
 }
 
 func (f *folder) allCanOpen(u *upload, d *forerunner) bool {
@@ -93,16 +79,4 @@ func (d *forerunner) isInPlainSight() bool {
 		open = !slices.ContainsFunc(g.Readers(d.Scope.ID), func(reader identity.Chain) bool { return !g.MayOpen(reader.Device(), d.Scope.ID, start, true) })
 	})
 	return open
-}
-
-func (d *forerunner) findLostBytes() map[string]bool {
-	var earlier []item.ID
-	for r := range ancestry.Of(&d.there.Node.Reader, d.Scope.Space, d.Resource).NewestFirst() {
-		if len(earlier) == maxFormerFiles {
-			break
-		} else if r.ID != d.now.Version {
-			earlier = append(earlier, r.ID)
-		}
-	}
-	return d.there.LostBytes(d.Resource, d.now.Version, earlier)
 }

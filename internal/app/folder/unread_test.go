@@ -97,17 +97,24 @@ func TestADeletedFileThatEveryReaderCanOpenStopsNoWork(t *testing.T) {
 	ann.awaitHolds(holds{"evidence.txt": client.HoldUndoing, "tides.md": client.HoldUndoing})
 }
 
-func TestAReplacedFileThatEveryReaderCanOpenHoldsOnlyWhatItHasLost(t *testing.T) {
-	n, ann, bob := pair(t, files{"story.md": draft, "evidence.doc": oldWordFile})
-	want := files{"story.md": draft, "evidence.doc": strings.ReplaceAll(oldWordFile, "Robin Example", "a clerk")}
-	bob.save(want)
-	settle(want, ann, bob)
-	want["story.md"], want["plan.md"] = draft+denial, "Call the union."
-	ann.save(want)
-	settle(want, ann, bob)
-	ann.save(files{"name.txt": "Ask Robin."})
-	ann.awaitHolds(holds{"name.txt": client.HoldUndoing})
-	n.admitWithoutHistory()
-	ann.save(files{"tides.md": "The tide is low."})
-	ann.awaitHolds(holds{"name.txt": client.HoldUndoing, "tides.md": client.HoldUndoing})
+func TestAReplacedFileThatCannotBeReadMayHaveLostAnyWord(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ stored, typed string }{
+		"ASCII":        {"Robin", "Robin"},
+		"a short name": {"Kim", "Kim"},
+		"Latin-1":      {"M\xfcller", "Müller"},
+		"UTF-16":       {"\x18\x04\x32\x04\x30\x04\x3d\x04", "Иван"},
+		"compressed":   {"\x0b\xca\x4f\xca\xcc\x03\x00", "Robin"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			naming := func(who string) files {
+				return files{"evidence.doc": strings.ReplaceAll(oldWordFile, "Robin Example", who)}
+			}
+			_, ann, bob := pair(t, naming(c.stored))
+			bob.save(naming("a clerk"))
+			settle(naming("a clerk"), ann, bob)
+			ann.save(files{"name.txt": "Ask " + c.typed + "."})
+			ann.awaitHolds(holds{"name.txt": client.HoldUndoing})
+		})
+	}
 }

@@ -71,7 +71,7 @@ func (s Scope) AskDropped(ctx context.Context, file *File, e Edit, former []Form
 				return dropping(e, save.lost), !mine.onlyStrikesAName(over) && (!newer.rewrites(older.text) || !mine.rewrites(older.text))
 			case unseen && save.kept == 0 && save.undoesMarks(older.text, newer):
 				return dropping(e, nil), true
-			case unseen && q == nil && (passage != nil || !save.isProven() && save.lacksAny(older.text, newer)):
+			case unseen && q == nil && (passage != nil || save.lacksAny(older.text, newer)):
 				if passage == nil {
 					passage = save.lost
 				}
@@ -96,8 +96,6 @@ type save struct {
 	// kept counts the words that it has of the changes that have been weighed, among the same neighbours. lost are those that it takes out.
 	kept int
 	lost []string
-	// whole counts those of the kept words whose sentences have lost none.
-	whole int
 	// gaps returns those of mine and over.
 	gaps func() (gapTally, gapTally)
 }
@@ -128,9 +126,6 @@ func (s *save) weigh(older, newer text) (passage []string) {
 					lost = append(lost, newer.words[i])
 				}
 			}
-			if len(lost) == 0 {
-				s.whole += kept
-			}
 			if s.kept, s.lost = s.kept+kept, append(s.lost, lost...); passage == nil && len(lost) >= kept {
 				passage = lost
 			}
@@ -139,11 +134,8 @@ func (s *save) weigh(older, newer text) (passage []string) {
 	return passage
 }
 
-// isProven reports whether the save was surely made after the changes that have been weighed.
-// Most of a sentence proves nothing: it may be the user's own, in a row or a stock phrase that is much like it.
-func (s *save) isProven() bool { return s.whole >= minProof }
-
 // lacksAny reports whether the save may lack anything at all of a change that has been weighed.
+// No part of a change proves that the editor had read the rest, since two people can paste the same passage.
 // If only an office file's layout can have changed, there is no telling.
 func (s *save) lacksAny(older, newer text) bool {
 	if newer.plain == nil && s.kept == 0 && older.checksum != newer.checksum && older.source == newer.source &&

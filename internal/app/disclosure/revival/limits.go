@@ -19,8 +19,6 @@ const (
 	maxStories, minStory = 1 << 14, 4
 	// maxStock is the most words in a row that two passages may share by chance.
 	maxStock = 5
-	// minProof is how many words of a change, in whole sentences, show that a save was made after it. Two people do not type so many alike.
-	minProof = 16
 	// maxPlaces is how many of a change's places are looked for. A save from before it misses the first.
 	maxPlaces = 16
 	// No phrase is put down to chance if two texts have it over maxRepeats times, or it was cut with over maxPassage words.

@@ -2,6 +2,7 @@ package revival
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/aymanbagabas/go-udiff/lcs"
@@ -35,9 +36,30 @@ func (s *save) misplaces(older, newer text) bool {
 			return strings.Contains(text, row(left, words)) || strings.Contains(text, row(words, right))
 		}
 		added, taken := newer.words[change.ReplStart:change.ReplEnd], old[from:to]
-		if len(added) > 0 && has(inOver, added) && !has(inMine, added) || len(taken) > 0 && !has(inOver, taken) && has(inMine, taken) {
+		if len(added) > 0 && has(inOver, added) && !has(inMine, added) && !hasSpread(inMine, left, added, right) {
+			return true
+		}
+		// A new sentence may repeat the old wording. The one that stands in its place has more of the text around it.
+		if len(taken) > 0 && !has(inOver, taken) && has(inMine, taken) &&
+			surroundings(inMine, old, from, to) >= surroundings(inMine, newer.withEnds(), change.ReplStart, change.ReplEnd+2) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasSpread reports whether a row has some words in order between left and right, the first of them next to left.
+func hasSpread(text string, left, words, right []string) bool {
+	_, rest, found := strings.Cut(text, row(left, words[:1]))
+	for i := 1; found && i < len(words); i++ {
+		_, rest, found = strings.Cut(text[len(text)-len(rest)-1:], row(words[i:i+1]))
+	}
+	return found && strings.Contains(" "+rest, row(right))
+}
+
+// surroundings counts how many of the words before and after words[from:to] a row has beside those.
+func surroundings(text string, words []string, from, to int) int {
+	lacks := func(run []string) bool { return !strings.Contains(text, row(run)) }
+	return sort.Search(from, func(n int) bool { return lacks(words[from-n-1 : to]) }) +
+		sort.Search(len(words)-to, func(n int) bool { return lacks(words[from : to+n+1]) })
 }
