@@ -487,7 +487,7 @@ func TestARedactionOutlastsALaterEditThoughSomeoneElseErasedTheOldText(t *testin
 		log, _ := c.cat.Log(t.Context(), testnet.Doc("news:story.md"))
 		return slices.ContainsFunc(log, func(v client.Version) bool { return len(v.Parents) > 1 })
 	})
-	c.cat.AwaitText("news:story.md", anasEdit)
+	c.cat.AwaitText("news:story.md", strings.Replace(anasEdit, "waited", "[...]", 1))
 }
 
 func TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt(t *testing.T) {

@@ -159,7 +159,7 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		"rivals, a deletion out of sight":       {"mv closed:story.md, rm", toDesk, nil, nil},
 		"two open moves, a deletion":            {"rm", toDesk + ", " + toLegal, nil, nil},
 		"an edit moved twice, a deletion":       {"rm", "edit, " + toDesk + ", " + toLegal, nil, nil},
-		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: withoutSource, "news:copy": snowed(withSource)}, nil},
+		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: strings.Replace(withoutSource, "rained", "[...]", 1), "news:copy": snowed(withSource)}, nil},
 		"an undeletion, a cut and its erasure":  {"cut, erase-version", "rm, restore", stories{here: withoutSource, "news:copy": withSource}, nil},
 		"a replaced edit, an erasure":           {"erase-version", "edit, rm, put", nil, nil},
 	} {
@@ -260,5 +260,47 @@ func TestErasingAStoryThatWasMovedToAndFroNamesOnlyWhatStays(t *testing.T) {
 	told := must(c.ana.Erase(t.Context(), eraseOf("news:story.md", "")))(t)
 	if len(told.MovedFrom) != 2 || len(told.Stays) != 1 || !strings.Contains(told.Stays[0], "twin.md") {
 		t.Errorf("it is erased in %q too, and %q stays", told.MovedFrom, told.Stays)
+	}
+}
+
+func TestACutReachesARivalCopyAfterTheMovesHaveMet(t *testing.T) {
+	const desk, legal = "news/desk:story.md", "news/legal:story.md"
+	c := newColleagues(t)
+	c.crossOver("mv "+desk, "mv "+legal)
+	c.ben.Stop()
+	c.ana.Write(desk, withoutSource, client.Saved)
+	c.ana.Stop()
+	c.awaitJoined(c.ana.Start(), legal, strings.Replace(withSource, "Marabel", "[...]", 1))
+
+	c.ana.Write(legal, withSource, client.Saved) // What is put back knowingly stays.
+	c.ana.Write(desk, snowed(withoutSource), client.Saved)
+	c.awaitStories(c.ana, stories{desk: snowed(withoutSource), legal: strings.Replace(withSource, "rained", "[...]", 1)})
+}
+
+func TestACutReachesARivalCopyThoughNeitherMoverReachesBoth(t *testing.T) {
+	t.Parallel()
+	for name, his := range map[string]stories{
+		"port.md":  {"news/desk:port.md": strings.Replace(withSource, "Marabel", "[...]", 1)},
+		"port.csv": {}, // It cannot be blanked, and waits for review.
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			for group, mover := range map[string]*testnet.Peer{"news/desk": c.ben, "news/legal": c.cat} {
+				must(c.ana.CreateGroup(t.Context(), group))(t)
+				c.ana.Share(mover, group, client.Write)
+				c.ana.Write(group+":welcome", "hello", client.Saved)
+				mover.AwaitText(group+":welcome", "hello")
+			}
+			c.ana.Write("news:"+name, withSource, client.Saved)
+			c.ben.AwaitText("news:"+name, withSource)
+			c.cat.AwaitText("news:"+name, withSource)
+			whileOffline(c.ben, func() { hand{T: t, p: c.ben, wait: client.Local, at: "news:" + name}.do("mv news/desk:" + name) })
+			hand{T: t, p: c.cat, wait: client.Saved, at: "news:" + name, text: withSource}.do("mv news/legal:" + name + ", cut")
+			c.ben.Start().Write("news/desk:welcome", "back", client.Saved)
+			c.ana.AwaitText("news/desk:welcome", "back")
+			want := stories{"news:story.md": draft, "news/legal:" + name: withoutSource}
+			maps.Copy(want, his)
+			c.awaitStories(c.ana, want)
+		})
 	}
 }

@@ -221,12 +221,47 @@ func TestACutHoldsThoughItsBaseWasErased(t *testing.T) {
 	for name, texts := range map[string][]string{
 		"after a stop":      {titled, strings.Replace(twoNames, "Quill", "a pilot", 1)},
 		"in the first save": {twoNames, strings.Replace(twoNames, "Quill", "a pilot", 1)},
+		"in small letters":  {handle, strings.Replace(handle, "robinquill", "a pilot", 1)},
+		"a short one":       {strings.Replace(handle, "robinquill", "kim", 1), strings.Replace(handle, "robinquill", "him", 1)},
+		"in another script": {strings.Replace(handle, "robinquill", "سمير", 1), strings.Replace(handle, "robinquill", "a pilot", 1)},
 		"in a later one":    {handle, handle + lastWords, strings.Replace(handle, "robinquill", "a pilot", 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if now := cutAcrossErasure(t, texts[0], texts[1:]...); !strings.Contains(now, "The files came from [...].") || strings.Contains(now, "uill") {
 				t.Errorf("the story reads %q", now)
 			}
+		})
+	}
+}
+
+func TestACutHoldsHoweverItsBaseWasErased(t *testing.T) {
+	const plain = "The port paid twice.\n\nThe files came from robinquill.\n"
+	const named, vague, safe = plain + "\nAsk Petrov.\n", plain + "\nAsk the tall clerk.\n", plain + "\nAsk the staff.\n"
+	for name, c := range map[string]struct {
+		// Ana writes each text, and then erases the one before it. For an empty one she only erases.
+		hers []string
+		left string
+	}{
+		"and then the next version": {[]string{vague, safe}, safe},
+		"while it was current":      {[]string{""}, plain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.begin(plain)
+			last := n.begin(named)
+			his := n.inTurn(func() {
+				for _, text := range c.hers {
+					doomed := last
+					if text != "" {
+						last = n.ana.Write("news:story.md", text, client.Replicated).Version
+					}
+					must(n.ana.Erase(t.Context(), eraseOf("news:story.md", doomed)))(t)
+				}
+			}, func() client.Written {
+				return n.ben.Write("news:story.md", strings.Replace(named, "robinquill", "a pilot", 1), client.Local)
+			})
+			n.awaitVersion(n.ana.Start(), his.Version)
+			n.awaitJoined(n.ana, "news:story.md", strings.Replace(c.left, "robinquill", "[...]", 1))
 		})
 	}
 }

@@ -4,6 +4,15 @@ Found by `TestEveryWordKeepsItsPlaceThroughAllKindsOfWork`. One person cut a nam
 
 With the base erased, the eraser's side won whole.
 
-The winner now loses what the loser's own saves show to have been cut. Nothing shows what the first of them cut. So the winner also loses each word with a capital that the first version after the gap has and the loser lacks. To blank every such word, as after thinning, would take the eraser's "a clerk" too. At first only a capital in mid-sentence counted, and a tester, a model, showed that this missed "Dr. Quillon".
+The winner now loses what the loser's own saves show to have been cut. What the first of them cut shows only beside the erased version. So the eraser first notes which words of the text that stays that version had too, as the lengths of runs. The loser has cut those of them that it lacks. A later erasure of that text moves the note to the next.
 
-Test: `TestACutHoldsThoughItsBaseWasErased`.
+| Option | Result |
+|---|---|
+| Blank every word that the loser lacks | Takes the eraser's "a clerk" too |
+| Blank only those with a capital | Misses a handle, and scripts without capitals. It still applies beside the note |
+| Have each version say where it cut | Every write would read its parent, and earlier releases could not open the manifest |
+| Have the eraser note what stays | Chosen |
+
+Only the rule of capitals applies if there is no note: after an erasure by release 0.6.0, in a guest's copy, past the latest 64 versions of one request, if the note is over 3,500 bytes, or once the version that it refers to has been thinned.
+
+Tests: `TestACutHoldsThoughItsBaseWasErased`, `TestACutHoldsHoweverItsBaseWasErased`.

@@ -14,6 +14,6 @@ Rival joins kept the devices busy. A join is now dropped if another of the same 
 | Begin again whenever the copy has changed | A guest who saves often would get nothing |
 | Begin again if another device has carried a version | Chosen |
 
-Left: two admins can still pass texts on before either has the other's, which `TestKnownIssueTextsThatTwoAdminsPassOnAtOnceCanDoubleAParagraph` shows. A round that has something to erase does not check, since an erasure waits for nobody. A join of eight heads of that story takes 3 s, and far longer under overload.
+Left: a round that has something to erase does not check, since an erasure waits for nobody. A join of eight heads of that story takes 3 s, and far longer under overload.
 
 Tests: `TestARoundThatAnotherAdminOvertakesDoublesNoParagraph`, `TestWhatWasTakenInFromAnUnknownVersionIsPassedOnOnlyOnceTheHostsHaveAnswered`, `TestAJoinThatAnotherHasOvertakenIsNotWritten`.

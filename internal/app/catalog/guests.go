@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/note"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
@@ -31,11 +32,6 @@ type GuestGroup struct {
 
 // GuestGroupName returns the name that a guest group is given. The guest knows it by that.
 func GuestGroupName(group authority.ScopeID) string { return "shared-" + group.String()[:6] }
-
-// GuestCopyOf returns the one document of a guest group. Its seed is the group's ID, so that every device means the same.
-func GuestCopyOf(group vault.Scope) item.ResourceID {
-	return item.AnchorOf(group.Space, group.ID).Resource(group.ID)
-}
 
 // ShareTerms returns the terms that a group was made for, if they are in the notes of the scope above it.
 // Any reader can write a note, so the nonce of the group's record is their SHA-256: only terms that an admin signed for are believed.
@@ -123,7 +119,7 @@ func (c *Catalog) foldGuestGroups(space authority.SpaceID, scopes []schema.Scope
 }
 
 func (c *Catalog) guestCopy(scope vault.Scope, group *GuestGroup) schema.GuestCopy {
-	held := schema.GuestCopy{Group: scope.ID.String(), Resource: GuestCopyOf(scope).String()}
+	held := schema.GuestCopy{Group: scope.ID.String(), Resource: settle.GuestCopyOf(scope).String()}
 	if original, err := c.Vault.Stat(group.Team, group.Original, item.ID{}); err == nil {
 		held.Original, held.Path = group.Original.String(), original.Path
 	}
@@ -146,7 +142,7 @@ func (c *Catalog) CheckNotGuestGroup(scope vault.Scope, what string) error {
 
 // CheckReachesTeam refuses words for any document of a guest group but the copy, such as a conflict copy.
 func (c *Catalog) CheckReachesTeam(doc vault.Doc) error {
-	if err := c.CheckNotGuestGroup(doc.Scope, "what is written in or about another"); err != nil && doc.Resource != GuestCopyOf(doc.Scope) {
+	if err := c.CheckNotGuestGroup(doc.Scope, "what is written in or about another"); err != nil && doc.Resource != settle.GuestCopyOf(doc.Scope) {
 		return err
 	}
 	return nil

@@ -24,6 +24,7 @@ import (
 	"harborline/internal/app/naming"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/standing"
@@ -88,7 +89,7 @@ func (s *Service) withGuests(at locate.Document) (margin, error) {
 	}
 	for _, id := range groups {
 		group := vault.Scope{Space: at.Scope.Space, ID: id}
-		more, unread := s.margin(locate.Document{Scope: group, Resource: catalog.GuestCopyOf(group)})
+		more, unread := s.margin(locate.Document{Scope: group, Resource: settle.GuestCopyOf(group)})
 		all.threads, all.everything = append(all.threads, more.threads...), append(all.everything, more.everything...)
 		all.locked, all.waiting, err = all.locked+more.locked, all.waiting+more.waiting, cmp.Or(err, unread)
 	}

@@ -248,6 +248,7 @@ func (j *job) erase(at locate.Document, only []item.ID) error {
 	if err := j.Comments.Outlast(j.ctx, at.Scope, at.Resource, only); err != nil {
 		return err
 	}
+	j.Life.LogFailure("noting what stays of erased versions", j.Moves.Settler.NoteRemnants(j.ctx, at.Doc(), only)) // It must not stop the erasure.
 	return j.order(at.Doc(), only)
 }
 

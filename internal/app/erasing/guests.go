@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"harborline/internal/app/catalog"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -15,7 +15,7 @@ import (
 // checkNotGuestCopy refuses to erase from a guest's copy what the team's document has too, and would send back. An admin can erase the whole copy, which ends the share.
 func (s *Service) checkNotGuestCopy(at locate.Document, only []item.ID) error {
 	group := s.Catalog.GuestGroup(at.Scope)
-	if group == nil || at.Resource != catalog.GuestCopyOf(at.Scope) || group.Hidden && len(only) == 0 {
+	if group == nil || at.Resource != settle.GuestCopyOf(at.Scope) || group.Hidden && len(only) == 0 {
 		return nil
 	}
 	return schema.Errorf(schema.CodeForbidden, "nothing was erased: this is a guest's copy, and all that is written in it is passed on to the team's document").

@@ -185,8 +185,8 @@ func TestTextsWhoseBaseWasErasedAreNotMerged(t *testing.T) {
 			ann.Start()
 			ann.erase("story.md", named)
 			bob.Start()
-			current := strings.Replace(hers, "More", "[...]", 1) // Bob has cut that, and it may be a name.
-			if got := converge(having(current, hers, his), ann, bob); got["story.md"] != current {
+			current := strings.Replace(hers, "More follows", "[...]", 1) // Bob has cut that, and it may be a name.
+			if got := converge(having(current, his), ann, bob); got["story.md"] != current || len(got) != 2 {
 				t.Errorf("got %q", got)
 			}
 		})

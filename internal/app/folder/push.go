@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"harborline/internal/app/ancestry"
-	appcatalog "harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -114,7 +114,7 @@ func (f *folder) push() error {
 	for _, u := range batch {
 		if u.err == nil && !u.isVersion() && f.level < authority.Write {
 			u.err, u.change.renamedOnly = errReadOnly, u.renamed && !u.needsContent()
-		} else if u.err == nil && !u.isVersion() && refusal != nil && (u.was == nil || u.was.Resource != appcatalog.GuestCopyOf(f.scope) && u.needsContent()) {
+		} else if u.err == nil && !u.isVersion() && refusal != nil && (u.was == nil || u.was.Resource != settle.GuestCopyOf(f.scope) && u.needsContent()) {
 			u.err = fmt.Errorf("%w: %s", errNotTaken, refusal.Error())
 		}
 	}

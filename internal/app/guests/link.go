@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/locate"
 	"harborline/internal/app/note"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/content/vault"
@@ -33,7 +34,7 @@ type link struct {
 // nonce is that of the group's record, which thus vouches for the terms.
 func (l link) nonce() [32]byte { return sha256.Sum256(codec.Marshal(l.Share)) }
 
-func (l link) copyID() item.ResourceID { return catalog.GuestCopyOf(l.group) }
+func (l link) copyID() item.ResourceID { return settle.GuestCopyOf(l.group) }
 
 func (l link) original() vault.Doc { return vault.Doc{Scope: l.team, Resource: l.Resource} }
 

@@ -57,27 +57,32 @@ func newHeldShare(t *testing.T) heldShare {
 }
 
 // carry writes each text on the current version of one side, as another admin would.
-func (s heldShare) carry(t *testing.T, to locate.Document, date time.Time, texts ...string) {
+func (s heldShare) carry(t *testing.T, to locate.Document, date time.Time, texts ...string) (written []item.ID) {
 	v := s.editor.Running.Guests.Vault
 	head := must(v.Stat(to.Scope, to.Resource, item.ID{}))(t)
 	w := vault.Write{Resource: to.Resource, Parents: []item.ID{head.Version}, Time: date, Action: document.Mirrored}
 	for _, text := range texts {
-		must(v.Put(t.Context(), to.Scope, w, strings.NewReader(text)))(t)
+		written = append(written, must(v.Put(t.Context(), to.Scope, w, strings.NewReader(text)))(t).Version)
 	}
+	return written
 }
 
 func (s heldShare) logOfCopy(t *testing.T) []vault.Revision {
 	return must(s.editor.Running.Guests.Vault.Log(s.theirs.Scope, s.theirs.Resource))(t)
 }
 
-// joinedByGuest returns what the guest makes of all the versions of the copy.
-func (s heldShare) joinedByGuest(t *testing.T) string {
+func (s heldShare) awaitCopy(t *testing.T) {
 	for _, v := range s.logOfCopy(t) {
 		testnet.Eventually(t, "the guest to have every version", func() error {
 			_, err := s.gus.ReadAll(t.Context(), testnet.Doc(s.his), v.Version.String())
 			return err
 		})
 	}
+}
+
+// joinedByGuest returns what the guest makes of all the versions of the copy.
+func (s heldShare) joinedByGuest(t *testing.T) string {
+	s.awaitCopy(t)
 	must(s.gus.Settle(t.Context(), testnet.Doc(s.his), client.WriteOptions{Wait: client.Local}))(t)
 	return string(must(s.gus.ReadAll(t.Context(), testnet.Doc(s.his), ""))(t))
 }
@@ -124,12 +129,28 @@ func TestWhatWasTakenInFromAnUnknownVersionIsPassedOnOnlyOnceTheHostsHaveAnswere
 	s.gus.AwaitText(s.his, withOne)
 }
 
-func TestKnownIssueTextsThatTwoAdminsPassOnAtOnceCanDoubleAParagraph(t *testing.T) {
-	s := newHeldShare(t)
-	s.editor.Write(original, withOne, client.Saved)
-	s.editor.Write(original, withTwo, client.Saved)
-	s.carry(t, s.theirs, time.Now(), withOne, withTwo)
-	if strings.Count(s.joinedByGuest(t), "The crane fell.") != 2 {
-		t.Error("this is fixed: make it an ordinary test, and take it out of the known issues in the README")
+func TestTextsThatTwoAdminsPassOnAtOnceComeToTheTeamsText(t *testing.T) {
+	const named, signed = "One.\n\nThe crane fell, Petrov says.\n\nThe end.\n", "\nBy Gus.\n"
+	for name, c := range map[string]struct{ earlier, later, his string }{
+		"one has a paragraph more": {withOne, withTwo, ""},
+		"one has lost a name":      {named, withOne, ""},
+		"the guest edits one":      {withOne, withTwo, signed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHeldShare(t)
+			s.editor.Write(original, c.earlier, client.Saved)
+			s.editor.Write(original, c.later, client.Saved)
+			passed := s.carry(t, s.theirs, time.Now(), c.earlier, c.later)
+			if s.awaitCopy(t); c.his != "" {
+				onEarlier := client.WriteOptions{Wait: client.Saved, Base: passed[0].String(), Fork: true}
+				must(s.gus.Put(t.Context(), testnet.Doc(s.his), strings.NewReader(c.earlier+c.his), onEarlier))(t)
+			}
+			if got := s.joinedByGuest(t); strings.Count(got, "The crane fell") != 1 {
+				t.Fatalf("the copy reads %q", got)
+			}
+			s.release()
+			s.editor.AwaitText(original, c.later+c.his)
+			s.gus.AwaitText(s.his, c.later+c.his)
+		})
 	}
 }

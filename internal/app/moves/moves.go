@@ -260,7 +260,7 @@ func (s Service) end(ctx context.Context, m Move) error {
 			return err
 		}
 	}
-	ends := s.endsOf(from)
+	ends := s.Settler.EndsOf(from)
 	ended, repeated := ends[m.To.Resource]
 	if delete(ends, m.To.Resource); !repeated {
 		s.Life.LogFailure("noting a move", leftovers.NoteMover(v, from.Scope))

@@ -14,18 +14,7 @@ import (
 )
 
 // Two moves of one document that were made apart are rivals. Their copies are joined once: by the
-// device that ends its move second or, if the first one's copy is out of its reach, by the first.
-
-// endsOf returns the heads by which a document has moved away, by what it became.
-func (s Service) endsOf(doc vault.Doc) map[item.ResourceID]vault.Entry {
-	ends := map[item.ResourceID]vault.Entry{}
-	for _, head := range s.Settler.Heads(doc.Scope, doc.Resource) {
-		if end, err := s.Settler.Vault.Stat(doc.Scope, doc.Resource, head); err == nil && end.Action == document.MovedAway {
-			ends[end.Successor] = end
-		}
-	}
-	return ends
-}
+// device that ends its move second or, if the first one's copy is out of its reach, by the first. Later cuts are for the watcher of package settle.
 
 // meetRival is the second device's part.
 func (s Service) meetRival(ctx context.Context, second, first vault.Entry) error {
@@ -42,7 +31,7 @@ func (s Service) joinForRival(ctx context.Context, in vault.Scope, about string)
 	resource, _ := item.ParseResourceID(about[len(leftovers.RivalsTopic):]) // zero has no ends
 	notes, err := v.Notes(in, about)
 	var first vault.Entry
-	for _, end := range s.endsOf(vault.Doc{Scope: in, Resource: resource}) {
+	for _, end := range s.Settler.EndsOf(vault.Doc{Scope: in, Resource: resource}) {
 		if to, _ := v.MovedTo(end); vault.MayHaveBegun(self, s.Settler.Node.Reader.History(to.Scope.Space, to.Resource)) {
 			first = end
 		}

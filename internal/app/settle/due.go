@@ -44,8 +44,11 @@ func (s Settler) Foresee(ctx context.Context, of vault.Doc, heads []item.ID) (te
 			return text, nil, err
 		}
 	}
-	first := min(len(heads), MaxHeads)
-	joined, lost, err := s.joiner(ctx, of.Scope, of.Resource).join(heads[:first], 0)
+	j, first := s.joiner(ctx, of.Scope, of.Resource), min(len(heads), MaxHeads)
+	if j.awaitsTeam(heads[:first]) {
+		return nil, nil, nil
+	}
+	joined, lost, err := j.join(heads[:first], 0)
 	if err != nil {
 		return nil, nil, err
 	}

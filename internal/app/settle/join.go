@@ -173,7 +173,9 @@ func (j *joiner) losers(lost, won []*draft, whole, blanked, base *draft) ([]*dra
 		}
 		texts = append(texts, text)
 	}
-	if merge.HidesOwnWords(texts[0], texts[1], texts[2:]...) {
+	if err := j.eachRemnant(versionsOf(lost), versionsOf(won), func(words merge.Remnant, text string) { texts = append(texts, words.Text(text)) }); err != nil {
+		return nil, err
+	} else if merge.HidesOwnWords(texts[0], texts[1], texts[2:]...) {
 		return slices.Concat(lost, won), nil
 	}
 	return lost, nil

@@ -11,6 +11,8 @@ const (
 	maxJoinsCrossed = 64
 	// maxStepsKept is for how many edits it is remembered what they took out, and maxWordings how many versions' words one join keeps.
 	maxStepsKept, maxWordings = 1 << 16, 8
+	// maxRemnants is how many of the versions that one request erases leave a remnant: the latest.
+	maxRemnants = 64
 	// maxWatched is how many changed documents are remembered one by one. Past it, their scopes are searched.
 	maxWatched = 4096
 
@@ -20,6 +22,8 @@ const (
 	typingPause = 5 * time.Second
 	// holderPatience is how much longer heads are left to the device that still has their thinned base.
 	holderPatience = 15 * time.Second
+	// moversPatience is how long the copies of two rival moves are left to their movers.
+	moversPatience = 8 * time.Second
 	// lookEvery is how often waiting documents are looked at.
 	lookEvery = 250 * time.Millisecond
 	// retryAfter is how long a document waits after a failure.

@@ -112,6 +112,9 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 			return nil
 		}
 	}
+	if j.awaitsTeam(heads) {
+		return nil
+	}
 	joined, losers, err := j.join(heads, 0)
 	if err != nil || len(losers) > 0 && !copies {
 		return err

@@ -2,7 +2,6 @@ package settle
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"harborline/internal/content/merge"
@@ -42,14 +41,23 @@ func (j *joiner) baseWasThinned(a, b []item.ID) bool {
 // blankWithoutBase is [joiner.blank] for two sides whose base is gone, and otherwise does nothing.
 // The base lay between the versions on the two sides of the winner's gap. What those have and the loser lacks, the loser may have cut.
 func (j *joiner) blankWithoutBase(winner, loser *draft) error {
-	if lost, _ := j.lostBase(winner.tips(), loser.tips()); !lost {
+	if !j.Node.Eraser.Any(j.scope.Space, j.scope.ID) {
 		return nil
 	}
-	now, known, errNow := j.wording(loser)
-	cuts, err := j.cuts(loser, noBase(), winner)
-	if err = errors.Join(errNow, err); err != nil || !known {
+	now, known, err := j.wording(loser)
+	if !known {
 		return err
 	}
+	shown := merge.Cuts{}
+	err = j.eachRemnant(loser.tips(), winner.tips(), func(words merge.Remnant, text string) { shown.Add(words.CutBy(text, now)) })
+	if lost, _ := j.lostBase(winner.tips(), loser.tips()); err != nil || !lost && len(shown) == 0 {
+		return err
+	}
+	cuts, err := j.cuts(loser, noBase(), winner)
+	if err != nil {
+		return err
+	}
+	cuts.Add(shown)
 	theirs := j.branch(loser.tips(), winner.tips()).afterGaps
 	bounds := slices.DeleteFunc(j.branch(winner.tips(), loser.tips()).afterGaps, func(id item.ID) bool {
 		return len(j.Node.Eraser.SharedGhost(j.scope.Space, j.scope.ID, j.resource, []item.ID{id}, theirs)) == 0

@@ -12,7 +12,10 @@ type Cuts map[mark]bool
 
 // CutsOf returns what an edit has taken out. If that was typed, a word which has only gained letters is no cut.
 func CutsOf(before, after string, typed bool) Cuts {
-	old, now := wordsAmong(words(before)), wordsAmong(words(after))
+	return cutsOf(wordsAmong(words(before)), wordsAmong(words(after)), typed)
+}
+
+func cutsOf(old, now []word, typed bool) Cuts {
 	gain := map[string]int{}
 	for _, w := range old {
 		gain[w.text]--
