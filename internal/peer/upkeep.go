@@ -19,6 +19,7 @@ func (p *Peer) runUpkeep(ctx context.Context) {
 	p.life.Go(p.guestKeeper.Run)
 	p.life.Go(p.lateCuts.Run)
 	p.life.Go(p.neighbours.Update)
+	p.life.Go(func(ctx context.Context) { p.Devices.KeepSeekingHosts(ctx, p.config.ReviewEvery) })
 	p.watchTrails(p.originals, "withdrawing public copies", p.Publishing.WithdrawDue)
 	p.watchTrails(p.pinned, "moving pins", p.Documents.MovePins)
 	p.watchTrails(p.erased, "noting erased documents' histories", func(ctx context.Context, space authority.SpaceID) ([]vault.Trail, error) {

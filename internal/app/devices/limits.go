@@ -7,6 +7,8 @@ import (
 const (
 	// reviewWait is how long a review of a device's grants waits for spaces that are catching up.
 	reviewWait = 5 * time.Second
+	// onlineEvery is how often a device looks whether it is online, to finish a retirement.
+	onlineEvery = 2 * time.Second
 	// recoveryWait is how long a recovery waits for its spaces by default, and keyWait for their keys after that.
 	recoveryWait = time.Minute
 	keyWait      = 3 * time.Second

@@ -40,9 +40,13 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if req.DryRun {
 		s.Life.Poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(s.Node.Spaces(), s.awaitsRecords) })
 	}
-	reviewed, err := s.spacesToSign(ctx, req, target)
+	reviewed, err := input.ResolveAll(req.Reviewed, s.Names.Space)
 	if err != nil {
 		return schema.Retirement{}, err
+	}
+	var unsure []authority.SpaceID
+	if !req.EndUnseenHosts {
+		unsure = s.mayHaveUnseenHosts(ctx, target)
 	}
 	out := s.review(notice)
 	if req.DryRun {
@@ -64,6 +68,13 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 			out.Spaces[i].Lease = s.leaseAtStake(space, target.Device())
 		}
 	}
+	for _, space := range unsure {
+		if grants, _ := s.AtStake(space, target); len(grants) == 0 || slices.Contains(reviewed, space) {
+			if err := s.Node.Cuts.PutOff(space, notice, keep); err != nil {
+				return schema.Retirement{}, err
+			}
+		}
+	}
 	s.planSalvage(target)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
 		return schema.Retirement{}, err
@@ -71,7 +82,7 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	defer s.Upkeep.MarkAll()
 	for i := range out.Spaces {
 		space, _ := authority.ParseSpaceID(out.Spaces[i].Space) // review wrote it
-		err = errors.Join(err, s.retireIn(space, notice, slices.Contains(reviewed, space), keep, &out.Spaces[i]))
+		err = errors.Join(err, s.retireIn(space, notice, slices.Contains(reviewed, space) && !slices.Contains(unsure, space), keep, &out.Spaces[i]))
 	}
 	for _, space := range s.Node.Spaces() {
 		err = errors.Join(err, s.relayFromOutside(space, notice))
@@ -165,14 +176,14 @@ func (s *Service) review(notice identity.Retirement) schema.Retirement {
 	return out
 }
 
-// retireIn makes a retirement final in a reviewed space, and relays it into any other.
-func (s *Service) retireIn(space authority.SpaceID, notice identity.Retirement, reviewed bool, keep []authority.RecordID, out *schema.SpaceRetirement) error {
-	if !reviewed {
-		return s.Ledger.EnrolOwnDevices(space)
-	}
+// retireIn makes a retirement final in a space, or only relays it.
+func (s *Service) retireIn(space authority.SpaceID, notice identity.Retirement, final bool, keep []authority.RecordID, out *schema.SpaceRetirement) error {
 	var before []authority.Grant
+	card := s.Self.Card()
 	if err := s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
-		before = g.SignedBy(notice.Device())
+		if before = g.SignedBy(notice.Device()); !final {
+			return g.Admit(card)
+		}
 		var kept []authority.RecordID
 		for _, grant := range before {
 			if slices.Contains(keep, grant.ID) {
@@ -207,7 +218,7 @@ func (s *Service) FinishRetirements(space authority.SpaceID) (err error) {
 		if !notice.Names(s.Device.ID()) {
 			continue
 		}
-		if err = errors.Join(err, s.relayFromOutside(space, notice)); !s.hasCurrentRecords(space) {
+		if err = errors.Join(err, s.relayFromOutside(space, notice)); !s.hasCurrentRecords(space) || s.Node.Cuts.HasPutOff(space) {
 			continue
 		}
 		err = errors.Join(err, s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) {
@@ -243,7 +254,7 @@ func (s *Service) RetirementProblems() (problems []string) {
 	if problem := s.RecoveryProblem(); problem != "" {
 		problems = append(problems, problem)
 	}
-	return problems
+	return append(problems, s.putOffProblems()...)
 }
 
 // HasRetired reports whether one of this person's devices is retired.
@@ -268,5 +279,5 @@ func (s *Service) ConfirmRetirements(ctx context.Context, status replicate.Space
 		w = schema.Waiting{Timeout: 1}
 	}
 	confirmation, err := s.Ledger.ConfirmRecords(ctx, catalog.RootOf(status.Space), w, pending...)
-	return confirmation, err == nil
+	return confirmation, err == nil && !s.Node.Cuts.HasPutOff(status.Space)
 }

@@ -33,10 +33,13 @@ func leadsToASpace(key string) bool {
 	return slices.Contains([]string{ownlist.SpaceEntry, ownlist.AliasEntry, ownlist.AliasKeyEntry, ownlist.AliasTermsEntry, ownlist.ShownEntry}, kind)
 }
 
+func (s *Service) hasNetwork() bool {
+	return s.Mesh.Status().Peers+len(s.Home.Settings.Get().Peers) > 0
+}
+
 // planSalvage notes that a device is about to be retired.
 func (s *Service) planSalvage(lost identity.Chain) {
-	hasNetwork := s.Mesh.Status().Peers+len(s.Home.Settings.Get().Peers) > 0
-	if key := salvageKey(lost.Device()); hasNetwork && !lost.IsConfined() && string(s.Mesh.Get(key)) != salvageDone {
+	if key := salvageKey(lost.Device()); s.hasNetwork() && !lost.IsConfined() && string(s.Mesh.Get(key)) != salvageDone {
 		s.Life.LogFailure("updating the list", s.Mesh.Set(key, []byte(salvageDue)))
 		s.Mesh.SaveProfile()
 	}
@@ -61,6 +64,9 @@ func (s *Service) Salvage(ctx context.Context, recovery *identity.Recovery) {
 		case errors.Is(err, mesh.ErrListSealed) && s.Mesh.Get(key) == nil:
 			s.Life.LogFailure("updating the list", s.Mesh.Set(key, []byte(salvageSkipped)))
 		}
+	}
+	if recovery != nil {
+		s.seekUnseenHosts(ctx, recovery)
 	}
 }
 

@@ -2,56 +2,45 @@ package devices
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
-	"harborline/internal/app/input"
 	"harborline/internal/app/links"
 	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
+	"harborline/internal/base/await"
 	"harborline/internal/identity"
-	"harborline/schema"
+	"harborline/internal/net/mesh"
 )
 
-// A space's first hosts rest on one device's signature, so they end with a retirement that has not seen them,
-// and what only they had saved is disputed. Nothing tells them from a thief's.
+// A space's first hosts rest on one device's signature, so they would end with a retirement that has not seen them.
+// Where there may be such hosts, the node puts its signature off. This file decides where, and for how long.
 
-// spacesToSign returns those in which a retirement is to be made final. A dry run asks about all.
-func (s *Service) spacesToSign(ctx context.Context, req schema.RetireRequest, target identity.Chain) ([]authority.SpaceID, error) {
-	spaces, err := input.ResolveAll(req.Reviewed, s.Names.Space)
-	if req.DryRun {
-		spaces = s.Node.Spaces()
-	}
-	if err != nil || req.EndUnseenHosts {
-		return spaces, err
-	}
-	return spaces, s.checkNoUnseenHosts(ctx, target, spaces)
-}
-
-// checkNoUnseenHosts refuses a retirement while the device may have given hosts to a space that has none here.
-func (s *Service) checkNoUnseenHosts(ctx context.Context, target identity.Chain, spaces []authority.SpaceID) error {
-	if s.Mesh.Status().Peers == 0 && len(s.Home.Settings.Get().Peers) == 0 { // There is no network to have hosts in.
-		return nil
-	}
+// mayHaveUnseenHosts returns the spaces that have no hosts here, and that a device may have given some.
+func (s *Service) mayHaveUnseenHosts(ctx context.Context, target identity.Chain) []authority.SpaceID {
 	hostless := func() []authority.SpaceID {
-		return slices.DeleteFunc(slices.Clone(spaces), func(space authority.SpaceID) bool { return !s.mayBeFoundedBy(space, target) })
+		return slices.DeleteFunc(s.Node.Spaces(), func(space authority.SpaceID) bool { return !s.mayBeFoundedBy(space, target) })
 	}
-	if len(hostless()) == 0 {
+	if !s.hasNetwork() || len(hostless()) == 0 {
 		return nil
 	}
-	online := s.hasOwnList(ctx)
+	if s.Self.Card().Retired(target) { // Its list is no longer merged with this one.
+		putOff := s.Node.Cuts.StillPutOff()
+		return slices.DeleteFunc(hostless(), func(space authority.SpaceID) bool { return putOff[space] == nil })
+	}
+	if !s.hasOwnList(ctx) {
+		return hostless()
+	}
 	unsure := func() []authority.SpaceID {
-		return slices.DeleteFunc(hostless(), func(space authority.SpaceID) bool { return online && !s.listsUnknownHosts(space) })
+		return slices.DeleteFunc(hostless(), func(space authority.SpaceID) bool { return !s.namesUnknownHosts(s.Mesh.Get(spaceKey(space))) })
 	}
-	if online {
-		s.Life.Poll(ctx, reviewWait, func() bool { return len(unsure()) == 0 })
-	}
-	if left := unsure(); len(left) > 0 {
-		return schema.Errorf(schema.CodeUnavailable, "nothing was changed, because that device may have given %q hosts that this one has not heard from, and they would end with it",
-			s.Catalog.ScopeNames(left[0])[left[0].Root()]).
-			WithHint("connect this device and try again; or accept that with `harborline device retire --end-unseen-hosts`")
-	}
-	return nil
+	s.Life.Poll(ctx, reviewWait, func() bool { return len(unsure()) == 0 })
+	return unsure()
 }
+
+func spaceKey(space authority.SpaceID) string { return ownlist.Key(ownlist.SpaceEntry, space) }
 
 func (s *Service) mayBeFoundedBy(space authority.SpaceID, target identity.Chain) (may bool) {
 	_ = s.Node.Graph(space, func(g *authority.Graph) { // No retirement is signed in one that has yet to come.
@@ -71,18 +60,55 @@ func (s *Service) hasOwnList(ctx context.Context) bool {
 	return err == nil && agreed
 }
 
-// listsUnknownHosts reports whether this person's list names a host of a space that the records here do not.
-func (s *Service) listsUnknownHosts(space authority.SpaceID) (unknown bool) {
-	for key, value := range s.Mesh.List() {
-		if listed, _ := ownlist.ListedSpace(key); listed != space {
-			continue
+// namesUnknownHosts reports whether an entry of a list names a host that its space's records here do not.
+func (s *Service) namesUnknownHosts(entry []byte) (unknown bool) {
+	link, _ := links.Unmarshal(entry) // One that cannot be read names nobody.
+	_ = s.Node.Graph(link.Space, func(g *authority.Graph) {
+		for _, host := range link.Hosts {
+			unknown = unknown || g.Membership(host.Key) == authority.Stranger
 		}
-		link, _ := links.Unmarshal(value) // One that cannot be read names nobody.
-		_ = s.Node.Graph(space, func(g *authority.Graph) {
-			for _, host := range link.Hosts {
-				unknown = unknown || g.Membership(host.Key) == authority.Stranger
-			}
-		})
-	}
+	})
 	return unknown
+}
+
+// seekUnseenHosts calls the hosts that a retired device's list names, and has the retirement signed if there are none.
+// It reports whether the home peers answered. The recovery key may be nil.
+func (s *Service) seekUnseenHosts(ctx context.Context, recovery *identity.Recovery) (answered bool) {
+	for space, notices := range s.Node.Cuts.StillPutOff() {
+		for _, notice := range notices {
+			entries, err := s.Mesh.ListedBy(ctx, notice.Device(), recovery, spaceKey(space))
+			if err != nil && !errors.Is(err, mesh.ErrListSealed) {
+				return false
+			}
+			entries = slices.DeleteFunc(append(entries, s.Mesh.Get(spaceKey(space))), func(entry []byte) bool { return !s.namesUnknownHosts(entry) })
+			for _, entry := range entries {
+				s.Life.LogFailure("calling a space's first hosts", s.Joining.LearnSpace(entry))
+			}
+			if err == nil && len(entries) == 0 {
+				s.Life.Poll(ctx, reviewWait, func() bool { return s.hasCurrentRecords(space) }) // A colleague may know of hosts that were never listed.
+				s.Life.LogFailure("finishing a retirement", s.Node.Cuts.SignPutOff(space, notice.Device()))
+			}
+		}
+	}
+	return true
+}
+
+// KeepSeekingHosts finishes the retirements that were put off. It returns when ctx ends.
+func (s *Service) KeepSeekingHosts(ctx context.Context, every time.Duration) {
+	for await.Sleep(ctx, onlineEvery) == nil {
+		if len(s.Node.Cuts.StillPutOff()) > 0 && s.Mesh.Status().Attached && s.seekUnseenHosts(ctx, nil) {
+			_ = await.Sleep(ctx, every) // The loop ends with ctx.
+		}
+	}
+}
+
+func (s *Service) putOffProblems() (problems []string) {
+	for space, notices := range s.Node.Cuts.StillPutOff() {
+		for _, notice := range notices {
+			problems = append(problems, fmt.Sprintf("a retirement is pending in %q, since that device may have given it hosts: go online, or give them up with `harborline device retire %.8s --end-unseen-hosts`",
+				s.Catalog.ScopeNames(space)[space.Root()], notice.Device()))
+		}
+	}
+	slices.Sort(problems)
+	return problems
 }

@@ -39,6 +39,28 @@ func (m *Mesh) recoverSome(ctx context.Context, recovery *identity.Recovery, wan
 // written those, so they change and delete nothing that is listed here. The recovery key may be nil.
 // It calls OnList, and must not be called from it.
 func (m *Mesh) Salvage(ctx context.Context, lost identity.DeviceID, recovery *identity.Recovery, wanted func(key string) bool) error {
+	return m.readListsOf(ctx, lost, recovery, func(list map[string]listEntry) {
+		maps.DeleteFunc(list, func(key string, e listEntry) bool { return e.Deleted || !wanted(key) || m.Get(key) != nil })
+		m.profile.adoptAll(list, m.config.OnList)
+		m.profile.republish()
+	})
+}
+
+// ListedBy returns what those same lists have under one key, and changes nothing.
+func (m *Mesh) ListedBy(ctx context.Context, lost identity.DeviceID, recovery *identity.Recovery, key string) ([][]byte, error) {
+	var values [][]byte
+	err := m.readListsOf(ctx, lost, recovery, func(list map[string]listEntry) {
+		if e, listed := list[key]; listed && !e.Deleted {
+			values = append(values, e.Value)
+		}
+	})
+	m.inbox.handling.Lock()
+	defer m.inbox.handling.Unlock()
+	return values, err
+}
+
+// readListsOf passes those lists on, while it holds the inbox's handling.
+func (m *Mesh) readListsOf(ctx context.Context, lost identity.DeviceID, recovery *identity.Recovery, take func(map[string]listEntry)) error {
 	var key opener = m.config.Device
 	if recovery != nil {
 		key = recovery
@@ -60,9 +82,7 @@ func (m *Mesh) Salvage(ctx context.Context, lost identity.DeviceID, recovery *id
 		}
 		m.inbox.handling.Lock()
 		defer m.inbox.handling.Unlock()
-		maps.DeleteFunc(list, func(key string, e listEntry) bool { return e.Deleted || !wanted(key) || m.Get(key) != nil })
-		m.profile.adoptAll(list, m.config.OnList)
-		m.profile.republish()
+		take(list)
 	})
 	if err == nil && sealed.Load() {
 		return ErrListSealed

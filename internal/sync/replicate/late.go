@@ -219,6 +219,7 @@ func (lr *lateRecords) judge() {
 	if lr.stale = false; lr.decide() {
 		s.afterCut(false) // It may have put cuts back in force.
 	}
+	s.putOff.follow()
 	for _, c := range s.channels {
 		if r := c.records.keptOut; r != nil && lr.verdict(r) != votes.Open {
 			c.link.port.Close() // It sends the record again on a new connection.

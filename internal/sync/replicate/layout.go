@@ -99,6 +99,8 @@ const (
 	tagSignedUnproven
 	// tagRunKey has a fellow host, and the run key with which it has just been heard.
 	tagRunKey
+	// tagPutOff has the grants to keep, and then the notice, of a retirement whose signing was put off.
+	tagPutOff
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

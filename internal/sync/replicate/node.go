@@ -214,6 +214,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Budget.setLimit(cfg.Budget)
 	for _, s := range n.order {
 		s.standing.resume()
+		s.putOff.follow()
 	}
 	return n, nil
 }

@@ -157,7 +157,7 @@ func makerOf(g *authority.Graph, r *authority.Record) identity.DeviceID {
 // heldUp reports whether a record must stay pending, whoever has it.
 func (ps *pendingRecords) heldUp(p *pending) bool {
 	return len(p.unheard) > 0 || ps.space.elections.asked && ps.space.membership == authority.Member && ps.space.graph.AwaitsRoster(p.id) ||
-		!p.trusted && slices.ContainsFunc(p.change.Added, ps.space.late.doubtsHost)
+		!p.trusted && slices.ContainsFunc(p.change.Added, ps.space.late.doubtsHost) || ps.space.putOff.any() && ps.space.graph.Record(p.id).Kind() == authority.KindRetire
 }
 
 // isOwnCut reports whether this device made a record, and it changes neither the hosts nor the lease.

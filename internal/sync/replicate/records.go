@@ -186,6 +186,7 @@ func (s *space) extend(records []*authority.Record, from *channel, track func(*a
 		added = append(added, r)
 		change := s.voting.note(r)
 		s.tightenings.note(s.graph, r)
+		s.routes.rollCall.note(s, r)
 		if status != inForce {
 			s.late.added(r.ID(), status)
 		}
@@ -300,6 +301,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	s.loader.afterRecords()
 	s.enrolStrangers()
 	s.overtakers.recordsCame(s)
+	s.putOff.follow()
 	return err
 }
 

@@ -120,6 +120,10 @@ func (n *Node) replay() error {
 			s.elections.stored = election.ReadPledge(&r)
 		case tagSignedUnproven:
 			s.elections.unproven = flat.Keys[authority.RosterID](&r)
+		case tagPutOff:
+			if err := s.putOff.restore(&r); err != nil {
+				return err
+			}
 		case tagReleased:
 			if s.fresh.EndRelease(); r.Bool() {
 				s.fresh.Release(n.now)

@@ -47,6 +47,7 @@ type routes struct {
 	// members caches the live devices that are not hosts, in the order that everyone ranks them.
 	members     []identity.DeviceID
 	lingerUntil time.Time
+	rollCall    rollCall
 	// wrote is set once this node has written a version since it started.
 	wrote bool
 }
@@ -402,6 +403,7 @@ func (rt *routes) toMembers() {
 			}
 		}
 	}
+	rt.rollCall.call(rt)
 }
 
 // toConfirmedHosts keeps trying the hosts that this node knew, while it has only the word of others that they were replaced,

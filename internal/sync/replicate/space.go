@@ -70,6 +70,7 @@ type space struct {
 	secondHand  secondHand
 	freshRun    freshRun
 	overtakers  overtakers
+	putOff      putOff
 
 	// Whom it talks to.
 	routes   routes
@@ -101,7 +102,7 @@ func newSpace(n *Node, id authority.SpaceID) *space {
 	s := &space{n: n, id: id, fresh: freshness.NewCopy(n.born, n.now, n.disk.wasLost())}
 	s.next = n.ticks.NewSlot(s)
 	s.standing.space, s.pending.space, s.review.space, s.recordTurn.space = s, s, s, s
-	s.unchecked.space = s
+	s.unchecked.space, s.putOff.space = s, s
 	s.council.space, s.elections.space = s, s
 	s.standing.hostedBefore = n.cfg.Hosted != nil && n.cfg.Hosted(id)
 	s.expiries.space, s.voting.space, s.late.space, s.tightenings.space = s, s, s, s

@@ -158,7 +158,7 @@ func (vo *voting) cast() {
 		vo.due = false
 		return
 	}
-	if decides && (!s.pending.mayVote() || own == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.votes.mayHaveOwn() })) {
+	if decides && (!s.pending.mayVote() || s.putOff.any() || own == nil && slices.ContainsFunc(s.channels, func(c *channel) bool { return c.votes.mayHaveOwn() })) {
 		return
 	}
 	v := votes.Vote{Disk: n.diskID(), Among: votes.DigestOf(vo.confirmedHosts()), Withheld: s.late.withheld, Void: s.graph.Void(), Adopts: true}

@@ -13,7 +13,7 @@ type deviceRetireCmd struct {
 	Device         string   `arg:"" help:"Its name or ID, as \"harborline device list\" shows."`
 	Keep           []string `placeholder:"GRANT" help:"Keep these of its grants, and its hosts, and end the rest. Also \"all\" or \"none\"."`
 	Drop           []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
-	EndUnseenHosts bool     `help:"Go ahead offline, though it ends any hosts that the device gave to a space that has none here."`
+	EndUnseenHosts bool     `help:"Do not wait to hear of hosts that the device gave to a space that has none here. They end."`
 	RecoveryFile   string   `placeholder:"FILE" help:"Needed unless this device linked that one. With -, type the secret."`
 	confirmFlags
 	waitingFlags
@@ -59,7 +59,7 @@ func (r deviceRetireCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		}
 		return c.RetireDevice(ctx, req)
 	})
-	return changed(err, func() error { return e.result(done, func() { describeRetirement(e, done) }) })
+	return changed(err, func() error { return e.result(done, func() { describeRetirement(e, done, req.Reviewed) }) })
 }
 
 // choose returns the grants to keep. It never guesses: a thief may have made any of them.
@@ -163,7 +163,7 @@ func describeCustody(line func(string, ...any), r client.Retirement) {
 	}
 }
 
-func describeRetirement(e *env, done client.Retirement) {
+func describeRetirement(e *env, done client.Retirement, reviewed []string) {
 	if done.Recovery == client.RecoveryHeld {
 		defer describeCustody(e.say, done)
 	}
@@ -181,7 +181,7 @@ func describeRetirement(e *env, done client.Retirement) {
 		if space.Lease != nil {
 			e.say("Ended: the lease that it set in %s. `harborline space lease` sets another.", cmp.Or(space.Name, short(space.Space)))
 		}
-		if space.Record == "" && len(space.Grants) > 0 {
+		if !slices.Contains(reviewed, space.Space) && len(space.Grants) > 0 {
 			e.say("%s arrived after the review. Run this again for its grants.", cmp.Or(space.Name, short(space.Space)))
 		}
 	}

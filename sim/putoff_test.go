@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborline/internal/authority"
+	"harborline/internal/identity"
+)
+
+// putOffRetirement has the owner relay her laptop's retirement, and keep none of its grants.
+func (n bureau) putOffRetirement() {
+	notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
+	n.w.must(err)
+	n.w.must(n.owner.node.Cuts.PutOff(n.id, notice, nil))
+	_, err = n.change(n.owner, func(g *authority.Graph) ([]*authority.Record, error) {
+		return g.RelayNotices(identity.Card{Retirements: []identity.Retirement{notice}})
+	})
+	n.w.must(err)
+}
+
+func TestARetirementThatIsPutOffKeepsUnseenHostsAndNoUnseenReader(t *testing.T) {
+	for hosts := range 3 {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			w, n := newBureau(t, 0)
+			n.linkLaptop()
+			dan := w.person("dan")
+			w.net.split(n.owner)
+			w.must(n.grant(n.laptop, dan, n.root, authority.Read))
+			for _, host := range n.spare[:hosts] {
+				w.must(n.grant(n.laptop, host, n.root, authority.Hold))
+			}
+			w.run(20 * time.Second)
+			work := n.write(n.laptop, n.root, "first")
+			w.run(pastLease)
+			n.laptop.crash()
+			n.putOffRetirement()
+			secret := n.write(n.owner, n.root, "secret")
+			n.owner.node.Commit()
+			n.owner.restart()
+			w.run(time.Minute)
+			w.net.heal()
+			w.run(2 * time.Minute)
+			if hosts == 0 {
+				if len(n.status(n.owner).Pending) == 0 {
+					t.Error("it is confirmed, and not signed")
+				}
+				w.must(n.owner.node.Cuts.SignPutOff(n.id, n.laptop.id))
+				n.owner.settle()
+			}
+			n.awaitConfirmed()
+			if dan.received[secret.entry.Version] > 0 {
+				t.Error("a reader whom the laptop had let in was sent a later write")
+			}
+			for _, p := range []*peer{n.owner, n.ada} {
+				if g := p.graphs[n.id]; !g.Reviewed(n.laptop.device.Chain()) || !slices.Equal(g.Hosts(), idsOf(n.spare[:hosts]...)) || hosts > 0 && !work.currentOn(p) {
+					t.Errorf("on %s the retirement is not final, the hosts have ended or the laptop's write is set aside", p)
+				}
+			}
+			n.delivers(n.ben, n.cam)
+		})
+	}
+}
+
+func TestARetirementThatWasPutOffEndsHostsThatCameAfterIt(t *testing.T) {
+	w, n := newBureau(t, 0)
+	n.linkLaptop()
+	w.net.split(n.laptop, n.ben, n.spare[0])
+	n.putOffRetirement()
+	w.must(n.owner.node.Cuts.SignPutOff(n.id, n.laptop.id))
+	n.owner.settle()
+	n.awaitConfirmed()
+	w.must(n.grant(n.laptop, n.spare[0], n.root, authority.Hold))
+	w.run(time.Minute)
+	w.net.heal()
+	w.run(2 * time.Minute)
+	for _, p := range []*peer{n.owner, n.ada, n.ben} {
+		if len(p.graphs[n.id].Hosts()) > 0 {
+			t.Errorf("%s goes by the thief's host", p)
+		}
+	}
+}
