@@ -1,6 +1,6 @@
 # Which faults of hosts need a person
 
-A host that reboots [cannot tell that from a rollback](proof.md). This page says what was tried against that, and which waits are left. A model wrote the arguments. Another tried to refute those in the last two sections and could not, by reading and, for the lone host that is stopped, by a run.
+A host that reboots [cannot tell that from a rollback](proof.md). This page says what was tried against that, and which waits are left. A model wrote the arguments. Another tried to refute those in the table of waits and could not, by reading and, for the lone host that is stopped, by a run.
 
 ## The pact
 
@@ -39,7 +39,18 @@ Each wait ends by itself if the missing peer returns. Otherwise it takes `host r
 The first two are choices: a pact would narrow them, and pause other spaces.
 A lone host could make a pact with an owner's device. No other admin's removal could then be confirmed for five minutes after that laptop was shut, which happens daily.
 
-## First hosts and an offline retirement
+## Why no rule ends these waits
 
-A device that [cannot check for a space's first hosts](bugs/offline-retirement-ends-first-hosts.md) refuses to retire another. Say that it went on, and the hosts stayed. A thief with that laptop could then give the space hosts of his own after the retirement, with the same records, and those would judge whether the retirement came first.
-Only the owner knows which happened, so she must get online, or say `--end-unseen-hosts`.
+Three promises meet here: most hosts in reach confirm a removal, most hosts in reach deliver, and one rolled-back disk loses no confirmed removal. Take hosts A, B and C, and a rule that keeps the first two within some time T.
+
+1. B is cut off, with a writer and a reader. A and C are most hosts, so within T they confirm the reader's removal.
+2. C and the remover's device go off. A's disk is put back to before step 1, and A boots beside B.
+3. A, B and the two devices now hold, and hear, just what they would if A and C had lost power at step 1. In that history the second promise has them deliver, so they do in this one, to the removed reader.
+
+Clocks do not help, since both histories take as long. Nor does a mark of a clean stop, since a snapshot can hold it. Only memory that a rollback does not reach can tell them apart, and a reboot clears the one that every machine has.
+So a rule can cover a power cut of length T only by delaying step 1 for as long, which is the pact. No rule covers one of any length.
+
+For a lone host, leave out B and C. The remover's device is then the only other holder of the removal, and it may be any admin's. With five hosts, A stands for all that rebooted and C for all that are gone, whenever those are most hosts together. The proof's rule 2 waits in no other case.
+
+Hosts that an owner has given up are the same argument from the other side. While nobody who knows of that reaches them, they hold and hear what they would if the owner were asleep, and must then deliver.
+A lease from the owners would stop them, and would stop every space whose owners are offline. The owner cannot wait for the old hosts either, since she gives them up because they do not answer.

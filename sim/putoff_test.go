@@ -11,7 +11,7 @@ import (
 )
 
 // putOffRetirement has the owner relay her laptop's retirement, and keep none of its grants.
-func (n bureau) putOffRetirement() {
+func (n bureau) putOffRetirement() (relayed authority.RecordID) {
 	notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
 	n.w.must(err)
 	n.w.must(n.owner.node.Cuts.PutOff(n.id, notice, nil))
@@ -19,6 +19,7 @@ func (n bureau) putOffRetirement() {
 		return g.RelayNotices(identity.Card{Retirements: []identity.Retirement{notice}})
 	})
 	n.w.must(err)
+	return n.owner.graphs[n.id].Heads()[0]
 }
 
 func TestARetirementThatIsPutOffKeepsUnseenHostsAndNoUnseenReader(t *testing.T) {
@@ -34,13 +35,12 @@ func TestARetirementThatIsPutOffKeepsUnseenHostsAndNoUnseenReader(t *testing.T) 
 			}
 			w.run(20 * time.Second)
 			work := n.write(n.laptop, n.root, "first")
-			w.run(pastLease)
+			w.within(time.Second, "it reaches Ada", work.reaches(n.ada))
 			n.laptop.crash()
-			n.putOffRetirement()
+			relayed := n.putOffRetirement()
 			secret := n.write(n.owner, n.root, "secret")
 			n.owner.node.Commit()
 			n.owner.restart()
-			w.run(time.Minute)
 			w.net.heal()
 			w.run(2 * time.Minute)
 			if hosts == 0 {
@@ -51,6 +51,9 @@ func TestARetirementThatIsPutOffKeepsUnseenHostsAndNoUnseenReader(t *testing.T) 
 				n.owner.settle()
 			}
 			n.awaitConfirmed()
+			if unseen := n.ada.graphs[n.id].HostingAt(relayed).Unseen; len(unseen) > 0 {
+				t.Errorf("the votes of %d hosts cannot date it, so a write from just before would be disputed", len(unseen))
+			}
 			if dan.received[secret.entry.Version] > 0 {
 				t.Error("a reader whom the laptop had let in was sent a later write")
 			}

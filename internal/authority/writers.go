@@ -86,9 +86,34 @@ func (g *Graph) HostingAt(id RecordID) (h Hosting) {
 			}
 		}
 	}
+	if known := g.awaitedRoster(id); known != nil && len(sure) == 0 {
+		return g.hostingSince(known, id)
+	}
 	h.Hosts = codec.SortIDs(h.Hosts)
 	h.Unseen = slices.DeleteFunc(slices.Clone(h.Hosts), func(host identity.DeviceID) bool { return slices.Contains(sure, host) })
 	return h
+}
+
+// awaitedRoster returns, for a relayed retire, the roster that its agent had seen on signing it. Where it had
+// seen no host itself, it was pending until then. It is nil for any other record, or if a signed retire had seen none.
+func (g *Graph) awaitedRoster(id RecordID) (first *roster) {
+	relayed := lookup[cut](g, id)
+	if relayed == nil || !relayed.record.relayed() {
+		return nil
+	}
+	for _, e := range g.enrolmentsOf(relayed.record.Chain().Device()) {
+		for c := range e.retires {
+			if c.record.relayed() {
+				continue
+			}
+			if known := lastOf(g.lineIn(g.pastOf(c.at))); known == nil {
+				return nil
+			} else if first == nil || known.Number < first.Number {
+				first = known
+			}
+		}
+	}
+	return first
 }
 
 // hostingSince is HostingAt for a record that had seen a roster. The later ones that have not seen the record may have come first.

@@ -52,7 +52,9 @@ func (d hostlessDesk) retireOffline(reviewed ...string) {
 	}
 }
 
-func (d hostlessDesk) isPutOff() bool { return len(d.desktop.Running.Devices.Node.Cuts.StillPutOff()) > 0 }
+func (d hostlessDesk) isPutOff() bool {
+	return len(d.desktop.Running.Devices.Node.Cuts.StillPutOff()) > 0
+}
 
 func TestAnOfflineRetirementLeavesASpacesFirstHosts(t *testing.T) {
 	t.Parallel()
