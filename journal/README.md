@@ -127,6 +127,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Comments are a second resource](comments.md) | They are sealed, can be erased, and are in no copy |
 | [The first search index, in memory](search.md) | Erasing a document from it takes 0.07 ms, against 3.5 s on disk |
 | [A leak is taken apart outside the browser](reading-a-leak.md) | Only text, cells and lists of parts reach the page |
+| [A file is read only if every part is](wholly-read.md) | What search does not understand is counted. The guard still compares wordings alone |
 | [Three costs of a large space](a-large-leak.md) | Imports remember histories, reads share the guard's write, and a large index stays |
 | [A file is an edit of the version that it came from](folders.md) | One form of conflict, and one conflict copy for all peers |
 | [A file is judged by what it would bring back](bringing-back.md) | One question for folders and imports, and no hash of an erased file |

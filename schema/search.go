@@ -83,7 +83,7 @@ const (
 	SkippedScanned     SkipReason = "scanned"      // words were recognised in a picture, so some may be misread
 	SkippedPassword    SkipReason = "password"     // the file is encrypted
 	SkippedUnknownType SkipReason = "unknown_type" // no reader knows the format
-	SkippedEncoding    SkipReason = "encoding"     // text that is not UTF-8 and does not say what it is, so some letters may be misread
+	SkippedEncoding    SkipReason = "encoding"     // text that is stored in a way that is not understood, so some of it may be missed or misread
 	SkippedDamaged     SkipReason = "damaged"      // the file is not what its format requires
 	SkippedTooLarge    SkipReason = "too_large"
 	SkippedTooHard     SkipReason = "too_hard"    // reading it ran out of time or memory, or failed

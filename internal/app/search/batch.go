@@ -65,10 +65,10 @@ type gap struct {
 	_      struct{} `cbor:",toarray"`
 	Reason schema.SkipReason
 	Part   string
-	// ScannedBy is what has read its pictures, if it has any. tried is set if that has failed since the start.
+	// ScannedBy is what has read its pictures, if it has any. pause is how long its next reading waits, if the last has failed since the start.
 	HasPictures bool
 	ScannedBy   filetext.Scanner
-	tried       bool
+	pause       time.Duration
 }
 
 // stamp is what a query needs of a message. Its number is zero unless it is in a mailbox.

@@ -23,6 +23,7 @@ type collection struct {
 	loaded []Library
 	// toLoad and toParse are the unread documents, and toRedo those that may give more at another try.
 	toLoad, toParse, toRedo queue
+	postponed               []postponed
 	// scanner is empty if pictures cannot be read.
 	scanner filetext.Scanner
 }
@@ -124,7 +125,7 @@ func (c *collection) open(in vault.Scope, library Library) error {
 		return err
 	}
 	for _, b := range sh.batches {
-		c.queueRedoing(sh, b, true)
+		c.queueRedoing(sh, b)
 	}
 	order := make([]*vault.Entry, len(entries))
 	for i := range entries {

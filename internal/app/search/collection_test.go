@@ -61,3 +61,11 @@ func TestAStartTakesTheLastReadingOfADocument(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilterNeedsNoAccents(t *testing.T) {
+	for value, want := range map[string]bool{"tromso kai": true, "TROMSØ KAI/cafe": true, "tromsokai": false, "tromso": false} {
+		if holds, err := parseFilter("folder", value); err != nil || holds(&document{Path: "Tromsø kai/Café/bid.txt"}, stamp{}) != want {
+			t.Errorf("folder:%s should give %v: %v", value, want, err)
+		}
+	}
+}

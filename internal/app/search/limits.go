@@ -14,7 +14,7 @@ const (
 	// maxUnstored bounds the memory for batches that the disk refuses. Documents that come after it are found by name only, and reported.
 	maxUnstored = 1 << 30
 	// edition changes with the stored format, and whenever a file would be read as other words. All is then read again.
-	edition = 4
+	edition = 5
 	// listingRows bounds the documents of a batch that has not been read.
 	listingRows = 1 << 14
 	// mergeWidth batches are merged at a time. Those below leastFullness count as of one size.
@@ -30,6 +30,8 @@ const (
 	// batchFiles and batchBytes bound what one run of the parser is offered.
 	batchFiles = 256
 	batchBytes = 32 << 20
+	// A document that has failed twice is read again after firstPause or more, and each later pause is pauseGrowth times as long.
+	firstPause, pauseGrowth = 2 * time.Second, 3
 	// maxRetries bounds the documents that were out of reach and that one search tries again without a sign that they have come.
 	maxRetries = 200
 )

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/unicode/norm"
-
 	"harborline/internal/content/wordindex"
 	"harborline/schema"
 )
@@ -78,7 +76,7 @@ var families = map[string]string{
 }
 
 func parseFilter(name, value string) (filter, error) {
-	fold := func(s string) string { return strings.ToLower(norm.NFC.String(s)) }
+	fold := wordindex.Fold
 	switch value = fold(value); {
 	case strings.Trim(value, "/.") == "":
 		return nil, schema.Errorf(schema.CodeInvalid, "%s: needs a value, with no space before it", name).WithHint(`such as folder:"court files", type:pdf or after:2024-03-01`)

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"path"
@@ -76,7 +77,7 @@ func (r *reader) handIn() {
 			continue
 		}
 		sh.take(b)
-		r.collection.queueRedoing(sh, b, false)
+		r.collection.queueRedoing(sh, b)
 		r.changes.ring()
 	}
 	r.drafts, r.since, r.full = map[*shelf]*draft{}, time.Now(), r.collection.isFull()
@@ -108,7 +109,11 @@ func (r *reader) gapOf(text filetext.Text, whole bool) *gap {
 	if text.Gap == "" && whole {
 		return nil
 	}
-	return &gap{Reason: cmp.Or(schema.SkipReason(text.Gap), schema.SkippedTooLarge), Part: text.Part, HasPictures: text.HasPictures, ScannedBy: r.scanner}
+	g := &gap{Reason: cmp.Or(schema.SkipReason(text.Gap), schema.SkippedTooLarge), Part: text.Part, HasPictures: text.HasPictures}
+	if !g.mayPass() {
+		g.ScannedBy = r.scanner
+	}
+	return g
 }
 
 func extractOf(text filetext.Text) *extract {
@@ -174,17 +179,23 @@ func (r *reader) parseAll(ctx context.Context) {
 			} else if !found {
 				break
 			}
-			if file, mailbox, skipped := r.load(t); skipped != "" {
+			file, mailbox, skipped := r.load(t)
+			if skipped != "" {
 				r.skip(t, skipped)
 			} else if mailbox != nil {
-				r.parseMailbox(ctx, t, mailbox)
-			} else {
+				file = r.parseUnlessLone(ctx, t, mailbox)
+			}
+			if file != nil {
 				tasks, files, size = append(tasks, t), append(files, file), size+len(file)
 			}
 		}
-		texts, _ := filetext.Extract(ctx, files...) // It fails only when the peer stops.
+		texts, _ := filetext.ExtractForSearch(ctx, files...) // It fails only when the peer stops.
 		for i, text := range texts {
-			r.add(tasks[i], text, true)
+			if filetext.IsMailbox(bufio.NewReader(bytes.NewReader(files[i]))) {
+				r.addLone(tasks[i], len(files[i]), text)
+			} else {
+				r.add(tasks[i], text, true)
+			}
 			size -= len(files[i])
 		}
 		tasks, files = slices.Delete(tasks, 0, len(texts)), slices.Delete(files, 0, len(texts))

@@ -2,9 +2,12 @@ package search
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"os"
+	"slices"
+	"time"
 
 	"harborline/internal/content/filetext"
 	"harborline/internal/sync/item"
@@ -31,16 +34,41 @@ func (s *Service) findScanner() {
 
 // awaits reports whether a document has pictures that a scanner has yet to read. The gap may be nil.
 func (g *gap) awaits(scanner filetext.Scanner) bool {
-	return g != nil && g.HasPictures && scanner != "" && g.ScannedBy != scanner && !g.tried
+	return g != nil && g.HasPictures && scanner != "" && g.ScannedBy != scanner && g.pause == 0
 }
 
+// mayPass reports whether reading has failed for a reason that may not last. The gap may be nil.
+func (g *gap) mayPass() bool { return g != nil && g.Reason == schema.SkippedTooHard }
+
 // queueRedoing takes the rows of a batch that may give more.
-func (c *collection) queueRedoing(sh *shelf, b *batch, tooHard bool) {
+func (c *collection) queueRedoing(sh *shelf, b *batch) {
 	for row := range b.Rows {
-		if doc := &b.Rows[row]; doc.Gap.awaits(c.scanner) || tooHard && doc.Gap != nil && doc.Gap.Reason == schema.SkippedTooHard {
+		if doc := &b.Rows[row]; doc.Gap.awaits(c.scanner) || doc.Gap.mayPass() {
 			c.toRedo.push(sh, doc)
 		}
 	}
+}
+
+// postponed is a document whose second reading has failed.
+type postponed struct {
+	queued
+	due time.Time
+}
+
+// postpone has a document read once more, after a pause that is much longer than the last one and the failed try.
+func (c *collection) postpone(sh *shelf, doc *document, spent time.Duration) {
+	doc.Gap.pause = max(pauseGrowth*spent, firstPause)
+	c.postponed = append(c.postponed, postponed{queued{sh, doc.Resource, doc.Version}, time.Now().Add(doc.Gap.pause)})
+}
+
+func (c *collection) queueDue() {
+	c.postponed = slices.DeleteFunc(c.postponed, func(p postponed) bool {
+		isDue := time.Now().After(p.due)
+		if isDue {
+			c.toRedo = append(c.toRedo, p.queued)
+		}
+		return isDue
+	})
 }
 
 func (r *reader) redoAll(ctx context.Context) {
@@ -56,14 +84,16 @@ func (r *reader) redoAll(ctx context.Context) {
 		}
 		r.held = []*batch{}
 		t.Reading++
+		began := time.Now()
 		whole := r.redo(ctx, t)
 		r.handIn()
 		r.mu.Lock()
 		if whole && t.shelf.wants(&t.document) {
 			t.shelf.replace(t.Resource, r.held)
 			r.changes.ring()
-		} else if at, found := t.shelf.find(t.Resource); found && at.doc().Gap != nil {
-			at.doc().Gap.tried = true
+		}
+		if at, _ := t.shelf.find(t.Resource); t.shelf.wants(&t.document) && (at.doc().Gap.mayPass() || !whole && at.doc().Gap != nil) {
+			r.collection.postpone(t.shelf, at.doc(), time.Since(began)+cmp.Or(t.Gap, new(gap)).pause)
 		}
 		r.mu.Unlock()
 	}
@@ -84,7 +114,7 @@ func (r *reader) redo(ctx context.Context, t task) (whole bool) {
 	text := filetext.Text{Gap: filetext.NoText, HasPictures: true}
 	switch {
 	case mailbox != nil:
-		return r.parseMailbox(ctx, t, mailbox)
+		return r.parseMailbox(ctx, t, filetext.Messages(mailbox))
 	case skipped == isPicture:
 		content, err := t.shelf.library.Vault.Open(t.shelf.scope, t.Resource, t.Version)
 		if err != nil {
@@ -95,8 +125,8 @@ func (r *reader) redo(ctx context.Context, t task) (whole bool) {
 	case skipped != "":
 		return false
 	default:
-		texts, err := filetext.Extract(ctx, file)
-		if err != nil {
+		texts, err := filetext.ExtractForSearch(ctx, file)
+		if err != nil || texts[0].Gap == filetext.TooHard { // What was read before stays.
 			return false
 		}
 		text = texts[0]

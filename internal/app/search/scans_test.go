@@ -11,6 +11,7 @@ import (
 	"image/draw"
 	"image/jpeg"
 	"maps"
+	"os"
 	"testing"
 	"time"
 
@@ -86,5 +87,31 @@ func TestAScanIsReadOnceAgainstTesseract(t *testing.T) {
 	p.Stop()
 	if found := ask(t, p.Start(), client.SearchRequest{Query: "dredger"}); found.Total != 1 || found.Unscanned != 0 {
 		t.Errorf("it found %+v", found)
+	}
+}
+
+func TestAFailureThatPassesAgainstTesseract(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		p, path, dredger := alone(t), os.Getenv("PATH"), client.SearchRequest{Query: "dredger"}
+		ask(t, p, dredger)
+		t.Setenv("PATH", t.TempDir())
+		p.Write("desk:a.jpg", scanOf(t, "dredger"), client.Local)
+		p.Write("desk:inbox", message(2020, "Odd\nContent-Transfer-Encoding: odd", "High.")+
+			message(2020, "Scan\nContent-Type: image/jpeg\nContent-Transfer-Encoding: base64", base64.StdEncoding.EncodeToString([]byte(scanOf(t, "dredger")))), client.Local)
+		for ask(t, p, dredger).Unscanned > 0 {
+			time.Sleep(lifetime.ArrivalPoll)
+		}
+		if found := ask(t, p, dredger); found.Total != 0 || found.Skipped[client.SkippedTooHard] != 2 {
+			t.Errorf("without Tesseract it found %+v", found)
+		}
+		if t.Setenv("PATH", path); restarts {
+			p.Stop()
+			p.Start()
+		}
+		for deadline := time.Now().Add(2 * time.Minute); ask(t, p, dredger).Total != 2; time.Sleep(lifetime.ArrivalPoll) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the scans are not read again (after a restart: %v)", restarts)
+			}
+		}
 	}
 }

@@ -154,6 +154,7 @@ func (s *Service) update(scopes []vault.Scope) error {
 	defer s.mu.Unlock()
 	defer s.startReaders()
 	readable := s.refresh()
+	s.collection.queueDue()
 	for _, in := range scopes {
 		if library, ok := readable[in]; ok {
 			if err := s.collection.open(in, library); err != nil {

@@ -52,6 +52,8 @@ func (j Job) run(ctx context.Context, input io.Reader) ([]byte, error) {
 		return nil, ErrTime
 	case out.room < 0 || cmd.ProcessState.ExitCode() == exitMemory:
 		return nil, ErrMemory
+	case cmd.ProcessState.ExitCode() == exitFailed:
+		return nil, ErrRefused
 	}
 	return nil, ErrCrashed
 }

@@ -6,6 +6,7 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -17,6 +18,8 @@ var (
 	ErrTime    = errors.New("it took too long to read")
 	ErrMemory  = errors.New("it took too much memory to read")
 	ErrCrashed = errors.New("the process that reads it failed")
+	// ErrRefused is the [ErrCrashed] of a process that gave up by itself, and was not killed.
+	ErrRefused = fmt.Errorf("%w", ErrCrashed)
 )
 
 // marker is the first argument of a job's process. The second is the job's name.

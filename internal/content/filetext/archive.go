@@ -15,6 +15,7 @@ func (e *extraction) readZIP(file []byte) error {
 	case z.office:
 		return e.readOffice(z.Reader, z.roles)
 	}
+	e.aside(z.Comment)
 	z.eachMember(e.readMember)
 	return nil
 }

@@ -2,7 +2,9 @@ package filetext
 
 import (
 	"cmp"
+	"math"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/xuri/excelize/v2"
@@ -13,6 +15,7 @@ var (
 	shortDates = map[int]string{14: "yy-mm-dd", 15: "d-mmm-yy", 17: "mmm-yy", 22: "yy-mm-dd hh:mm"}
 	// formatWord matches a year in a format, or what only looks like one.
 	formatWord = regexp.MustCompile(`"[^"]*"|\\.|[yY]+`)
+	longNumber = regexp.MustCompile(`^-?\d([.,]\d+)?E\+[12]\d$`)
 	// cellPens matches the formatting that a [pen] has.
 	cellPens = regexp.MustCompile(`<(\w+:)?(strike|vertAlign)\b`)
 )
@@ -52,6 +55,63 @@ func spellOutYears(book *excelize.File) error {
 		book.Styles.CellXfs.Xf[i].NumFmtID = book.Styles.CellXfs.Xf[added].NumFmtID
 	}
 	return nil
+}
+
+// eachRow visits a sheet's rows, with their cells as they are shown, and the values that those do not show.
+func eachRow(book *excelize.File, sheet string, visit func(cells, values []string) error) error {
+	shown, err := book.Rows(sheet)
+	if err != nil {
+		return err
+	}
+	defer shown.Close()
+	stored, err := book.Rows(sheet)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	for shown.Next() && stored.Next() {
+		cells, errShown := shown.Columns()
+		raw, errStored := stored.Columns(excelize.Options{RawCellValue: true})
+		var values []string
+		for i, value := range raw {
+			if i < len(cells) {
+				if cells[i] = withoutExponent(cells[i], value); cells[i] == value || cells[i] == inDigits(value) || showsAsDate(cells[i], value) {
+					continue
+				}
+			}
+			values = append(values, inDigits(value))
+		}
+		if err := cmp.Or(errShown, errStored, visit(cells, values)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(shown.Error(), stored.Error())
+}
+
+// inDigits writes a stored number as it was typed: with no exponent, and a fraction to the 15 digits that spreadsheets keep.
+func inDigits(value string) string {
+	number, err := strconv.ParseFloat(value, 64)
+	if err != nil || !strings.ContainsAny(value, ".eE") || math.Abs(number) >= maxInDigits {
+		return value
+	} else if number != math.Trunc(number) {
+		number, _ = strconv.ParseFloat(strconv.FormatFloat(number, 'g', 15, 64), 64) // It was just written.
+	}
+	return strconv.FormatFloat(number, 'f', -1, 64)
+}
+
+// withoutExponent gives all its digits to a long number, such as an account's. A text that only looks like one is its own value.
+func withoutExponent(shown, value string) string {
+	if strings.Contains(shown, "E+") && longNumber.MatchString(shown) && value != "" && (shown != value || len(value) > 15) {
+		return inDigits(value)
+	}
+	return shown
+}
+
+// showsAsDate reports whether a value is only the number of a day.
+func showsAsDate(shown, value string) bool {
+	days, errNumber := strconv.ParseFloat(value, 64)
+	date, err := excelize.ExcelDateToTime(days, false)
+	return errNumber == nil && err == nil && strings.Contains(shown, strconv.Itoa(date.Year())) && !strings.Contains(value, strconv.Itoa(date.Year()))
 }
 
 // hasPens reports whether any cell may be struck, raised or lowered. Looking at each one takes its whole sheet into memory.

@@ -1,6 +1,7 @@
 package filetext
 
 import (
+	"bytes"
 	"encoding/json"
 	"regexp"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/charset"
 	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/ianaindex"
 )
 
 // decode turns text into UTF-8. If it is in another encoding and does not say which, the gap is [Encoding].
@@ -19,8 +21,34 @@ func decode(file []byte) (text string, gap error) {
 			return strings.TrimPrefix(AsUTF8(file), "\ufeff"), gapError(Encoding)
 		}
 		file, gap = encoding.NewDecoder().Bytes(file)
+	} else if bytes.Contains(file, []byte("\x1b$")) {
+		if text, err := fromCharset("iso-2022-jp", file); err == nil {
+			file = text
+		}
 	}
 	return strings.TrimPrefix(string(file), "\ufeff"), gap
+}
+
+// fromCharset reads a label as browsers do, so ISO-8859-1 means Windows-1252. If it fails, it still returns the best that it has.
+func fromCharset(label string, content []byte) ([]byte, error) {
+	label = strings.ToLower(label[:strings.IndexAny(label+" ", " (*")])
+	encoding, name := charset.Lookup(label)
+	if encoding == nil || name == "replacement" {
+		encoding, _ = ianaindex.MIME.Encoding(label) // It is nil for an unknown one.
+	}
+	switch {
+	case (name == "utf-8" || name == "windows-1252") && utf8.Valid(content):
+		return content, nil
+	case encoding == nil, name == "utf-8", strings.Contains(label, "ascii"):
+		return content, gapError(Encoding)
+	}
+	text, err := encoding.NewDecoder().Bytes(content)
+	if err != nil {
+		return content, gapError(Encoding)
+	} else if bytes.ContainsRune(text, utf8.RuneError) {
+		return text, gapError(Encoding)
+	}
+	return text, nil
 }
 
 // AsUTF8 shows each byte that is not UTF-8 as its character in Windows-1252. So one such byte spoils nothing else, and no two look alike.
@@ -40,8 +68,8 @@ func AsUTF8(file []byte) string {
 }
 
 var (
-	quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-	entity = regexp.MustCompile(`&#?\w+;`)
+	quoted     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	pageEntity = regexp.MustCompile(`&#?\w+;`)
 )
 
 // writePlain writes a text, and after it what its lines say once JSON's escapes and HTML's entities
@@ -62,7 +90,7 @@ func (e *extraction) writePlain(text string) error {
 			})
 		}
 		if strings.Contains(spelt, "&") {
-			spelt = entity.ReplaceAllStringFunc(spelt, html.UnescapeString)
+			spelt = pageEntity.ReplaceAllStringFunc(spelt, html.UnescapeString)
 		}
 		if spelt != line {
 			err = e.write("\n\n" + spelt)

@@ -26,7 +26,7 @@ const (
 	Scanned     Gap = "scanned"      // such a picture, in which a [Scanner] has found words
 	Password    Gap = "password"     // it is encrypted
 	UnknownType Gap = "unknown_type" // no reader knows the format
-	Encoding    Gap = "encoding"     // text that is not UTF-8, and does not say what it is
+	Encoding    Gap = "encoding"     // text whose letters may be stored in a way that is not understood
 	Damaged     Gap = "damaged"
 	TooLarge    Gap = "too_large"
 	TooHard     Gap = "too_hard" // reading it ran out of time or memory, or failed
@@ -87,8 +87,8 @@ func Plain(file []byte) (Text, bool) {
 	if kindOf(file) != plainText || !utf8.Valid(file) {
 		return Text{}, false
 	}
-	var e extraction
-	e.note("", e.writePlain(string(bytes.TrimPrefix(file, []byte("\ufeff")))))
+	e := extraction{toSearch: true}
+	e.note("", e.readText(file))
 	return e.result(), true
 }
 
@@ -101,8 +101,23 @@ func init() {
 // Extract reads the first of some files and as many more as one process can in good time, since a process that meets
 // a PDF takes seconds to start. It returns their texts in order. It fails only when ctx ends.
 func Extract(ctx context.Context, files ...[]byte) ([]Text, error) {
+	return extractSome(ctx, files, false)
+}
+
+// ExtractForSearch is [Extract] for all that a file holds. After its wording come its asides, such as links' addresses and
+// cells' values, and a text has a gap unless every part of the file is known to have been read.
+func ExtractForSearch(ctx context.Context, files ...[]byte) ([]Text, error) {
+	return extractSome(ctx, files, true)
+}
+
+type batch struct {
+	Files    [][]byte
+	ToSearch bool
+}
+
+func extractSome(ctx context.Context, files [][]byte, toSearch bool) ([]Text, error) {
 	for ; ; files = files[:len(files)/2] { // until the file that stops the process is alone, or left for later
-		input, err := cbor.Marshal(files)
+		input, err := cbor.Marshal(batch{files, toSearch})
 		if err != nil {
 			return nil, err
 		}
@@ -125,14 +140,14 @@ func isMisshapen(t Text) bool {
 }
 
 func extractBatch(input []byte, out io.Writer) error {
-	var files [][]byte
-	if err := cbor.Unmarshal(input, &files); err != nil {
+	var b batch
+	if err := cbor.Unmarshal(input, &b); err != nil {
 		return err
 	}
 	var texts []Text
-	for began, size := time.Now(), 0; len(texts) < len(files) && size < batchText && time.Since(began) < batchTime; {
-		file, done := files[len(texts)], make(chan Text, 1)
-		go func() { done <- extract(file) }()
+	for began, size := time.Now(), 0; len(texts) < len(b.Files) && size < batchText && time.Since(began) < batchTime; {
+		file, done := b.Files[len(texts)], make(chan Text, 1)
+		go func() { done <- (&extraction{toSearch: b.ToSearch}).of(file) }()
 		select {
 		case text := <-done:
 			texts, size = append(texts, text), size+len(text.Words)
@@ -143,8 +158,7 @@ func extractBatch(input []byte, out io.Writer) error {
 	return cbor.NewEncoder(out).Encode(texts)
 }
 
-func extract(file []byte) Text {
-	var e extraction
+func (e *extraction) of(file []byte) Text {
 	e.note("", e.read(file))
 	return e.result()
 }
@@ -167,9 +181,15 @@ type extraction struct {
 	toShow bool
 	marks  []mark
 	styles styles
+	// withoutNotes leaves out of those the footnotes and comments that stand inside a paragraph.
+	withoutNotes bool
+	// toSearch is set if asides and doubts are wanted.
+	toSearch bool
+	asides   strings.Builder
 }
 
 func (e *extraction) result() Text {
+	e.note("", e.write(e.asides.String()))
 	return Text{e.words.String(), e.gap, clip(e.part, maxPartName), e.mail, e.hasPictures, e.gap != "" && !e.missed}
 }
 
@@ -178,6 +198,10 @@ func clip(text string, size int) string {
 }
 
 func (e *extraction) write(words string) error {
+	if !utf8.ValidString(words) {
+		e.doubt("", gapError(Encoding))
+		words = AsUTF8([]byte(words))
+	}
 	room := maxText - e.words.Len()
 	if e.words.WriteString(clip(words, room)); len(words) > room {
 		return gapError(TooLarge)
@@ -196,6 +220,20 @@ func (e *extraction) note(part string, err error) {
 	e.part = strings.Join(slices.DeleteFunc(append(slices.Clone(e.within), part), func(name string) bool { return name == "" }), ": ")
 	gap, _ := errors.AsType[gapError](err)
 	e.gap = cmp.Or(Gap(gap), Damaged)
+}
+
+// doubt is note for what may be missing from a file whose wording was read. Those who only compare wordings are not told.
+func (e *extraction) doubt(part string, err error) {
+	if e.toSearch || e.toShow {
+		e.note(part, err)
+	}
+}
+
+// aside keeps for search some words that are no part of the wording. They come last, so that they break no phrase.
+func (e *extraction) aside(words string) {
+	if e.toSearch && strings.TrimSpace(words) != "" && e.asides.Len() <= maxText {
+		e.asides.WriteString("\n\n" + words)
+	}
 }
 
 func (e *extraction) read(file []byte) error {
@@ -217,14 +255,16 @@ func (e *extraction) member(m member, read reader) {
 	if name != "" {
 		e.note(name, e.write("\n\n"+name+"\n\n"))
 	}
+	e.doubt(name, m.doubt)
+	e.aside(m.aside)
 	if len(e.within) >= maxNesting {
 		e.note(name, gapError(TooLarge))
 		return
 	}
 	file, err := e.unpack(m)
-	if err == nil {
+	if err == nil || len(file) > 0 { // What came before the damage is read.
 		e.within = append(e.within, name)
-		err = read(e, m.readable(file))
+		err = cmp.Or(err, read(e, e.readable(m, file)))
 		e.within = e.within[:len(e.within)-1]
 	}
 	e.note(name, err)

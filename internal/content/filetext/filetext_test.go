@@ -188,3 +188,5 @@ func TestAPDFsFieldsCommentsAndAttachmentsAreRead(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func extract(file []byte) Text { return new(extraction).of(file) }

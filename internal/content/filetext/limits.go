@@ -8,6 +8,8 @@ const (
 	MaxFile = 128 << 20
 	// headSize is how much of a file shows its type.
 	headSize = 1024
+	// maxHeaders is how far a file that starts with headers is searched for a mail program's, and maxMultiparts bounds a message's parts within parts.
+	maxHeaders, maxMultiparts = 256 << 10, 32
 	// maxText bounds the words that come of one file.
 	maxText = 8 << 20
 	// maxUnpacked bounds what is decompressed from one file in all, and maxNesting files within files.
@@ -17,6 +19,8 @@ const (
 	maxCells = 1 << 20
 	// maxProseColumns bounds the columns that one cell of a text's table spans, and sampleRows the rows that tell a file's separator.
 	maxProseColumns, sampleRows = 64, 1000
+	// maxInDigits is where a number keeps its exponent.
+	maxInDigits = 1e30
 	// maxPageDepth bounds the open elements of a web page whose formatting is followed.
 	maxPageDepth = 1000
 	// maxPartName is where the name of a part that was not read is cut off, in bytes.
@@ -29,10 +33,14 @@ const (
 	batchPictures, maxPictures = 48 << 20, 10_000
 	// maxScanTime bounds the reading of one picture, which may be a TIFF file of many pages.
 	maxScanTime = 20 * time.Minute
+	// Tesseract is sure of a word from sureWord out of 100, and a page is the right way up if such words are sureShare of its letters.
+	sureWord, sureShare = 75, 0.7
 	// maxLanguages is how many are tried unasked. Each takes about as long as the first.
 	maxLanguages = 4
 	// maxStamp is the most characters on a scan that are taken for a stamp, and not for all its words.
 	maxStamp = 400
+	// minScanShare is the share of a page that pictures must cover to be scanned beside its text. Smaller ones are only counted.
+	minScanShare = 0.02
 	// maxFileTime bounds the reading of one file, and maxMemory the process.
 	maxFileTime = 45 * time.Second
 	maxMemory   = 2 << 30

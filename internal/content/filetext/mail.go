@@ -4,9 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"regexp"
-	"time"
-
-	"github.com/emersion/go-message/mail"
 )
 
 // plumbingHeader matches the headers that hold only formats and signatures.
@@ -29,14 +26,17 @@ func (e *extraction) readMessage(file []byte) error {
 		return e.readText(file) // It only begins as a message does.
 	}
 	if e.mail == nil && len(e.within) == 0 {
-		e.mail = envelopeOf(letter.Header)
+		e.mail, err = letter.envelope()
+		defer e.doubt("its date", err) // Any other gap matters more.
 	}
-	for fields := letter.Fields(); fields.Next(); {
-		if value, _ := fields.Text(); !plumbingHeader.MatchString(fields.Key()) { // undecoded, if it must be
-			e.note("", e.write(fields.Key()+": "+value+"\n"))
+	for _, field := range letter.fields {
+		if !plumbingHeader.MatchString(field[0]) {
+			value, doubt := letter.decode(field[1])
+			e.note("", e.write(field[0]+": "+value+"\n"))
+			e.doubt(field[0], doubt)
 		}
 	}
-	return eachOfMessage(letter, func(m member) bool {
+	return e.eachOfMessage(letter, func(m member) bool {
 		read := (*extraction).read
 		switch m.contentType {
 		case "text/html":
@@ -55,16 +55,10 @@ func (e *extraction) readMessage(file []byte) error {
 	})
 }
 
-// envelopeOf leaves undecoded what it must, and leaves out a date that is none.
-func envelopeOf(header mail.Header) *Envelope {
-	from, _ := header.Text("From")
-	subject, _ := header.Subject()
-	date, _ := header.Date()
-	if !isDate(date) {
-		date = time.Time{}
-	}
-	return &Envelope{clip(from, maxPartName), clip(subject, maxPartName), date}
+// envelope leaves undecoded what it must, and leaves out a date that is none. The doubt is about the date.
+func (n entity) envelope() (_ *Envelope, doubt error) {
+	from, _ := n.decode(n.get("From"))
+	subject, _ := n.decode(n.get("Subject"))
+	date, doubt := dateOf(n.get("Date"))
+	return &Envelope{clip(from, maxPartName), clip(subject, maxPartName), date}, doubt
 }
-
-// isDate reports whether JSON can carry a time.
-func isDate(t time.Time) bool { return t.UTC().Year() >= 1 && t.UTC().Year() <= 9999 }

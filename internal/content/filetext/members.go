@@ -12,6 +12,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 // member is a file inside another: in an archive, or a part of a message.
@@ -22,6 +25,9 @@ type member struct {
 	contentType string
 	charset     string
 	attached    bool
+	// doubt is set if its name or its content may be misread, and aside is what else describes it.
+	doubt error
+	aside string
 	// open works until the next member is asked for.
 	open func() (io.Reader, error)
 }
@@ -60,10 +66,26 @@ func (e *extraction) openZIP(file []byte) (z zipArchive, err error) {
 
 func (z zipArchive) eachMember(visit visitor) {
 	for _, file := range z.File {
-		if !file.FileInfo().IsDir() && !strings.HasPrefix(file.Name, "__MACOSX/") && !visit(zipMember(file.Name, file)) {
+		if !file.FileInfo().IsDir() && !strings.HasPrefix(file.Name, "__MACOSX/") && !visit(namedZIPMember(file)) {
 			return
 		}
 	}
+}
+
+// dosPages are the commonest code pages of names in ZIP files, which do not say which they have.
+var dosPages = []*charmap.Charmap{charmap.CodePage850, charmap.CodePage852, charmap.CodePage866, charmap.Windows1252}
+
+func namedZIPMember(file *zip.File) member {
+	m := zipMember(file.Name, file)
+	if m.aside = file.Comment; utf8.ValidString(file.Name) {
+		return m
+	}
+	names := make([]string, len(dosPages))
+	for i, page := range dosPages {
+		names[i], _ = page.NewDecoder().String(file.Name) // It replaces what it cannot decode.
+	}
+	m.name, m.aside, m.doubt = names[0], strings.Join(append(names[1:], file.Comment), "\n"), gapError(Encoding)
+	return m
 }
 
 func zipMember(name string, file *zip.File) member {
@@ -92,5 +114,9 @@ func compressed(file []byte) member {
 	if kindOf(file) == bzip2File {
 		return member{open: opened(bzip2.NewReader(bytes.NewReader(file)))}
 	}
-	return member{open: func() (io.Reader, error) { return gzip.NewReader(bytes.NewReader(file)) }}
+	content, err := gzip.NewReader(bytes.NewReader(file))
+	if err != nil {
+		return member{open: func() (io.Reader, error) { return nil, err }}
+	}
+	return member{aside: content.Name + " " + content.Comment, open: opened(content)}
 }

@@ -44,7 +44,7 @@ func (e *extraction) readOffice(archive *zip.Reader, roles map[string]string) er
 		return gapError(Password)
 	}
 	role := func(part *zip.File) string { return roles[strings.ToLower(part.Name)] }
-	paragraphs := (*extraction).readParagraphs
+	paragraphs, taken := (*extraction).readWordyPart, map[*zip.File]bool{}
 	if e.toShow {
 		paragraphs = func(e *extraction, part []byte) error { return cmp.Or(e.readStyles(part), e.showProse(part)) }
 		for _, part := range parts {
@@ -56,6 +56,7 @@ func (e *extraction) readOffice(archive *zip.Reader, roles map[string]string) er
 	for i, wanted := range wordyParts {
 		for _, part := range parts {
 			if wanted.MatchString(part.Name) || slices.Contains(wordyRoles[i], role(part)) && !strings.HasPrefix(part.Name, "xl/comments") { // Those come with their sheets.
+				taken[part] = true
 				e.zipped("", part, asXML(paragraphs))
 			}
 		}
@@ -71,6 +72,8 @@ func (e *extraction) readOffice(archive *zip.Reader, roles map[string]string) er
 			e.zipped("", part, asXML((*extraction).readMargins))
 		case backdropPart.MatchString(part.Name), role(part) == "slideMaster", role(part) == "slideLayout":
 			e.zipped("", part, asXML((*extraction).readBackdrop))
+		case e.toSearch && !taken[part]:
+			e.searchOtherPart(part, role(part))
 		}
 	}
 	return nil
@@ -143,8 +146,12 @@ func (e *extraction) readParagraphs(part []byte) error {
 				err = e.write("-")
 			case "s", "tab", "ptab", "br", "cr", "sym", "line-break", "note", "annotation", "txbxContent":
 				err = e.write(" ")
+			case "date": // A comment's is no part of its first word.
+				if strings.Contains(t.Name.Space, "dc") {
+					err = decoder.Skip()
+				}
 			// Field codes, layout, second copies, and what OpenDocument puts before a note's words.
-			case "instrText", "moveFrom", "change-info", "pPr", "positionH", "positionV", "Fallback", "note-citation", "creator", "creator-initials", "binary-data":
+			case "instrText", "moveFrom", "change-info", "pPr", "positionH", "positionV", "Fallback", "note-citation", "creator", "creator-initials", "sender-initials", "date-string", "binary-data":
 				err = decoder.Skip()
 			}
 		case xml.EndElement:
@@ -202,22 +209,18 @@ func (e *extraction) readWorkbook(file []byte) error {
 }
 
 func (e *extraction) readSheet(book *excelize.File, sheet string) error {
-	rows, err := book.Rows(sheet)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	for err = e.write(sheet + "\n\n"); err == nil && rows.Next(); {
-		var cells []string
-		if cells, err = rows.Columns(); err == nil && len(cells) > 0 {
-			for _, cell := range cells { // It is found as it was typed too.
-				if number := groupedNumber.FindString(cell); number != "" {
-					cells = append(cells, strings.ReplaceAll(number, ",", ""))
-				}
-			}
-			err = e.write(strings.Join(cells, "\t") + "\n")
+	err := cmp.Or(e.write(sheet+"\n\n"), eachRow(book, sheet, func(cells, values []string) error {
+		if len(cells)+len(values) == 0 {
+			return nil
 		}
-	}
+		e.aside(strings.Join(values, "\t"))
+		for _, cell := range cells { // Another program may write it without the commas.
+			if number := groupedNumber.FindString(cell); number != "" {
+				cells = append(cells, strings.ReplaceAll(number, ",", ""))
+			}
+		}
+		return e.write(strings.Join(cells, "\t") + "\n")
+	}))
 	comments, failure := book.GetComments(sheet)
 	for _, comment := range comments {
 		for _, run := range comment.Paragraph {
@@ -225,7 +228,7 @@ func (e *extraction) readSheet(book *excelize.File, sheet string) error {
 		}
 		err = cmp.Or(err, e.write("\n"+comment.Text+"\n"))
 	}
-	return cmp.Or(err, failure, rows.Error(), e.write("\n"))
+	return cmp.Or(err, failure, e.write("\n"))
 }
 
 // readCompound tells a newer office file with a password from the older formats, which share its container.

@@ -28,35 +28,15 @@ const (
 )
 
 func TestWordsAgainstFilesOfRealPrograms(t *testing.T) {
-	dir := t.TempDir()
-	run := func(program string, args ...string) {
-		cmd := exec.CommandContext(t.Context(), program, args...)
-		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("%s %v: %v\n%s", program, args, err, out)
-		}
-	}
-	convert := func(name, to string) {
-		run("soffice", "-env:UserInstallation=file://"+filepath.Join(dir, "profile"), "--headless", "--convert-to", to, name)
-	}
-	load := func(name string) []byte {
-		file, err := os.ReadFile(filepath.Join(dir, name))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return file
-	}
+	w := workshop{t, t.TempDir()}
+	run, convert, load := w.run, w.convert, w.load
 	for _, source := range [][]string{
 		{"story.fodt", "text", story, "docx", "odt", "pdf", "doc", "png", "txt:Text (encoded):UNICODE"},
 		{"ledger.fods", "spreadsheet", ledger, "xlsx", "ods"},
 		{"slides.fodp", "presentation", slides, "pptx", "odp"},
 	} {
-		if err := os.WriteFile(filepath.Join(dir, source[0]), []byte(strings.NewReplacer("KIND", source[1], "BODY", source[2]).Replace(flatFile)), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		for _, to := range source[3:] {
-			convert(source[0], to)
-		}
+		w.saveFlat(source[0], source[1], source[2])
+		convert(source[0], source[3:]...)
 	}
 	run("cp", "story.png", "scan.png")
 	convert("scan.png", "pdf")

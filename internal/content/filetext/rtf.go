@@ -8,8 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf16"
-
-	"golang.org/x/net/html/charset"
+	"unicode/utf8"
 )
 
 var (
@@ -17,30 +16,40 @@ var (
 	rtfControl = regexp.MustCompile(`(?s)^\\(?:([a-zA-Z]+)(-?\d+)? ?|'([[:xdigit:]]{2})|(.?))`)
 	rtfSigns   = map[string]string{
 		"par": "\n\n", "\n": "\n", "\r": "\n", "line": "\n", "row": "\n", "page": "\n\n", "sect": "\n\n", "tab": "\t", "cell": "\t", "nestcell": "\t",
-		"footnote": " ", "annotation": " ", "shptxt": " ", "~": " ", "_": "-", `\`: `\`, "{": "{", "}": "}", "emspace": " ", "enspace": " ",
+		"footnote": " ", "annotation": " ", "shptxt": " ", "~": " ", "_": "-", "emspace": " ", "enspace": " ",
 		"emdash": "—", "endash": "–", "bullet": "•", "lquote": "‘", "rquote": "’", "ldblquote": "“", "rdblquote": "”",
 	}
-	// rtfWordless are groups with nothing to read. So are those that start with \*, but for rtfWordy.
-	rtfWordless = strings.Fields("fonttbl colortbl stylesheet pict sp listtext")
-	rtfWordy    = strings.Fields("footnote annotation shpinst")
+	// rtfWordless are groups with nothing to read. Any other that starts with \* is an aside, but for rtfNotes and rtfInline.
+	rtfWordless = strings.Fields(`fonttbl colortbl expandedcolortbl stylesheet pict sp listtext generator listtable listoverridetable latentstyles themedata colorschememapping
+		datastore xmlnstbl rsidtbl pgdsctbl pgptbl datafield objdata objclass pnseclvl pn bkmkend wgrffmtfilter fchars lchars atrfstart atrfend atnref atndate atnparent`)
+	rtfNotes  = strings.Fields("footnote annotation shpinst do")
+	rtfInline = strings.Fields("cs ds ts moMath moMathPara")
+	// rtfFontKinds each have a font of their own.
+	rtfFontKinds = map[string]int{"ltrch": 0, "loch": 0, "hich": 1, "dbch": 2, "rtlch": 3}
 	// rtfCharsets has the code page of each character set that a font may name, and rtfPages the names of those that are not Windows'.
-	rtfCharsets = map[int]int{77: 10000, 128: 932, 129: 949, 134: 936, 136: 950, 161: 1253, 162: 1254, 163: 1258, 177: 1255, 178: 1256, 186: 1257, 204: 1251, 222: 874, 238: 1250}
-	rtfPages    = map[int]string{10000: "macintosh", 932: "shift_jis", 936: "gbk", 950: "big5", 65001: "utf-8"}
+	rtfCharsets = map[int]int{0: westernPage, 77: 10000, 130: 1361, 254: 437, 255: 850, 128: 932, 129: 949, 134: 936, 136: 950, 161: 1253, 162: 1254, 163: 1258, 177: 1255, 178: 1256, 186: 1257, 204: 1251, 222: 874, 238: 1250}
+	rtfPages    = map[int]string{437: "ibm437", 850: "ibm850", 866: "ibm866", 10000: "macintosh", 932: "shift_jis", 936: "gbk", 950: "big5", 65001: "utf-8"}
 )
 
 // rtf is the state of reading a file in Rich Text Format.
 type rtf struct {
 	rtfGroup
-	outer  []rtfGroup
-	toShow bool
+	outer                []rtfGroup
+	toShow, withoutNotes bool
+	// usualFont is the file's own. interrupted is set once it has had a note or a tracked change.
+	usualFont   int
+	interrupted bool
+	// asides are in UTF-16, and pictures in hexadecimal.
+	asides   []uint16
+	pictures [][]byte
 	// page is the file's code page, and pages has those of its fonts.
 	page  int
 	pages map[int]int
 	runs  []rtfRun
 	// raw are bytes that have yet to be decoded, and skip how many of the next only stand in for a \u.
-	raw  []byte
-	skip int
-	gap  error
+	raw        []byte
+	skip       int
+	gap, doubt error
 }
 
 // rtfRun is text in UTF-16, with one pen.
@@ -52,21 +61,27 @@ type rtfRun struct {
 // rtfGroup is what holds until a closing brace.
 type rtfGroup struct {
 	hidden, starred, aside bool
-	pen                    pen
-	font, standIns         int
+	// isNote and isPicture are set only in the group that begins one.
+	isNote, isPicture bool
+	pen               pen
+	font, standIns    int
+	// kindPages has the code page of each of rtfFontKinds that has been given a font, and fontKind is the one in use.
+	kindPages [4]int
+	fontKind  int
 }
 
 func (e *extraction) readRTF(file []byte) error {
-	r := rtf{rtfGroup: rtfGroup{standIns: 1}, toShow: e.toShow, page: 1252, pages: map[int]int{}}
+	r := rtf{rtfGroup: rtfGroup{standIns: 1}, toShow: e.toShow, withoutNotes: e.withoutNotes, page: westernPage, pages: map[int]int{}}
+	whole, from := file, e.words.Len()
 	for len(file) > 0 {
 		size := 1
 		switch file[0] {
 		case '\r', '\n':
 		case '{':
 			r.write("")
-			r.outer, r.aside = append(r.outer, r.rtfGroup), false
+			r.outer, r.isNote, r.isPicture, r.skip = append(r.outer, r.rtfGroup), false, false, 0
 		case '}':
-			if r.write(""); r.aside {
+			if r.write(""); r.isNote {
 				r.write(" ")
 			}
 			if last := len(r.outer) - 1; last >= 0 {
@@ -79,6 +94,10 @@ func (e *extraction) readRTF(file []byte) error {
 				size += min(max(number, 0), len(file)-size)
 			} else if one, _ := hex.DecodeString(m[3]); len(one) > 0 {
 				r.add(one[0])
+			} else if strings.ContainsAny(m[4], `\{}`) { // It may be the second byte of a character.
+				r.add(m[4][0])
+			} else if r.skip > 0 && rtfSigns[m[1]+m[4]] != "" {
+				r.skip--
 			} else {
 				r.control(m[1]+m[4], number)
 			}
@@ -101,12 +120,25 @@ func (e *extraction) readRTF(file []byte) error {
 	if struck.Len() > 0 {
 		e.note("", e.write("\n\n"+struckOut+struck.String()))
 	}
+	if e.toSearch {
+		e.aside(string(utf16.Decode(r.asides)))
+		if r.interrupted {
+			e.asideOtherReadings((*extraction).readRTF, whole, from)
+		}
+		for _, digits := range r.pictures {
+			picture, _ := hex.AppendDecode(nil, digits) // It is counted either way.
+			e.note("", e.inset(picture))
+		}
+	}
+	e.doubt("", r.doubt)
 	return r.gap
 }
 
 func (r *rtf) add(b byte) {
 	if r.skip > 0 {
 		r.skip--
+	} else if last := len(r.pictures) - 1; r.isPicture && b > ' ' {
+		r.pictures[last] = append(r.pictures[last], b)
 	} else if !r.hidden {
 		r.raw = append(r.raw, b)
 	}
@@ -115,11 +147,12 @@ func (r *rtf) add(b byte) {
 // write decodes the bytes that wait, and adds a sign.
 func (r *rtf) write(sign string) {
 	if len(r.raw) > 0 {
-		page := cmp.Or(r.pages[r.font], r.page)
-		if encoding, _ := charset.Lookup(cmp.Or(rtfPages[page], "windows-"+strconv.Itoa(page))); encoding != nil {
-			r.raw, _ = encoding.NewDecoder().Bytes(r.raw) // It replaces what it cannot decode.
-		} else {
-			r.gap = gapError(Encoding)
+		if slices.Max(r.raw) >= utf8.RuneSelf {
+			page := r.pageInUse()
+			text, err := fromCharset(cmp.Or(rtfPages[page], "windows-"+strconv.Itoa(page)), r.raw)
+			if r.raw, r.gap = text, cmp.Or(r.gap, err); page == westernPage && r.page != page { // Programs differ on which of the two counts.
+				r.doubt = gapError(Encoding)
+			}
 		}
 		r.emit(r.pen, utf16.Encode([]rune(string(r.raw)))...)
 		r.raw = nil
@@ -129,9 +162,20 @@ func (r *rtf) write(sign string) {
 	r.emit(level, utf16.Encode([]rune(sign))...)
 }
 
+const westernPage = 1252
+
+func (r *rtf) pageInUse() int {
+	if page := r.kindPages[r.fontKind]; r.fontKind != 0 && page != 0 && page != westernPage {
+		return page
+	}
+	return cmp.Or(r.pages[r.font], r.page)
+}
+
 func (r *rtf) emit(with pen, text ...uint16) {
 	switch last := len(r.runs) - 1; {
 	case r.hidden || len(text) == 0:
+	case r.aside:
+		r.asides = append(r.asides, text...)
 	case last >= 0 && r.runs[last].pen == with:
 		r.runs[last].text = append(r.runs[last].text, text...)
 	default:
@@ -140,28 +184,49 @@ func (r *rtf) emit(with pen, text ...uint16) {
 }
 
 func (r *rtf) control(word string, number int) {
+	isNote := slices.Contains(rtfNotes, word)
 	if r.toShow && (word == "cell" || word == "nestcell") {
 		r.write(cellBar)
+	} else if isNote && r.withoutNotes {
+		r.write("")
 	} else {
 		r.write(rtfSigns[word])
 	}
-	wordy := slices.Contains(rtfWordy, word)
-	r.hidden = r.hidden || r.starred && !wordy || slices.Contains(rtfWordless, word)
-	switch r.starred, r.aside = word == "*", r.aside || wordy; word {
+	if r.starred && !isNote && !slices.Contains(rtfInline, word) {
+		r.aside, r.asides = true, append(r.asides, '\n')
+	}
+	r.hidden = r.hidden || slices.Contains(rtfWordless, word) || isNote && r.withoutNotes
+	switch r.starred, r.isNote, r.interrupted = word == "*", r.isNote || isNote, r.interrupted || isNote; word {
 	case "ansicpg":
-		r.page = number
+		r.page = cmp.Or(number, r.page)
+	case "mac", "pc", "pca":
+		r.page = map[string]int{"mac": 10000, "pc": 437, "pca": 850}[word]
+	case "deff":
+		r.font, r.usualFont = number, number
 	case "f":
-		r.font = number
+		r.font, r.kindPages[r.fontKind] = number, r.pages[number]
+	case "af":
+		r.kindPages[r.fontKind] = r.pages[number]
+	case "ltrch", "loch", "hich", "dbch", "rtlch":
+		r.fontKind = rtfFontKinds[word]
 	case "fcharset":
-		r.pages[r.font] = rtfCharsets[number]
+		const lastOfAnyPage = 2 // the default and the symbols
+		if r.pages[r.font] = rtfCharsets[number]; number > lastOfAnyPage && r.pages[r.font] == 0 {
+			r.pages[r.font] = -1
+		}
+	case "cpg":
+		r.pages[r.font] = number
 	case "uc":
 		r.standIns = number
 	case "u":
 		r.skip = r.standIns
 		r.emit(r.pen, uint16(number))
 	case "plain":
-		r.pen = pen{}
+		r.pen, r.font, r.kindPages, r.fontKind = pen{}, r.usualFont, [4]int{}, 0
+	case "pict":
+		r.isPicture, r.pictures = true, append(r.pictures, nil)
 	case "deleted", "revised":
+		r.interrupted = true
 		if kind := map[string]string{"deleted": "del", "revised": "ins"}[word]; number != 0 && r.pen.change != "del" {
 			r.pen.change = kind
 		} else if number == 0 && r.pen.change == kind {

@@ -53,40 +53,37 @@ func FindScanner(ctx context.Context, wanted string) (Scanner, error) {
 // IsPicture reports whether a file starts as one does.
 func IsPicture(file []byte) bool { return kindOf(file) == stillPicture }
 
-// Complete adds to a file's text the words of its pictures and scanned pages. It fails if another try may find more.
+// Complete adds to a file's text the words of its pictures and scanned pages. If another try may find more, the gap
+// is [TooHard]. It fails only when ctx ends.
 func (s Scanner) Complete(ctx context.Context, text Text, file []byte) (Text, error) {
 	var e extraction
-	full, found := e.write(text.Words), false
+	full, found, failed := e.write(text.Words), false, false
 	for first, more := 0, true; more && full == nil; {
 		var some pictures
 		out, err := picturesJob.Run(ctx, io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32(nil, uint32(first))), bytes.NewReader(file)))
-		if mayPass(ctx, err) {
-			return text, err
-		} else if err != nil || cbor.Unmarshal(out, &some) != nil {
+		if err != nil || cbor.Unmarshal(out, &some) != nil {
+			failed = true
 			break
 		}
 		for _, picture := range some.Files {
-			words, err := tesseract.Run(ctx, bytes.NewReader(picture), "stdin", "stdout", "-l", string(s))
-			if mayPass(ctx, err) {
-				return text, err
-			} else if len(bytes.TrimSpace(words)) > 0 {
-				full, found = e.write("\n\n"+string(words)), true
+			words, err := s.read(ctx, picture)
+			if failed = failed || err != nil; strings.TrimSpace(words) != "" {
+				full, found = e.write("\n\n"+words), true
 			}
 		}
 		if first, more = first+len(some.Files), some.More && len(some.Files) > 0; more && first >= maxPictures {
 			full = gapError(TooLarge)
 		}
 	}
-	if text.Words = e.words.String(); full != nil {
+	switch text.Words = e.words.String(); {
+	case full != nil:
 		text.Gap, text.Part = TooLarge, ""
-	} else if found && text.Gap == NoText {
+	case failed:
+		text.Gap, text.Part = TooHard, ""
+	case found && text.Gap == NoText:
 		text.Gap = Scanned
 	}
-	return text, nil
-}
-
-func mayPass(ctx context.Context, err error) bool {
-	return err != nil && ctx.Err() != nil || errors.Is(err, sandbox.ErrTime)
+	return text, ctx.Err()
 }
 
 // pictures are some of a file's, in order.
@@ -100,7 +97,7 @@ type pictures struct {
 }
 
 func listPictures(input []byte, out io.Writer) error {
-	e := extraction{wanted: &pictures{skip: int(binary.BigEndian.Uint32(input))}}
+	e := extraction{toSearch: true, wanted: &pictures{skip: int(binary.BigEndian.Uint32(input))}}
 	_ = e.read(input[4:]) // Extract has reported any gap.
 	return cbor.NewEncoder(out).Encode(e.wanted)
 }

@@ -1,27 +1,34 @@
 package filetext
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/net/html"
-
-	"harborline/internal/content/pdf"
 )
 
 func (e *extraction) readText(file []byte) error {
 	text, gap := decode(file)
+	e.searchEncoded(text)
 	return cmp.Or(e.writePlain(text), gap)
 }
 
 // inlineTags can stand inside a word.
 var inlineTags = strings.Fields("a abbr b code em font i ins mark s small span strong sub sup u wbr")
+
+// wordyPageAttributes have what a link leads to, or words that a reader may be shown.
+var wordyPageAttributes = strings.Fields("href alt title value placeholder aria-label srcdoc")
+
+// asideAddress keeps a link's address, and what it says once its escapes are spelt out.
+func (e *extraction) asideAddress(address string) {
+	e.aside(address)
+	if spelt, err := url.PathUnescape(address); err == nil && spelt != address {
+		e.aside(AsUTF8([]byte(spelt)))
+	}
+}
 
 // pagePens are the open elements of a web page, after one that stands for the page.
 type pagePens []pagePen
@@ -69,6 +76,7 @@ func (open pagePens) after(tag html.Token) pagePens {
 
 func (e *extraction) readPage(file []byte) error {
 	text, gap := decode(file)
+	e.searchEncoded(text)
 	page, hidden := html.NewTokenizer(strings.NewReader(text)), false
 	var err error
 	open := pagePens{{}}
@@ -76,9 +84,16 @@ func (e *extraction) readPage(file []byte) error {
 		switch token := page.Token(); {
 		case token.Type == html.TextToken && !hidden:
 			err = e.put(open[len(open)-1].pen, token.Data)
+		case token.Type == html.CommentToken && !strings.HasPrefix(token.Data, "["): // Outlook puts its layout in those.
+			e.aside(token.Data)
 		case token.Type == html.StartTagToken || token.Type == html.EndTagToken || token.Type == html.SelfClosingTagToken:
 			if token.Type == html.SelfClosingTagToken { // In XHTML, <title/> holds nothing.
 				page.NextIsNotRawText()
+			}
+			for _, a := range token.Attr {
+				if slices.Contains(wordyPageAttributes, a.Key) && token.Data != "link" && !strings.HasPrefix(a.Val, "data:") {
+					e.asideAddress(a.Val)
+				}
 			}
 			open = open.after(token)
 			hidden = token.Type == html.StartTagToken && (token.Data == "script" || token.Data == "style")
@@ -88,37 +103,4 @@ func (e *extraction) readPage(file []byte) error {
 		}
 	}
 	return cmp.Or(err, gap)
-}
-
-func (e *extraction) readPDF(content []byte) error {
-	file, err := pdf.Open(content)
-	if errors.Is(err, pdf.ErrPassword) {
-		return gapError(Password)
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	for i := range file.Pages {
-		scan := func() []byte { return file.Scan(i) }
-		text, err := file.Text(i)
-		if strings.TrimSpace(text) != "" {
-			if err := e.write(text + "\n\n"); err != nil {
-				return err
-			}
-			if utf8.RuneCountInString(text) <= maxStamp && file.IsMostlyPicture(i) {
-				err = e.picture(scan)
-			}
-		} else if err == nil && !file.IsBlank(i) {
-			err = e.picture(scan)
-		}
-		e.note(fmt.Sprint("page ", i+1), err)
-		notes, err := file.Notes(i, text)
-		e.note(fmt.Sprint("page ", i+1), cmp.Or(err, e.write(notes)))
-	}
-	for attached, err := range file.Attachments() {
-		if e.note(attached.Name, err); err == nil {
-			e.readMember(member{name: attached.Name, open: opened(bytes.NewReader(attached.Content))})
-		}
-	}
-	return nil
 }

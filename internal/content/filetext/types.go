@@ -30,11 +30,7 @@ const (
 	media
 )
 
-var (
-	// mailStart matches headers that include one that only a mail program writes. A typed memo with From and To is plain text.
-	mailStart = regexp.MustCompile(`(?i)^(From .*\n)?(([!-9;-~]+:|[ \t]).*\n)*?(MIME-Version|Received|Delivered-To|Return-Path|Message-ID|Content-Type):`)
-	pageStart = regexp.MustCompile(`(?is)^\s*(<\?xml.*?>\s*)?(<!--.*?-->\s*)*<(!doctype html|html|head|body|meta)[\s>]`)
-)
+var pageStart = regexp.MustCompile(`(?is)^\s*(<\?xml.*?>\s*)?(<!--.*?-->\s*)*<(!doctype html|html|head|body|meta)[\s>]`)
 
 func kindOf(file []byte) kind {
 	head := file[:min(len(file), headSize)]
@@ -68,7 +64,7 @@ func kindOf(file []byte) kind {
 		return media
 	case binary:
 		return unknown
-	case mailStart.Match(text):
+	case isMail(file):
 		return mailbox
 	case pageStart.Match(text):
 		return webPage

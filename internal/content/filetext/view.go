@@ -83,7 +83,7 @@ func init() {
 	limits := sandbox.Limits{Time: maxFileTime, Memory: maxMemory, Output: maxUnpacked + headSize}
 	viewJob = sandbox.NewJob("view", limits, atPlace(func(v *viewing, file []byte, err error) any {
 		if err == nil {
-			err = v.show(v.taken.readable(file))
+			err = v.show(v.readable(v.taken, file))
 		}
 		v.note("", err)
 		v.Spans, v.Gap = v.spans(), v.gap
@@ -258,7 +258,7 @@ func (v *viewing) eachMember(file []byte, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	return eachOfMessage(letter, visit)
+	return v.eachOfMessage(letter, visit)
 }
 
 // take returns the bytes of a file's part.
@@ -284,9 +284,9 @@ func (v *viewing) list(layout Layout, file []byte) error {
 		if layout == AsMailbox || v.sought != "" {
 			content, _ := v.unpack(m) // Opening it will say why.
 			if letter, err := openMessage(content); err == nil && layout == AsMailbox {
-				p.Mail = envelopeOf(letter.Header)
+				p.Mail, _ = letter.envelope() // Opening it shows the header.
 			}
-			p.Match = v.findsIn(p.Name, content)
+			p.Match = v.findsIn(m, content)
 		}
 		v.Parts = append(v.Parts, p)
 		err := v.charge(1, len(p.Name))
@@ -295,6 +295,7 @@ func (v *viewing) list(layout Layout, file []byte) error {
 	})
 }
 
-func (v *viewing) findsIn(name string, file []byte) bool {
-	return v.sought != "" && (v.finds(name) || v.finds(extract(file).Words))
+func (v *viewing) findsIn(m member, file []byte) bool {
+	e := extraction{toSearch: true}
+	return v.sought != "" && (v.finds(m.name) || v.finds(e.of(e.readable(m, file)).Words))
 }

@@ -19,22 +19,23 @@ func (v *viewing) showMessage(file []byte) error {
 		return v.readText(file)
 	}
 	v.Layout = AsMail
-	for fields := letter.Fields(); fields.Next(); {
-		value, _ := fields.Text() // undecoded, if it must be
-		v.Headers = append(v.Headers, [2]string{fields.Key(), value})
+	for _, field := range letter.fields {
+		value, doubt := letter.decode(field[1])
+		v.Headers = append(v.Headers, [2]string{field[0], value})
+		v.doubt("", doubt)
 		v.finds(value)
 	}
 	var bodies [][]string
 	index := -1
-	return eachOfMessage(letter, func(m member) bool {
+	return v.eachOfMessage(letter, func(m member) bool {
 		content, err := v.unpack(m)
-		v.note("", err)
+		v.note("", cmp.Or(err, m.doubt))
 		if index++; m.attached || m.name != "" || !slices.Contains([]string{"", "text/plain", "text/html"}, m.contentType) {
 			name := cmp.Or(m.name, map[string]string{"message/rfc822": unnamedMessage}[m.contentType], "attachment."+path.Base(m.contentType))
-			v.Parts = append(v.Parts, Part{Index: index, Name: name, Size: int64(len(content)), Match: v.findsIn(m.name, m.readable(content))})
+			v.Parts = append(v.Parts, Part{Index: index, Name: name, Size: int64(len(content)), Match: v.findsIn(m, content)})
 			return true
 		}
-		content = m.readable(content)
+		content = v.readable(m, content)
 		text, gap := decode(content)
 		if m.contentType == "text/html" {
 			page := extraction{toShow: true}

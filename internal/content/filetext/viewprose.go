@@ -20,6 +20,7 @@ var (
 	notProse = strings.Fields(`instrText delInstrText tabs tabLst positionH positionV rPrChange pPrChange Fallback automatic-styles
 		note-citation creator creator-initials change-info binary-data`)
 	paragraphNames = strings.Fields("p h text v")
+	noteNames      = strings.Fields("note annotation txbxContent")
 	cellNames      = strings.Fields("tc table-cell covered-table-cell")
 )
 
@@ -57,7 +58,7 @@ func (e *extraction) showProseWith(outer pen, part []byte) error {
 		in := p.open[len(p.open)-1]
 		switch t := token.(type) {
 		case xml.StartElement:
-			if isOfMark := in.name == "pPr" && t.Name.Local == "rPr"; isOfMark || slices.Contains(notProse, t.Name.Local) {
+			if isOfMark := in.name == "pPr" && t.Name.Local == "rPr"; isOfMark || slices.Contains(notProse, t.Name.Local) || e.withoutNotes && slices.Contains(noteNames, t.Name.Local) {
 				return decoder.Skip()
 			} else if t.Name.Local == "changed-region" {
 				return p.readChange(decoder, t)
@@ -100,7 +101,7 @@ func (p *prose) start(outer proseElement, t xml.StartElement) error {
 			p.due = "\n\n"
 		}
 		in.inParagraph = true
-	case name == "note", name == "annotation", name == "txbxContent":
+	case slices.Contains(noteNames, name):
 		in.inParagraph, in.inCell, in.pen = false, true, pen{change: in.pen.change, by: in.pen.by}
 	case name == "tr", name == "table-row":
 		signs[0] = cellBar[1:]

@@ -42,18 +42,14 @@ func (v *viewing) showWorkbook(file []byte) error {
 	anyPens := hasPens(book)
 	for _, name := range book.GetSheetList() {
 		v.addSheet(name)
-		rows, err := book.Rows(name)
-		for row := 1; err == nil && rows.Next(); row++ {
-			cells, failure := rows.Columns()
-			for i := 0; anyPens && failure == nil && i < len(cells); i++ {
-				cells[i], failure = penned(book, name, i+1, row, cells[i])
+		row := 0
+		v.note(name, eachRow(book, name, func(cells, _ []string) (err error) {
+			row++
+			for i := 0; anyPens && err == nil && i < len(cells); i++ {
+				cells[i], err = penned(book, name, i+1, row, cells[i])
 			}
-			err = cmp.Or(failure, v.addRow(cells))
-		}
-		if err == nil {
-			err = rows.Error()
-		}
-		v.note(name, err)
+			return cmp.Or(err, v.addRow(cells))
+		}))
 	}
 	return nil
 }
@@ -128,5 +124,5 @@ func (v *viewing) openCell(decoder *xml.Decoder, start xml.StartElement) (text, 
 	if year, _, _ := strings.Cut(date, "-"); !strings.Contains(text, year) {
 		text = date
 	}
-	return text, aside.spelt(), err
+	return withoutExponent(text, attribute(start, "value")), aside.spelt(), err
 }

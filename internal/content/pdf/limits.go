@@ -23,6 +23,8 @@ const (
 	// A picture has an edge where pixels that are edgeWidth apart on the page differ by minEdge. It hides something if minLost edges
 	// are not drawn, or if so many are covered in a square of patchSize pixels, and they are most of those there.
 	edgeWidth, minEdge, minLost, patchSize = 2, 16, 24, 16
+	// maxSyllables bounds the pieces of a page's text that are taken for one word.
+	maxSyllables = 5
 	// maxTime, maxMemory and maxDrawn bound the process that draws pages, and its answer.
 	maxTime   = time.Minute
 	maxMemory = 2 << 30

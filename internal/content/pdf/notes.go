@@ -4,32 +4,27 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
 )
 
 // Notes returns the words of a page's form fields and comments, less the lines that text, the page's own, has.
 // It makes them part of the page, so it is the last thing to ask of one.
 func (f *File) Notes(index int, text string) (string, error) {
-	count, err := f.engine.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: f.page(index)})
-	if err != nil {
-		return "", ErrDamaged
-	} else if count.Count == 0 {
-		return "", nil
-	}
 	var all, notes strings.Builder
-	for i := range count.Count {
-		note, err := f.engine.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: f.page(index), Index: i})
-		if err != nil {
-			continue // The list may have holes.
+	hasAny := false
+	for note, err := range f.annotations(index) {
+		if hasAny = true; err != nil {
+			return "", err
 		}
 		for _, key := range []string{"V", "Contents"} {
-			if value, err := f.engine.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: note.Annotation, Key: key}); err == nil {
+			if value, err := f.engine.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: note, Key: key}); err == nil {
 				all.WriteString(value.Value + "\n")
 			}
 		}
-		if _, err := f.engine.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: note.Annotation}); err != nil {
-			return "", ErrDamaged
-		}
+	}
+	if !hasAny {
+		return "", nil
 	}
 	drawn, err := f.flattenedText(index)
 	known := map[string]bool{"": true}
@@ -43,6 +38,23 @@ func (f *File) Notes(index int, text string) (string, error) {
 		}
 	}
 	return notes.String(), err
+}
+
+// annotations yields a page's. Each is open until the next.
+func (f *File) annotations(index int) iter.Seq2[references.FPDF_ANNOTATION, error] {
+	return func(yield func(references.FPDF_ANNOTATION, error) bool) {
+		count, err := f.engine.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: f.page(index)})
+		if err != nil {
+			yield("", ErrDamaged)
+			return
+		}
+		for i, goOn := 0, true; i < count.Count && goOn; i++ {
+			if note, err := f.engine.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: f.page(index), Index: i}); err == nil { // The list may have holes.
+				goOn = yield(note.Annotation, nil)
+				_, _ = f.engine.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: note.Annotation}) // It goes with the instance.
+			}
+		}
+	}
 }
 
 // flattenedText returns a page's words with those that its annotations draw. PDFium sees these only when it loads the page again.
@@ -88,11 +100,15 @@ func (f *File) attachment(index int) (Attachment, error) {
 	if err != nil {
 		return Attachment{}, ErrDamaged
 	}
-	name, err := f.engine.FPDFAttachment_GetName(&requests.FPDFAttachment_GetName{Attachment: found.Attachment})
+	return f.unpack(found.Attachment)
+}
+
+func (f *File) unpack(attachment references.FPDF_ATTACHMENT) (Attachment, error) {
+	name, err := f.engine.FPDFAttachment_GetName(&requests.FPDFAttachment_GetName{Attachment: attachment})
 	if err != nil {
 		return Attachment{}, ErrDamaged
 	}
-	file, err := f.engine.FPDFAttachment_GetFile(&requests.FPDFAttachment_GetFile{Attachment: found.Attachment})
+	file, err := f.engine.FPDFAttachment_GetFile(&requests.FPDFAttachment_GetFile{Attachment: attachment})
 	if err != nil {
 		return Attachment{Name: name.Name}, ErrDamaged
 	}

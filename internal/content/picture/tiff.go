@@ -5,11 +5,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"image"
 	"image/jpeg"
 	"io"
 
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/image/tiff"
+	"github.com/hhrutter/tiff"
 
 	"harborline/internal/base/sandbox"
 )
@@ -40,23 +41,36 @@ func DrawTIFF(ctx context.Context, file io.Reader, first uint32) (p Pages, _ err
 	return p, err
 }
 
-// drawPages points the file's header at each page in turn, since the decoder reads only the first.
 func drawPages(input []byte, out io.Writer) error {
 	first, file := int(binary.BigEndian.Uint32(input)), input[4:]
+	starts := pagesOf(file)
+	p := Pages{Total: len(starts)}
+	for _, start := range starts[min(first, p.Total):min(first+pagesAtOnce, p.Total)] {
+		var drawn bytes.Buffer
+		if page := pageAt(file, start); page != nil {
+			_ = jpeg.Encode(&drawn, page, &jpeg.Options{Quality: 90}) // Of one that is too wide it writes nothing.
+		}
+		p.JPEGs = append(p.JPEGs, drawn.Bytes())
+	}
+	return cbor.NewEncoder(out).Encode(p)
+}
+
+// pageAt returns nil for a page that cannot be decoded.
+func pageAt(file []byte, start int64) image.Image {
+	if page, err := tiff.DecodeAt(bytes.NewReader(file), start); err == nil {
+		return page
+	}
+	return nil
+}
+
+// pagesOf returns where the directory of each page begins.
+func pagesOf(file []byte) (starts []int64) {
 	var order binary.ByteOrder = binary.BigEndian
 	if file[0] == 'I' {
 		order = binary.LittleEndian
 	}
-	var p Pages
-	for at, seen := int64(order.Uint32(file[4:])), map[int64]bool{0: true}; !seen[at]; p.Total++ {
-		if seen[at] = true; p.Total >= first && len(p.JPEGs) < pagesAtOnce {
-			order.PutUint32(file[4:], uint32(at))
-			var drawn bytes.Buffer
-			if page, err := tiff.Decode(bytes.NewReader(file)); err == nil {
-				_ = jpeg.Encode(&drawn, page, &jpeg.Options{Quality: 90}) // Of one that is too wide it writes nothing.
-			}
-			p.JPEGs = append(p.JPEGs, drawn.Bytes())
-		}
+	for at, seen := int64(order.Uint32(file[4:])), map[int64]bool{0: true}; !seen[at]; {
+		seen[at], starts = true, append(starts, at)
 		const entrySize = 12
 		if size := int64(len(file)); at+2 <= size {
 			if next := at + 2 + entrySize*int64(order.Uint16(file[at:])); next+4 <= size {
@@ -64,5 +78,5 @@ func drawPages(input []byte, out io.Writer) error {
 			}
 		}
 	}
-	return cbor.NewEncoder(out).Encode(p)
+	return starts
 }

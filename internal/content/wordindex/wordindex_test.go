@@ -163,3 +163,13 @@ func TestAHyphenAtTheEndOfALineMayBreakAWordOrJoinTwo(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryFormOfALetterIsTheSame(t *testing.T) {
+	for written, typed := range map[string]string{
+		"مح\u0640\u0640مود": "محمود", "\u0643ر\u064aم\u064a": "\u06a9ر\u06ccم\u06cc", "ﾔﾏｸﾞﾁ ﾊﾟﾝ": "ヤマグチ パン", "葛\U000e0100城": "葛城", "\u2f47本": "日本", "۱۲٣ ९": "123 9",
+	} {
+		if NewLine(written) != NewLine(typed) {
+			t.Errorf("%q is not %q", NewLine(written), NewLine(typed))
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/filetext"
+	"harborline/internal/content/picture"
 )
 
 type viewRequest struct {
@@ -40,7 +41,10 @@ func (s *Server) loadOuter(ctx context.Context, req readRequest) (file []byte, o
 	}
 	defer content.Close()
 	stream := bufio.NewReader(content)
-	if !filetext.IsMailbox(stream) {
+	if head, _ := stream.Peek(8); picture.IsTIFF(head) && len(req.Trail) == 0 { // A failure comes again with the next read.
+		out.Layout = filetext.AsPages
+		return nil, out, nil
+	} else if !filetext.IsMailbox(stream) {
 		file, out.Gap, err = filetext.Load(stream, content.Size)
 		return file, out, err
 	}

@@ -1,0 +1,90 @@
+package filetext
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"harborline/internal/content/pdf"
+)
+
+func (e *extraction) readPDF(content []byte) error {
+	file, err := pdf.Open(content)
+	if errors.Is(err, pdf.ErrPassword) {
+		return gapError(Password)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for i := range file.Pages {
+		scan := func() []byte { return file.Scan(i) }
+		text, err := file.Text(i)
+		if strings.TrimSpace(text) != "" {
+			if err := e.write(text + "\n\n"); err != nil {
+				return err
+			}
+			err = e.besideText(file, i, text)
+		} else if err == nil && !file.IsBlank(i) {
+			err = e.picture(scan)
+		}
+		e.note(fmt.Sprint("page ", i+1), err)
+		if e.toSearch {
+			e.note(fmt.Sprint("page ", i+1), e.searchPage(file, i, text))
+		}
+		notes, err := file.Notes(i, text)
+		e.note(fmt.Sprint("page ", i+1), cmp.Or(err, e.write(notes)))
+	}
+	for attached, err := range file.Attachments() {
+		e.readAttached(attached, err)
+	}
+	if !e.toSearch {
+		return nil
+	}
+	titles, err := file.Titles()
+	if e.aside(titles); file.HasOwnForms() {
+		e.note("its form", gapError(UnknownType))
+	}
+	return err
+}
+
+func (e *extraction) readAttached(attached pdf.Attachment, err error) {
+	if e.note(attached.Name, err); err == nil {
+		e.readMember(member{name: attached.Name, open: opened(bytes.NewReader(attached.Content))})
+	}
+}
+
+// besideText returns the gap of the pictures on a page that has text. They are its wording only if that text is a mere stamp.
+func (e *extraction) besideText(file *pdf.File, page int, text string) error {
+	isStamp := utf8.RuneCountInString(text) <= maxStamp
+	if isStamp && file.IsMostlyPicture(page) {
+		return e.picture(func() []byte { return file.Scan(page) })
+	} else if !e.toSearch {
+		return nil
+	}
+	share, err := file.PictureShare(page)
+	if share >= minScanShare {
+		return e.picture(func() []byte { return file.Scan(page) })
+	} else if share > 0 {
+		return gapError(NoText)
+	}
+	return err
+}
+
+// searchPage reads what a page has besides its text.
+func (e *extraction) searchPage(file *pdf.File, page int, text string) error {
+	for attached, err := range file.Clipped(page) {
+		e.readAttached(attached, err)
+	}
+	addresses, err := file.Links(page)
+	for _, address := range addresses {
+		e.asideAddress(address)
+	}
+	if pdf.MayBeMisspelt(text) {
+		e.aside(pdf.Respelt(text))
+		return gapError(Encoding)
+	}
+	return err
+}

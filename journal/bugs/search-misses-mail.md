@@ -1,0 +1,9 @@
+# Search missed mail, encoded text and dates
+
+**Found by** testers, who are models. Words in ordinary messages were not found, and the files counted as wholly read.
+
+**Cause.** Mail was known by one pattern over its first 4 KB, and parsed strictly. What failed was searched as plain text or left out, with no gap. A zone's name meant UTC.
+
+**Fix.** Headers, parameters, parts and dates are read leniently. What stays undecoded [is counted](../wholly-read.md), in any text.
+
+**Tests.** `TestMailIsReadHoweverItWasWrittenAndStored`, `TestEncodedTextIsReadOrCounted` and `TestMailHasItsDateOrIsCounted`.
