@@ -190,13 +190,15 @@ func describeHit(doc shown, terms []wordindex.Term) (hit schema.Hit, ok bool) {
 	if !ok {
 		return hit, false
 	}
-	if entry.Version != doc.Version {
-		if _, err := library.Vault.Stat(in, doc.Resource, doc.Version); err != nil || doc.message > 0 { // A message may be elsewhere in the new version.
-			return hit, false
-		}
-	}
 	if !doc.alone || entry.Path != doc.Path {
 		entry.Path = library.Vault.NameOf(entry) // which changes with no new version, as a namesake comes or goes
+	}
+	if path := entry.Path; entry.Version != doc.Version { // It has been saved since, and the hit is the version that was searched.
+		var err error
+		if entry, err = library.Vault.Stat(in, doc.Resource, doc.Version); err != nil || doc.message > 0 { // A message may be elsewhere in the new version.
+			return hit, false
+		}
+		entry.Path = path
 	}
 	hit = schema.Hit{
 		Document: library.Finder.DescribeDocument(entry, library.Catalog.AuthorsIn(in.Space)), ScopePath: library.Catalog.ScopePath(in),

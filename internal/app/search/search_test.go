@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -200,4 +201,31 @@ func incompressible(size int) string {
 		text[i] = signs[rand.N(len(signs))]
 	}
 	return string(text)
+}
+
+func TestAHitNamesTheVersionThatWasSearched(t *testing.T) {
+	slow.Test(t)
+	p, without, done := alone(t), map[string]bool{}, make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < 600 && err == nil; i++ {
+			var written client.Written
+			written, err = p.Put(t.Context(), testnet.Doc("desk:story.md"), strings.NewReader([]string{"From a clerk.", "From Petrov."}[i%2]), local)
+			without[written.Version] = i%2 == 0
+		}
+		done <- err
+	}()
+	var hits []client.Hit
+	for isLast := false; !isLast; {
+		isLast = len(done) > 0
+		hits = append(hits, ask(t, p, client.SearchRequest{Query: "Petrov"}).Hits...)
+	}
+	if err := <-done; err != nil || len(hits) == 0 {
+		t.Fatalf("%d hits: %v", len(hits), err)
+	}
+	for _, hit := range hits {
+		if without[hit.Version] {
+			t.Fatalf("a hit names a version that lacks the word: %+v", hit)
+		}
+	}
 }

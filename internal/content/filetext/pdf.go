@@ -20,22 +20,9 @@ func (e *extraction) readPDF(content []byte) error {
 	}
 	defer file.Close()
 	for i := range file.Pages {
-		scan := func() []byte { return file.Scan(i) }
-		text, err := file.Text(i)
-		if strings.TrimSpace(text) != "" {
-			if err := e.write(text + "\n\n"); err != nil {
-				return err
-			}
-			err = e.besideText(file, i, text)
-		} else if err == nil && !file.IsBlank(i) {
-			err = e.picture(scan)
+		if err := e.readPDFPage(file, i); err != nil {
+			return err
 		}
-		e.note(fmt.Sprint("page ", i+1), err)
-		if e.toSearch {
-			e.note(fmt.Sprint("page ", i+1), e.searchPage(file, i, text))
-		}
-		notes, err := file.Notes(i, text)
-		e.note(fmt.Sprint("page ", i+1), cmp.Or(err, e.write(notes)))
 	}
 	for attached, err := range file.Attachments() {
 		e.readAttached(attached, err)
@@ -48,6 +35,26 @@ func (e *extraction) readPDF(content []byte) error {
 		e.note("its form", gapError(UnknownType))
 	}
 	return err
+}
+
+// readPDFPage fails only if there is no room for more words.
+func (e *extraction) readPDFPage(file *pdf.File, page int) error {
+	name := fmt.Sprint("page ", page+1)
+	text, err := file.Text(page)
+	if strings.TrimSpace(text) != "" {
+		if err := e.write(text + "\n\n"); err != nil {
+			return err
+		}
+		err = e.besideText(file, page, text)
+	} else if err == nil && !file.IsBlank(page) {
+		err = e.picture(func() []byte { return file.Scan(page) })
+	}
+	if e.note(name, err); e.toSearch {
+		e.note(name, e.searchPage(file, page, text))
+	}
+	notes, err := file.Notes(page, text)
+	e.note(name, cmp.Or(err, e.write(notes)))
+	return nil
 }
 
 func (e *extraction) readAttached(attached pdf.Attachment, err error) {

@@ -55,6 +55,8 @@ func separatorOf(text string) string {
 		}
 		switch {
 		case onlyInNumbers && 2*most > agreeing: // They are decimal commas.
+		case onlyInNumbers && agreeing > most && mayBeOneColumn(text):
+			best = ""
 		case agreeing > most:
 			best, most = separator, agreeing
 		case agreeing == most && most > 0:
@@ -62,6 +64,16 @@ func separatorOf(text string) string {
 		}
 	}
 	return best
+}
+
+// mayBeOneColumn reports whether each row's commas can be those of one number.
+func mayBeOneColumn(text string) bool {
+	for line := range strings.Lines(text) {
+		if strings.Count(line, ",") > 1 && strings.Count(groupedNumber.FindString(line), ",") != strings.Count(line, ",") {
+			return false
+		}
+	}
+	return true
 }
 
 // isCutInNumbers reports whether each cut of a row has a digit on both sides.

@@ -79,6 +79,7 @@ func (e *extraction) readPage(file []byte) error {
 	e.searchEncoded(text)
 	page, hidden := html.NewTokenizer(strings.NewReader(text)), false
 	var err error
+	var link pageLink
 	open := pagePens{{}}
 	for err == nil && page.Next() != html.ErrorToken { // From memory, the only error is the end.
 		switch token := page.Token(); {
@@ -95,12 +96,36 @@ func (e *extraction) readPage(file []byte) error {
 					e.asideAddress(a.Val)
 				}
 			}
-			open = open.after(token)
+			if open = open.after(token); token.Data == "a" && e.toShow {
+				e.note("", link.end(e))
+				link = linkOf(token, e.words.Len())
+			}
 			hidden = token.Type == html.StartTagToken && (token.Data == "script" || token.Data == "style")
 			if !slices.Contains(inlineTags, token.Data) {
 				err = e.write("\n")
 			}
 		}
 	}
-	return cmp.Or(err, gap)
+	return cmp.Or(err, link.end(e), gap)
+}
+
+// pageLink is an open link, and where its words begin.
+type pageLink struct {
+	address string
+	from    int
+}
+
+func linkOf(tag html.Token, from int) pageLink {
+	if i := slices.IndexFunc(tag.Attr, func(a html.Attribute) bool { return a.Key == "href" && !strings.HasPrefix(a.Val, "#") }); i >= 0 {
+		return pageLink{tag.Attr[i].Val, from}
+	}
+	return pageLink{}
+}
+
+// end shows a link's address, unless that is what its words say.
+func (l pageLink) end(e *extraction) error {
+	if l.address == "" || strings.TrimPrefix(l.address, "mailto:") == strings.TrimSpace(e.words.String()[l.from:]) {
+		return nil
+	}
+	return e.write(" <" + l.address + ">")
 }

@@ -101,7 +101,7 @@ func atPlace(answer func(v *viewing, file []byte, err error) any) func([]byte, i
 	return func(input []byte, out io.Writer) error {
 		var p Place
 		err := cbor.Unmarshal(input, &p)
-		v := &viewing{extraction: extraction{toShow: true}, View: View{Layout: AsText}, name: strings.ToLower(p.Name), sought: strings.TrimSpace(string(wordindex.NewLine(p.Seek)))}
+		v := &viewing{extraction: extraction{toShow: true}, View: View{Layout: AsText}, name: strings.ToLower(p.Name), sought: p.Seek}
 		for ; err == nil && len(p.Trail) > 0; p.Trail = p.Trail[1:] {
 			p.File, err = v.take(p.File, p.Trail[0])
 		}
@@ -150,7 +150,7 @@ type viewing struct {
 }
 
 func (v *viewing) finds(words string) bool {
-	if v.sought == "" || !strings.Contains(string(wordindex.NewLine(words)), v.sought) {
+	if v.sought == "" || !wordindex.HasPhrase(words, v.sought) {
 		return false
 	}
 	v.sought = ""
@@ -207,12 +207,16 @@ func (v *viewing) findPage(file []byte) int {
 		return 0 // Drawing it will say why.
 	}
 	defer pages.Close()
+	inAside := -1
 	for i := range pages.Pages {
-		if text, _ := pages.Text(i); v.finds(text) {
+		page := extraction{toSearch: true}
+		if _ = page.readPDFPage(pages, i); v.finds(page.words.String()) { // Drawing it will tell of any damage.
 			return i
+		} else if inAside < 0 && wordindex.HasPhrase(page.asides.String(), v.sought) {
+			inAside = i
 		}
 	}
-	return 0
+	return max(inAside, 0)
 }
 
 func (v *viewing) showZIP(file []byte) error {

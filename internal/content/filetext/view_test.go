@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	"harborline/tools/slow"
 )
 
 func TestRTF(t *testing.T) {
@@ -40,5 +42,19 @@ func TestATableThatIsCutShortSaysSo(t *testing.T) {
 		if err != nil || view.Gap != want || len(view.Sheets[0].Rows) != maxCells/columns {
 			t.Errorf("the gap is %q, want %q: %v", view.Gap, want, err)
 		}
+	}
+}
+
+func TestAHitOpensAtItsWholeWord(t *testing.T) {
+	slow.Test(t)
+	const link = "/Annots[<</Subtype/Link/Rect[0 0 9 9]/A<</S/URI/URI(mailto:dahl@example.org)>>>>]"
+	pages := pdfOf("", link, "", "", drawn("An iceberg, Bergen"), drawn("Berg"), "BT /F 12 Tf 14 TL 72 700 Td (By Ms Smith-) Tj (Jones) ' ET", drawn("dahl"))
+	for seek, want := range map[string]int{"Berg": 2, "Jones": 3, "dahl": 4} {
+		if view, err := Show(t.Context(), Place{File: []byte(pages), Seek: seek}); err != nil || view.Page != want {
+			t.Errorf("%s is on page %d, want %d: %v", seek, view.Page, want, err)
+		}
+	}
+	if view, err := Show(t.Context(), Place{File: []byte(zipped("iceberg", "Bergen", "b", "Berg")), Seek: "Berg"}); err != nil || !view.Parts[1].Match {
+		t.Errorf("the parts are %+v: %v", view.Parts, err)
 	}
 }

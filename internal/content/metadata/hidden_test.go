@@ -83,6 +83,10 @@ func TestANameIsAskedAboutWhereverAFileHidesIt(t *testing.T) {
 		"a mark in its own note":   {"A clerk.\n\n[^1]: She is Robin[^1].\n", "Robin"},
 		"a note defined twice":     {"A clerk[^1].\n\n[^1]: A clerk.\n[^1]: She is Robin.\n", "Robin"},
 		"a note in a comment":      {"A clerk[^1].\n\n<!--\n[^1]: She is Robin.\n-->\n", "Robin"},
+		"a surplus cell":           {"| A | clerk |\n|-|-:|\n| A | clerk | Robin |\n", "Robin"},
+		"one after an empty cell":  {"> A | clerk\n> -- | --\n> A | | Robin\n", "Robin"},
+		"a whole table":            {"| A | clerk |\n|-|-:|\n| May | a \\| June |\n| July |\n", ""},
+		"a title":                  {`A <span title="Robin">clerk</span>.`, "Robin"},
 		"a note to a note":         {"A clerk[^1][^a_b].\n\n[^1]: In May[^2].\n[^2]: Or in June.\n[^a_b]: Or never.\n", ""},
 
 		"ordinary Markdown": {"A [clerk][1][^n], <b>twice</b> <long pause>.\n\n[1]: https://example.org/ø 'Port'\n\n[^n]: In May.\n\n```html\n<p hidden>Code</p>\n```\n", ""},

@@ -22,6 +22,10 @@ var (
 	footnoteText     = regexp.MustCompile(`(?m)^ *\[\^([^\]\s]+)\]:(.*(?:\n[^\[\r\n].*|\n\s*\n(?:\t|    ).*)*)`)
 	// definitionStart matches the line on which the label of a link's definition ends.
 	definitionStart = regexp.MustCompile(`^[-+*>.)\d \t]*\[?(?:[^\[\]\\]|\\.)*\]:`)
+	// tableRule matches the line under a table's heading, and rowStart what comes before a row's first cell.
+	tableRule = regexp.MustCompile(`^[>|:\s]*-[-|:\s]*$`)
+	rowStart  = regexp.MustCompile(`^[>\s]*\|?`)
+	tableCell = regexp.MustCompile(`(?:\\\||[^|])*\|?`)
 	// tagStart's group is the name of a tag with nothing else in it.
 	tagStart = regexp.MustCompile(`<(?:[?!]|[a-zA-Z][\w-]*[\s/]|([a-zA-Z]\w*)>)`)
 
@@ -75,7 +79,7 @@ func withoutComments(words string) string {
 // hasMarkup spares the parsing of plain text, even with words in angle brackets, as in a chat's log.
 func hasMarkup(source []byte) bool {
 	for line := range bytes.Lines(source) {
-		if bytes.Contains(line, []byte("]:")) && definitionStart.Match(line) {
+		if bytes.Contains(line, []byte("]:")) && definitionStart.Match(line) || bytes.Contains(line, []byte("|")) && tableRule.Match(line) {
 			return true
 		}
 	}
@@ -132,7 +136,8 @@ func usedFootnotes(source []byte) map[string]bool {
 }
 
 func (r *rendering) render(source []byte) error {
-	markdown := goldmark.New(goldmark.WithRendererOptions(markup.WithUnsafe()))
+	markdown := goldmark.New(goldmark.WithRendererOptions(markup.WithUnsafe()),
+		goldmark.WithExtensions(extension.NewTable(extension.WithTableCellAlignMethod(extension.TableCellAlignNone))))
 	root := markdown.Parser().Parse(text.NewReader(source))
 	_ = ast.Walk(root, func(node ast.Node, entering bool) (ast.WalkStatus, error) { // it returns no error
 		switch node := node.(type) {
@@ -144,6 +149,13 @@ func (r *rendering) render(source []byte) error {
 			r.shown.learn(string(node.Destination) + " " + string(node.Title))
 		case *ast.Image:
 			r.shown.learn(string(node.Destination) + " " + string(node.Title))
+		case *notation.TableRow: // Cells beyond the heading's are dropped.
+			if lines := node.FirstChild().Lines(); entering && lines.Len() > 0 {
+				row, _, _ := bytes.Cut(source[bytes.LastIndexByte(source[:lines.At(0).Start], '\n')+1:], []byte("\n"))
+				if cells := tableCell.FindAll(rowStart.ReplaceAll(row, nil), -1); len(cells) > node.ChildCount() {
+					r.hide("a surplus cell", string(bytes.Join(cells[node.ChildCount():], nil)))
+				}
+			}
 		case *ast.FencedCodeBlock:
 			node.Info = nil // Its language would become a class.
 		}
@@ -177,6 +189,8 @@ func (r *rendering) walk(node *html.Node, plain bool) {
 				if a.Key != "style" && a.Key != "class" {
 					r.hide(field, a.Val)
 				}
+			} else if a.Key == "title" {
+				r.hide(field, a.Val)
 			}
 		}
 	}

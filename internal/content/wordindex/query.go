@@ -3,6 +3,7 @@ package wordindex
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -77,3 +78,9 @@ func NewLine(text string) Line {
 
 // Has reports whether the term is in the line.
 func (l Line) Has(t Term) bool { return strings.Contains(string(l), t.pattern) }
+
+// HasPhrase reports whether a text has some whole words in a row.
+func HasPhrase(text, phrase string) bool {
+	wanted := string(NewLine(phrase))
+	return wanted != " " && slices.ContainsFunc(readings(text), func(reading string) bool { return strings.Contains(string(NewLine(reading)), wanted) })
+}

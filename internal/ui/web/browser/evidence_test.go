@@ -95,6 +95,15 @@ func TestOfficeFilesShowTheirCellsAndTrackedChanges(t *testing.T) {
 	b.editorReads("what;sum\ntowing;1,50\n")
 }
 
+func TestAHitMarksItsWholeWord(t *testing.T) {
+	t.Parallel()
+	b, p := openLeak(t)
+	p.Write("Leak:fees.csv", strings.Repeat("Bergen;iceBerg\n", 250)+"東Berg;towing\n", client.Local)
+	b.openHit(`"Berg"`, "fees.csv")
+	b.seeIn(".cells", "towing")
+	b.seeIn(".cells mark", "Berg")
+}
+
 func TestAHitOpensItsMessageOfAMailbox(t *testing.T) {
 	t.Parallel()
 	b, p := openLeak(t)

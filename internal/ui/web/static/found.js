@@ -16,9 +16,13 @@ export function takeHit(/** @type {{ resource: string }} */ doc) {
   return hit?.resource === doc.resource ? hit : undefined;
 }
 
+// As in the index, each character of a script without spaces is a word.
+const letter = /(?![\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}ʼ])[\p{L}\p{N}]/u.source;
+const edge = `(?:(?<!${letter})|(?!${letter}))`;
+
 /** @type {(text: string, words?: string) => { from: number, to: number } | undefined} */
 export function locate(text, words) {
-  const match = words && new RegExp(words.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&').replaceAll(' ', '\\s+')).exec(text);
+  const match = words && new RegExp(edge + words.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&').replaceAll(' ', '\\s+') + edge, 'u').exec(text);
   return match ? { from: match.index, to: match.index + match[0].length } : undefined;
 }
 
