@@ -49,7 +49,8 @@ func entityOf(source []byte, charset string) entity {
 	for line := range bytes.Lines(source) {
 		if fieldStart.Match(line) {
 			starts, end = append(starts, at), at+len(line)
-		} else if starts == nil || isEmpty(line) {
+		}
+		if starts == nil || isEmpty(line) {
 			break
 		} else if isFolded(line) && end == at {
 			end += len(line)

@@ -96,8 +96,6 @@ func (e *extraction) readRTF(file []byte) error {
 				r.add(one[0])
 			} else if strings.ContainsAny(m[4], `\{}`) { // It may be the second byte of a character.
 				r.add(m[4][0])
-			} else if r.skip > 0 && rtfSigns[m[1]+m[4]] != "" {
-				r.skip--
 			} else {
 				r.control(m[1]+m[4], number)
 			}
@@ -185,11 +183,14 @@ func (r *rtf) emit(with pen, text ...uint16) {
 
 func (r *rtf) control(word string, number int) {
 	isNote := slices.Contains(rtfNotes, word)
-	if r.toShow && (word == "cell" || word == "nestcell") {
+	switch {
+	case r.skip > 0 && rtfSigns[word] != "":
+		r.skip--
+	case r.toShow && (word == "cell" || word == "nestcell"):
 		r.write(cellBar)
-	} else if isNote && r.withoutNotes {
+	case isNote && r.withoutNotes:
 		r.write("")
-	} else {
+	default:
 		r.write(rtfSigns[word])
 	}
 	if r.starred && !isNote && !slices.Contains(rtfInline, word) {

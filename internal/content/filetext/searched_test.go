@@ -90,8 +90,10 @@ func TestMailIsReadHoweverItWasWrittenAndStored(t *testing.T) {
 	for _, start := range []string{"\n" + dated, dated + ">" + dated, dated + many} {
 		stream, count := bufio.NewReader(strings.NewReader(strings.Repeat(start+mailOf(note), 2))), 0
 		isMailbox := IsMailbox(stream)
-		for range Messages(stream) {
-			count++
+		for _, err := range Messages(stream) {
+			if count++; err != nil {
+				t.Fatal(err)
+			}
 		}
 		if !isMailbox || count != 2 {
 			t.Errorf("%.50q: a mailbox: %v, with %d messages", start, isMailbox, count)
