@@ -473,7 +473,7 @@ func (r *schedule) takenUp(it *item.Item, cuts []authority.RecordID) bool {
 	for _, other := range r.w.items {
 		knew := func(cut authority.RecordID) bool { return r.owner.graphs[r.id].Covers(other.Heads, cut) }
 		if other.Kind == item.Version && slices.Contains(other.Parents, it.ID) &&
-			(!other.Merged && (slices.ContainsFunc(cuts, knew) || it.Scope == r.id.Public() && other.Author != it.Author) || r.takenUp(other, cuts)) {
+			(!other.Merged && (slices.ContainsFunc(cuts, knew) && len(other.Reserves) == 0 || it.Scope == r.id.Public() && other.Author != it.Author) || r.takenUp(other, cuts)) {
 			return true
 		}
 	}

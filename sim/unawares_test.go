@@ -62,6 +62,38 @@ func TestBuildingOnALateEditUnawaresDoesNotApproveIt(t *testing.T) {
 	n.checkReviewKeepsColleaguesWork()
 }
 
+func TestAnEditJustAfterHearingOfARemovalLeavesTheVerdictToTheHosts(t *testing.T) {
+	for _, late := range []bool{true, false} {
+		for _, earlier := range []int{0, 1, 12} {
+			t.Run(fmt.Sprintf("late: %t, after %d edits of his", late, earlier), func(t *testing.T) {
+				w, n := newBureau(t, 3)
+				w.net.split(n.hosts[0], n.ada, n.ben)
+				if w.run(10 * time.Second); late {
+					n.cut(n.ada)
+					w.run(5 * time.Second)
+				}
+				hers := n.edit()
+				w.within(20*time.Second, "he has her edit", hers.reaches(n.ben))
+				for range earlier {
+					n.write(n.ben, n.root, "first")
+				}
+				if w.run(5 * time.Second); !late {
+					n.cut(n.ada)
+				}
+				awaited := func() bool { return n.ben.node.Reader.AwaitsVerdict(n.id, hers.entry.Resource) }
+				w.net.heal()
+				w.within(time.Minute, "he awaits the verdict", awaited)
+				his := n.write(n.ben, n.root, "first")
+				w.within(30*time.Second, "he has it", func() bool { return !awaited() })
+				if w.run(30 * time.Second); hers.lateOn(n.owner) != late || his.currentOn(n.owner) == late {
+					t.Errorf("her edit is late: %t, and his is current: %t", hers.lateOn(n.owner), his.currentOn(n.owner))
+				}
+				n.checkRestartChangesNothing()
+			})
+		}
+	}
+}
+
 func TestWhatWasBuiltOnAnEditInTimeStaysTheDocument(t *testing.T) {
 	n, _, his := builtOnApart(t, false)
 	if n.checkRestartChangesNothing(); !his.currentOn(n.owner) || !his.currentOn(n.ben) {

@@ -268,7 +268,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Arrival: p.Arrival, Names: p.Names, Finder: p.finder, Progress: p.Progress,
 		Disclosure: p.disclosure, Door: p.Door, Publishing: p.Publishing, Guests: p.Guests, Handouts: p.handouts,
 	}
-	p.lateCuts.Table, p.lateCuts.Catalog, p.lateCuts.Life = kept.sent, p.catalog, p.life
+	p.lateCuts.Table, p.lateCuts.Catalog, p.lateCuts.Settler, p.lateCuts.Life = kept.sent, p.catalog, p.Documents.Settler(), p.life
 	*p.Door = door.Door{
 		Node: p.node, Vault: p.vault, Finder: p.finder, Settler: p.Documents.Settler(), Guard: p.disclosure.Guard, Guests: p.Guests,
 		Hear: door.Hosts{Waiter: p.Arrival}.Hear, LateCuts: p.lateCuts,

@@ -15,6 +15,10 @@ import (
 // lateEditReachesBen has Cat edit after her removal. Ben gets that and acts, before either has heard of the removal.
 // Package sim shows how a host comes to its verdict. Here it only signs that.
 func (c *colleagues) lateEditReachesBen(ben func()) client.Written {
+	return c.lateWriteReachesBen("news:story.md", anasEdit, ben)
+}
+
+func (c *colleagues) lateWriteReachesBen(doc, text string, ben func()) client.Written {
 	in, check := located(c.T, c.ana, "news:story.md").Scope, func(err error) { must(0, err)(c.T) }
 	c.cat.Stop()
 	c.ben.Stop()
@@ -22,12 +26,12 @@ func (c *colleagues) lateEditReachesBen(ben func()) client.Written {
 	c.ana.Stop()
 	c.host.Stop()
 
-	late := c.cat.Start().Write("news:story.md", anasEdit, client.Local)
+	late := c.cat.Start().Write(doc, text, client.Local)
 	it, blobs, err := c.cat.Running.Guests.Node.Reader.Load(in.Space, must(item.ParseID(late.Version))(c.T))
 	check(err)
 	c.cat.Stop()
 	check(c.ben.Start().Running.Guests.Node.Import(it, blobs))
-	c.ben.AwaitText("news:story.md", anasEdit)
+	c.ben.AwaitText(doc, text)
 	ben()
 	c.ben.Stop()
 
@@ -121,6 +125,9 @@ func TestAColleaguesChangeOnALateEditFollowsAMove(t *testing.T) {
 				c.ana.Stop()
 				c.host.Stop()
 			})
+			if texts[1] == scan {
+				review(t, c.ana, c.awaitHeld("news/desk:story.md", scan), true)
+			}
 			c.ana.AwaitText("news/desk:story.md", texts[1])
 		})
 	}
@@ -185,17 +192,92 @@ func TestAStoryThatWasMovedWithItsHistoryGetsBackWhatALateEditReplaced(t *testin
 	c.ana.AwaitText("news:moved.md", saved)
 }
 
-// The end of a move is written only once its copy is saved, and by then its device has heard of the removal.
-func TestKnownIssueAMoveThatEndsAfterTheRemovalIsHeardApprovesALateEdit(t *testing.T) {
+// awaitHeld waits until a document has no text for Ana, and one waits for review in its place.
+func (c *colleagues) awaitHeld(doc, text string) (found client.Version) {
+	c.Helper()
+	at := testnet.Doc(doc)
+	until(c.T, "the text to wait for review", func() bool {
+		return slices.ContainsFunc(must(c.ana.SetAside(c.Context(), ""))(c.T), func(v client.Version) bool {
+			found = v
+			held, _ := c.ana.ReadAll(c.Context(), client.Doc{Scope: at.Scope, Resource: v.Resource}, v.Version) // It has none in another scope.
+			return v.Path == at.Path && string(held) == text
+		})
+	})
+	wantCode(c.T, errorOf(c.ana.ReadAll(c.Context(), at, "")), client.CodeNotFound)
+	return found
+}
+
+func (c *colleagues) benMoves(from, to string) {
+	must(c.ben.Move(c.Context(), testnet.Doc(from), testnet.Doc(to), local))(c.T)
+}
+
+func (c *colleagues) benCopies(from, to string) {
+	must(c.ben.Copy(c.Context(), client.Selection{Doc: testnet.Doc(from)}, testnet.Doc(to), local))(c.T)
+}
+
+func TestLateWorkDoesNotCountThroughAnOfflineCopyOrMove(t *testing.T) {
+	const there, scan, rescan = "news/desk:there.md", "\x00Her scan.", "\x00His scan."
+	reworded := strings.Replace(anasEdit, "leased", "leased cheaply", 1)
+	for way, take := range map[string]func(*colleagues, string, string){"copy": (*colleagues).benCopies, "move": (*colleagues).benMoves} {
+		for name, of := range map[string]struct{ doc, late, before, after, want, held string }{
+			"a story":                     {doc: "story.md", late: anasEdit, want: draft},
+			"a story that he had edited":  {doc: "story.md", late: anasEdit, before: bothEdit, want: bensEdit},
+			"a story that he then edits":  {doc: "story.md", late: anasEdit, after: bothEdit, want: bensEdit},
+			"her words, which he rewords": {doc: "story.md", late: anasEdit, after: reworded, held: reworded},
+			"a file":                      {doc: "story.md", late: scan, want: draft},
+			"a file that he had changed":  {doc: "story.md", late: scan, before: rescan, held: rescan},
+			"a file that he then changes": {doc: "story.md", late: scan, after: rescan, held: rescan},
+			"a document that is all hers": {doc: "hers.md", late: anasEdit, held: anasEdit},
+		} {
+			t.Run(way+" of "+name, func(t *testing.T) {
+				c, here := newColleagues(t), "news:"+of.doc
+				c.withDesk()
+				c.lateWriteReachesBen(here, of.late, func() {
+					if of.before != "" {
+						c.ben.Write(here, of.before, client.Local)
+					}
+					if take(c, here, there); of.after != "" {
+						c.ben.Write(there, of.after, client.Local)
+					}
+				})
+				if of.held != "" {
+					review(t, c.ana, c.awaitHeld(there, of.held), true)
+				}
+				c.ana.AwaitText(there, of.want+of.held)
+			})
+		}
+	}
+}
+
+// He hears of the removal from the host, which has no receipt to judge, and so gives no verdict yet.
+func TestAnEditBetweenARemovalAndItsVerdictApprovesNothing(t *testing.T) {
 	c := newColleagues(t)
-	c.withDesk()
-	from := located(t, c.ana, "news:story.md")
+	space, cat := located(t, c.ana, "news:story.md").Scope.Space, c.cat.Running.Guests.Device.ID()
 	late := c.lateEditReachesBen(func() {
-		must(c.ben.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), local))(t)
+		c.host.Start()
+		until(t, "Ben to hear of the removal", func() (heard bool) {
+			must(0, c.ben.Running.Guests.Node.Graph(space, func(g *authority.Graph) { heard = g.Membership(cat) == authority.Former }))(t)
+			return heard
+		})
+		c.benSavesOnHerEdit()
+		c.host.Stop()
 	})
-	until(t, "the late edit to count", func() bool {
-		v, id := c.ana.Running.Guests, must(item.ParseID(late.Version))(t)
-		return slices.Contains(v.Node.Reader.RuledOut(from.Scope.Space, from.Resource), id) && v.Vault.Standings(from.Scope, from.Resource).Of(id).Admitted()
-	})
-	c.ana.AwaitText("news/desk:story.md", anasEdit)
+	c.awaitTexts(c.ana, bensEdit)
+	c.awaitSetAside(late.Version)
+}
+
+func TestASaveFromAnEditorThatStillShowsALateEditApprovesNothing(t *testing.T) {
+	c := newColleagues(t)
+	late := c.lateEditReachesBen(func() {})
+	c.ben.AwaitText("news:story.md", draft)
+	c.benSavesOnHerEdit()
+	c.awaitTexts(c.ana, bensEdit)
+	c.awaitSetAside(late.Version)
+}
+
+func (c *colleagues) benSavesOnHerEdit() {
+	ben, story := c.ben.Running.Guests, located(c.T, c.ben, "news:story.md")
+	history := ben.Node.Reader.History(story.Scope.Space, story.Resource)
+	onHers := vault.Write{Resource: story.Resource, Parents: []item.ID{history[len(history)-1].ID}}
+	must(ben.Vault.Put(c.Context(), story.Scope, onHers, strings.NewReader(bothEdit)))(c.T)
 }

@@ -10,4 +10,4 @@
   A model tester found the words that a late edit had replaced blanked in a moved story, since its history showed them as cut. Only cuts since the move now count there.
 - **Test.** `sim/unawares_test.go` and `internal/peer/unawares_test.go`. The fault schedules no longer excuse a late edit on which someone built unawares. Each ends with the owner declining such edits, and requires that the colleague's text is kept.
 - **Cost.** A saved write whose order cannot be told is now disputed even if a colleague has built on it. An offline move leaves a colleague's concurrent edit for review.
-- **What is left.** An edit by someone whose device has heard of the removal approves the text that it was made on, also in the seconds before the verdict. So does a move to another group that was begun with no peer in reach, since its end is written later. A copy of a text with late words is its maker's own document. They are taken out of a moved one only if it merges, and the device that sets it right may write there.
+- **What is left** is under [copies, moves and the seconds before a verdict](late-edit-counts-through-a-copy.md).

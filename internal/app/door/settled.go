@@ -73,6 +73,8 @@ func (d *Door) SettleScope(ctx context.Context, in vault.Scope) error {
 func (d *Door) settleAll(ctx context.Context, doc vault.Doc, version item.ID) (Settled, error) {
 	if err := d.Hear(ctx, doc.Scope); err != nil {
 		return Settled{}, cmp.Or(d.Node.Reader.Unlisted(doc.Scope.Space, doc.Scope.ID), err)
+	} else if err := d.awaitVerdict(ctx, doc); err != nil {
+		return Settled{}, err
 	} else if _, err := d.current(doc); err != nil {
 		return Settled{}, err
 	} else if err := d.Finder.AwaitHistory(locate.Document(doc)); err != nil {
@@ -127,6 +129,17 @@ func (d *Door) awaitAdmins(ctx context.Context, doc vault.Doc) error {
 	}
 	return schema.Errorf(schema.CodeUnavailable, "its guest may have taken something out, which only an admin's device can tell, and none has answered").
 		WithHint("nothing was done; try again while an admin is online")
+}
+
+// awaitVerdict fails while a document shows an edit that may yet turn out to be from after its author's removal.
+func (d *Door) awaitVerdict(ctx context.Context, doc vault.Doc) error {
+	r, _ := ctx.Value(request{}).(request)
+	ruled := func() bool { return !d.Node.Reader.AwaitsVerdict(doc.Scope.Space, doc.Resource) }
+	if d.Finder.Life.Poll(ctx, r.patience, ruled); ruled() || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return schema.Errorf(schema.CodeUnavailable, "it has an edit by someone who has been removed, and the hosts have yet to say whether that came in time").
+		WithHint("nothing was done; try again in a moment")
 }
 
 // join makes the join that is due. A device that may only read waits for a writer's.

@@ -2,9 +2,11 @@
 //
 // A colleague who is offline can have taken a name out already, and no check can know. A copy or a publication does not follow
 // its original. So the device that made it remembers which versions it had seen, and looks at each other one as it arrives.
+// It also takes out of its copies the work of a removed writer that turns out to be late.
 package latecuts
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -19,6 +21,7 @@ import (
 	"harborline/internal/app/input"
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/publication"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -36,7 +39,7 @@ const (
 	lookEvery = 500 * time.Millisecond
 )
 
-// Sent is a text that has gone to new readers. It does not say where, since that can be another identity's space.
+// Sent is a text that has been copied or published. It does not say where, since that can be another identity's space.
 type Sent struct {
 	Original vault.Doc `json:"original"`
 	// Version is the one that went, and Seen are the heads that its document had.
@@ -44,6 +47,10 @@ type Sent struct {
 	Seen    []item.ID `json:"seen"`
 	Public  bool      `json:"public,omitempty"`
 	At      time.Time `json:"at"`
+	// SameReaders is set for a copy that nobody new can read. Its maker is told of no cut.
+	SameReaders bool `json:"same_readers,omitempty"`
+	// Mended is set once late work has been taken out of its copies.
+	Mended bool `json:"mended,omitempty"`
 	// Cut is when this device learned of a cut.
 	Cut time.Time `json:"cut,omitzero"`
 }
@@ -61,6 +68,7 @@ type Table = home.Table[item.ResourceID, []Sent]
 type Watcher struct {
 	Table   Table
 	Catalog *catalog.Catalog
+	Settler settle.Settler
 	Life    *lifetime.Lifetime
 
 	wake await.Bell
@@ -80,7 +88,7 @@ func (w *Watcher) Watch(texts ...Sent) error {
 	err := w.Table.Edit(func(all map[item.ResourceID][]Sent) error {
 		for _, text := range texts {
 			others := slices.DeleteFunc(slices.Clone(all[text.Original.Resource]), func(old Sent) bool {
-				return old.Public == text.Public && (old.Public || old.Version == text.Version && old.Cut.IsZero())
+				return old.Public && text.Public
 			})
 			all[text.Original.Resource] = append(others, text)
 		}
@@ -130,22 +138,36 @@ func (w *Watcher) Run(ctx context.Context) {
 	}
 }
 
-// look dates the cuts that have come to some originals, and forgets what is old.
+// look dates the cuts that have come to some originals, mends their copies, and forgets what is old.
 func (w *Watcher) look(ctx context.Context, originals []item.ResourceID) error {
 	var changed []Sent
+	var failed error
 	for _, original := range originals {
 		for _, text := range w.Table.Get()[original] {
 			if text.isOld() {
 				changed = append(changed, text)
-			} else if text.Cut.IsZero() && w.wasCut(ctx, text) {
+				continue
+			}
+			w.follow(text.Original)
+			if !text.Mended && !text.Public && w.Settler.HasLateWork(ctx, text.Original, text.Version) {
+				err := w.mendCopies(ctx, text)
+				if text.Mended, failed = err == nil, cmp.Or(failed, err); text.Mended {
+					changed = append(changed, text)
+				}
+			}
+			if text.Cut.IsZero() && !text.SameReaders && w.wasCut(ctx, text) {
 				text.Cut = time.Now()
 				changed = append(changed, text)
 			}
 		}
 	}
 	if len(changed) == 0 || ctx.Err() != nil { // A reading that was stopped shows no cut.
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), failed)
 	}
+	return cmp.Or(w.store(changed), failed)
+}
+
+func (w *Watcher) store(changed []Sent) error {
 	return w.Table.Edit(func(all map[item.ResourceID][]Sent) error {
 		for _, text := range changed {
 			texts := slices.Clone(all[text.Original.Resource])

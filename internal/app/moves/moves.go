@@ -18,6 +18,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/freshness"
@@ -247,9 +248,14 @@ func (s Service) end(ctx context.Context, m Move) error {
 		return err
 	}
 	now, err := v.Stat(from.Scope, from.Resource, item.ID{})
-	switch {
+	switch copied := v.Standings(from.Scope, from.Resource).Of(m.Seen[0]); {
+	case errors.Is(err, vault.ErrNotFound) && copied.SetAside(), errors.Is(err, vault.ErrDisputed): // The end waits with it.
 	case err != nil:
 		return err
+	case copied == standing.Declined:
+		if err := s.Settler.MendCopy(ctx, from, m.Seen[0], m.To); err != nil {
+			return err
+		}
 	case now.Deleted && now.Action != document.MovedAway && slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return slices.Contains(now.LeftBehind, seen) }):
 		way := s.wayOf(m)
 		_, err := s.Settler.RemoveCopy(ctx, way[len(way)-1].To) // What was copied waits for review where it is.

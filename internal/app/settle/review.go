@@ -122,7 +122,12 @@ func (s Settler) dismiss(ctx context.Context, moved vault.Entry, version item.ID
 // carry takes an edit that a move left behind to where the document is now. It can be repeated after a crash.
 // Unless a person has asked, one that does not merge stays if its conflict copy there could show what has been taken away from someone.
 // What it took out goes there all the same.
-func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome, err error) {
+func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (Outcome, error) {
+	return j.carryThen(moved, edit, asked, func(Outcome) error { return nil })
+}
+
+// carryThen also takes one more step with the result, while the edit still waits.
+func (j *joiner) carryThen(moved vault.Entry, edit *draft, asked bool, then func(Outcome) error) (out Outcome, err error) {
 	there, found := j.Vault.Successor(moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) {
 		return out, ErrOutOfReach
@@ -163,7 +168,9 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (out Outcome,
 		}
 		out.Copy = &made
 	}
-	if out.Entry, err = j.update(there, joined); err == nil {
+	if out.Entry, err = j.update(there, joined); err != nil {
+		return out, err
+	} else if err = then(out); err == nil {
 		_, err = j.dismiss(j.ctx, moved, edit.Version)
 	}
 	return out, err

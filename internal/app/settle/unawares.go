@@ -44,9 +44,8 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 		fate, _ := j.Node.Eraser.Fate(j.scope.Space, j.scope.ID, j.resource, id)
 		return fate == replicate.Erased
 	})
-	clean, branched := map[item.ID]item.ID{}, false
+	clean := map[item.ID]item.ID{}
 	for _, r := range log {
-		branched = branched || r.Standing.SetAside() && len(r.Parents) > 1
 		if r.Standing.Admitted() {
 			clean[r.Version] = r.Version
 		} else if len(r.Parents) > 0 {
@@ -55,7 +54,11 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 		whole := !isOwnWork(r)
 		if onto := clean[r.Version]; !whole && onto != (item.ID{}) && (!erased || r.Deleted) {
 			var err error
-			if clean[r.Version], whole, err = j.redoOn(onto, r, log, len(unkept) == 0 && !branched); err != nil {
+			if clean[r.Version], whole, err = j.redoOn(onto, r, log); err != nil {
+				return nil, err
+			}
+		} else if !whole && r.Action == document.MovedAway {
+			if err := j.reviewWhereMoved(r.Version); err != nil {
 				return nil, err
 			}
 		}
@@ -67,15 +70,15 @@ func (j *joiner) redo(log []vault.Revision) (unkept []item.ID, _ error) {
 }
 
 // redoOn returns the version that has one's own changes on top of another, and whether those are all of them.
-func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision, allKept bool) (_ item.ID, whole bool, _ error) {
+func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision) (_ item.ID, whole bool, _ error) {
 	wanted, whole, err := j.ownChanges(parent, r)
 	if wanted == nil {
 		return parent, false, err
 	} else if there, err := j.findOn(parent, wanted, log); there != (item.ID{}) || err != nil {
 		return there, whole, err
 	}
-	if r.Action == document.MovedAway && allKept { // Otherwise a colleague's change would be undone too.
-		if err := j.undoWhereMoved(wanted, parent); err != nil {
+	if r.Action == document.MovedAway {
+		if err := j.undoWhereMoved(wanted.Entry); err != nil {
 			return parent, false, err
 		}
 	}
@@ -170,47 +173,34 @@ func (j *joiner) findRepeats() {
 	}
 }
 
-// undoWhereMoved takes the late work out of the text that a move took along. Where there are new readers it only blanks
-// the late words, since those readers were never given the ones that these replaced.
-func (j *joiner) undoWhereMoved(moved *draft, without item.ID) error {
-	there, found := j.Vault.Successor(moved.Entry)
-	if !found || there.Deleted || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
-		return nil
+// undoWhereMoved takes the late work out of the text that a move took along.
+func (j *joiner) undoWhereMoved(moved vault.Entry) error {
+	if there, found := j.Vault.Successor(moved); found {
+		return j.undoIn(there, moved.Version, j.lateWorkIn(moved.Version))
 	}
-	taken, errTaken := j.load(moved.Parents[0])
-	clean, err := j.load(without)
-	if err := errors.Join(errTaken, err); err != nil {
-		return err
-	}
-	text := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
-	if j.showsNewReaders(there) {
-		var late merge.Cuts
-		if late, err = j.cuts(clean, taken, text); err == nil {
-			_, err = j.keepOut(text, late)
-		}
-	} else {
-		err = j.putBack(text, taken, clean)
-	}
-	if err == nil {
-		_, err = j.update(there, text)
-	}
-	return err
+	return nil
 }
 
-// putBack gives a moved text the changes from what was taken along to what should have been. Only what has been cut
-// since the move stays out: the history that went along shows the late edit's cuts too, and those are to be undone.
-func (j *joiner) putBack(text, taken, clean *draft) error {
-	moved, _, errMoved := j.wording(taken)
-	now, _, errNow := j.wording(text)
-	before := *text
-	_, err := j.mergeContent(text, taken, clean, true)
-	if err := errors.Join(errMoved, errNow, err); err != nil {
+// movedOutOfReach reports whether a history has another's dormant move, which is left to a device that can take the late work out at its other end.
+func (s Settler) movedOutOfReach(about subject, log []vault.Revision) bool {
+	return slices.ContainsFunc(log, func(r vault.Revision) bool {
+		if !isOwnWork(r) || r.Action != document.MovedAway || r.Author == s.Device {
+			return false
+		}
+		end, err := s.Vault.Stat(about.scope, about.resource, r.Version)
+		return err != nil || !s.Reaches(end)
+	})
+}
+
+// reviewWhereMoved is for the move of a document that has nothing but late work. It waits at its new place only.
+func (j *joiner) reviewWhereMoved(end item.ID) error {
+	moved, err := j.load(end)
+	if err != nil || !j.Reaches(moved.Entry) {
+		return err
+	} else if err := j.undoWhereMoved(moved.Entry); err != nil {
 		return err
 	}
-	gone, err := j.keepOut(text, merge.CutsOf(moved, now, false))
-	if !gone {
-		*text = before
-	}
+	_, err = j.dismiss(j.ctx, moved.Entry, end)
 	return err
 }
 
@@ -219,7 +209,7 @@ func (j *joiner) showsNewReaders(there vault.Entry) bool {
 }
 
 // followWhole is for a version that cannot be made again, in a document that has moved. No dispute reaches
-// the new place, so it follows like any edit, with the late work in it. Otherwise what it took out would stay there.
+// the new place, so it follows like any edit, or what it took out would stay there. The result has late work in it, and waits for review.
 func (j *joiner) followWhole(moved vault.Entry, version item.ID) error {
 	edit, err := j.load(version)
 	there, found := j.Vault.Successor(moved)
@@ -227,7 +217,7 @@ func (j *joiner) followWhole(moved vault.Entry, version item.ID) error {
 		return err
 	} else if j.showsNewReaders(there) {
 		return j.carryCuts(moved, edit)
-	} else if _, err = j.carry(moved, edit, false); errors.Is(err, ErrOutOfReach) {
+	} else if _, err = j.carryThen(moved, edit, false, func(out Outcome) error { return j.holdChanges(there, out) }); errors.Is(err, ErrOutOfReach) {
 		return nil
 	}
 	return err

@@ -187,9 +187,10 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 			text, err := c.pass(ctx, o, c.asked.consent())
 			if err := c.asked.add(o.to, o.to, text, err); err != nil {
 				return err
-			} else if way, going := c.sides[o.Scope].Door, text.Sent(false); way.Widens(door.Exit{From: going.Original, To: c.target.scope}) {
-				sent[way] = append(sent[way], going)
 			}
+			way, going := c.sides[o.Scope].Door, text.Sent(false)
+			going.SameReaders = !way.Widens(door.Exit{From: going.Original, To: c.target.scope})
+			sent[way] = append(sent[way], going)
 		} else if text, err := c.pass(ctx, o, schema.Consent{Confirmed: true, KeepMetadata: c.opts.KeepMetadata}); err != nil { // It is only compared.
 			return err
 		} else if c.made[o.to] = *taken[o.to]; !c.target.has(*taken[o.to], text) {

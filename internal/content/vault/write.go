@@ -405,6 +405,9 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 			return nil
 		}
 		body.Merged = len(e.parents) > 1 && (e.meta.Action == document.Joined || e.meta.Action == document.Conflicted)
+		if !body.Merged && len(e.parents) > 0 {
+			body.Reserves = e.s.v.node.Reserves(e.s.Space, e.parents, e.decides())
+		}
 		key, err := e.key(body.Heads)
 		if err == nil {
 			body.Epoch, body.Sealed = key.id, ver.Seal(key.secret, e.nonce)
@@ -423,6 +426,11 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	entry := ver.entry()
 	entry.Blobs = e.blobs
 	return entry, nil
+}
+
+// decides reports whether the version ends a review. A document that has ended gets another end for nothing else.
+func (e *edit) decides() bool {
+	return slices.Contains([]document.Action{document.Accepted, document.Declined, document.Restored}, e.meta.Action) || e.meta.Deleted && e.base.Deleted
 }
 
 // hadPath reports whether a parent had the new version's path, and since when.

@@ -16,6 +16,8 @@ const (
 	domain = "harborline item 1"
 	// mergedBit and stubBit are set in the byte of the kind.
 	mergedBit, stubBit = 0x80, 0x40
+	// reservesBit is set there in an item whose needs are followed by [Body.Reserves].
+	reservesBit = 0x20
 )
 
 // KindByte encodes Kind, Merged and Stub.
@@ -56,7 +58,11 @@ func Sign(author *identity.Device, body Body) (*Item, error) {
 func encode(author identity.DeviceID, body *Body) []byte {
 	links := len(body.Heads) + len(body.Grants) + len(body.Parents) + len(body.Needs)
 	b := make([]byte, 0, 256+32*links+36*len(body.Blobs)+len(body.Sealed))
-	b = append(b, format, body.KindByte())
+	kind := body.KindByte()
+	if len(body.Reserves) > 0 {
+		kind |= reservesBit
+	}
+	b = append(b, format, kind)
 	b = flat.AppendKey(b, body.Space)
 	b = flat.AppendKey(b, body.Scope)
 	b = flat.AppendKey(b, author)
@@ -71,6 +77,9 @@ func encode(author identity.DeviceID, body *Body) []byte {
 	}
 	b = flat.AppendKeys(b, body.Parents)
 	b = flat.AppendKeys(b, body.Needs)
+	if len(body.Reserves) > 0 {
+		b = flat.AppendKeys(b, body.Reserves)
+	}
 	b = binary.BigEndian.AppendUint16(b, uint16(len(body.Blobs)))
 	for _, blob := range body.Blobs {
 		b = binary.BigEndian.AppendUint32(flat.AppendKey(b, blob.ID), blob.Size)
@@ -91,7 +100,8 @@ func Parse(raw []byte) (*Item, error) {
 		return nil, fmt.Errorf("%w: format %d is not known to this version", ErrMalformed, v)
 	}
 	it := &Item{Raw: raw}
-	it.SetKindByte(r.Uint8())
+	kind := r.Uint8()
+	it.SetKindByte(kind &^ reservesBit)
 	it.Space, it.Scope, it.Author, it.Rank = r.Key(), r.Key(), r.Key(), r.Uint64()
 	it.Heads = flat.Keys[authority.RecordID](&r)
 	it.Grants = flat.Keys[authority.RecordID](&r)
@@ -103,6 +113,11 @@ func Parse(raw []byte) (*Item, error) {
 	}
 	it.Parents = flat.Keys[ID](&r)
 	it.Needs = flat.Keys[ID](&r)
+	if kind&reservesBit != 0 {
+		if it.Reserves = flat.Keys[identity.DeviceID](&r); len(it.Reserves) == 0 {
+			return nil, fmt.Errorf("%w: its list of reservations is empty", ErrMalformed)
+		}
+	}
 	if n := r.Count(36); n > 0 {
 		it.Blobs = make([]Blob, n)
 		for i := range it.Blobs {

@@ -118,6 +118,8 @@ type Body struct {
 	// must be in place first, a Salvage the versions that it makes whole or, if blind, that it is kept for,
 	// and an Erased, a Refusal or a Consent its erasures.
 	Needs []ID
+	// Reserves are removed writers whose work a Version builds on and does not approve, though it may cite their removal.
+	Reserves []identity.DeviceID
 	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
 	Blobs []Blob
 	// Sealed is opaque to hosts.
@@ -195,6 +197,8 @@ func (b *Body) check() error {
 		problem = "only versions, keys and salvage have parents"
 	case b.Merged && (b.Kind != Version || len(b.Parents) < 2):
 		problem = "only a version with several parents is a merge"
+	case len(b.Reserves) > 0 && (b.Kind != Version || public):
+		problem = "only a private version has reservations"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
 	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind.Answers() && len(b.Sealed) != answerDateSize):
@@ -209,8 +213,8 @@ func (b *Body) check() error {
 		problem = fmt.Sprintf("a note or envelope holds at most %d bytes", MaxSmallSealed)
 	case len(b.Heads) == 0 || len(b.Heads) > MaxHeads:
 		problem = fmt.Sprintf("it must cite 1 to %d authority heads", MaxHeads)
-	case max(len(b.Parents), len(b.Needs), len(b.Grants)) > MaxLinks:
-		problem = fmt.Sprintf("more than %d parents, needs or grants", MaxLinks)
+	case max(len(b.Parents), len(b.Needs), len(b.Grants), len(b.Reserves)) > MaxLinks:
+		problem = fmt.Sprintf("more than %d parents, needs, grants or reservations", MaxLinks)
 	default:
 		return b.checkBlobs()
 	}

@@ -11,7 +11,7 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// Building on a removed writer's version approves it only if the builder knew of the removal.
+// Building on a removed writer's version approves it only if the builder knew of the removal, and made no reservation, as reserves.go says.
 //
 //  1. A version that has only the support of people who did not know is judged like one that has none.
 //  2. It keeps that support until a judge has ruled it late or disputed. Most such work is in time, and the oldest has no evidence left.
@@ -38,7 +38,7 @@ func (e *entry) approves(sg *signer) bool {
 	if e.merged || e.signer == sg {
 		return !e.merged
 	}
-	return e.knowledgeOf(sg) != unaware
+	return e.knowledgeOf(sg) >= excused
 }
 
 // knowledge is what a version shows of the cuts that ended a signer's right.
@@ -46,6 +46,8 @@ type knowledge uint8
 
 const (
 	unaware knowledge = iota
+	// reserved knows, and leaves that work to its judges.
+	reserved
 	// excused approves without knowing: it is public, must itself be older than those cuts to count, or is damaged.
 	excused
 	aware
@@ -54,24 +56,26 @@ const (
 func (e *entry) knowledgeOf(sg *signer) knowledge {
 	has, known := e.doc.approvals.by[approval{e, sg}]
 	if !known {
-		has = e.readKnowledge(e.scope.firstCuts(sg))
+		has = e.readKnowledge(sg)
 		put(&e.doc.approvals.by, approval{e, sg}, has)
 	}
 	return has
 }
 
-func (e *entry) readKnowledge(cuts []authority.RecordID) knowledge {
-	sc, s := e.scope, e.scope.s
+func (e *entry) readKnowledge(sg *signer) knowledge {
+	sc, s, cuts := e.scope, e.scope.s, e.scope.firstCuts(sg)
 	if len(cuts) == 0 || sc.id == s.id.Public() || !e.signer.live && slices.Equal(sc.firstCuts(e.signer), cuts) {
 		return excused
 	}
 	it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize)
 	if err != nil { // Damage must not bring an earlier text back.
 		return excused
-	} else if slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) }) {
-		return aware
+	} else if !slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) }) {
+		return unaware
+	} else if slices.Contains(it.Reserves, sg.device) {
+		return reserved
 	}
-	return unaware
+	return aware
 }
 
 // unapproved reports whether a version has support only from those who did not know that its author was cut.
@@ -153,7 +157,7 @@ func (e *entry) hidesOthersWork() bool {
 
 // wentOnWithout reports whether a head is by someone who knew that a signer was cut.
 func (d *document) wentOnWithout(sg *signer) bool {
-	return slices.ContainsFunc(d.heads, func(head *entry) bool { return head.knowledgeOf(sg) == aware })
+	return slices.ContainsFunc(d.heads, func(head *entry) bool { return head.knowledgeOf(sg) == aware || head.knowledgeOf(sg) == reserved })
 }
 
 // DisputeLateWork disputes a document's late versions, so that it has no text until a person has chosen.

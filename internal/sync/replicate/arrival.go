@@ -186,6 +186,9 @@ func (as *arrivals) passOnCutOff() {
 		if e == nil || e.signer.live && !e.leavesWithHolder() || a.underCut && !e.signer.live && (len(deadlinesOf(e)) == 0 || !cameBefore(e, deadlinesOf(e))) {
 			continue
 		}
+		if e.kind == item.Version && !e.signer.live {
+			put(&e.doc.unleased, e.signer, e.id)
+		}
 		for _, d := range deadlinesOf(e) {
 			if a.ref <= d.own.had {
 				a.date.Before = d.cut

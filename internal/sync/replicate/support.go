@@ -30,9 +30,11 @@ type document struct {
 	// dormant are the versions that wait for an earlier one to be supported.
 	dormant   []*entry
 	approvals approvals
-	setAside  int
-	damaged   int
-	blobs     docBlobs
+	// unleased has each removed writer's last version that no lease had followed when the cut came. It may be archived.
+	unleased map[*signer]item.ID
+	setAside int
+	damaged  int
+	blobs    docBlobs
 	remains
 }
 

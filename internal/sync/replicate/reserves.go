@@ -1,0 +1,75 @@
+package replicate
+
+import (
+	"maps"
+	"slices"
+
+	"harborline/internal/authority"
+	"harborline/internal/base/codec"
+	"harborline/internal/identity"
+	"harborline/internal/sync/item"
+)
+
+// A device that has heard of a removal goes on showing its target's last work until the verdict comes, and an open editor or a move
+// under way can build on that work later still. Its user has decided nothing. So a new version names each removed writer whose work:
+//
+//  1. counts in its document with nobody's approval; or
+//  2. is set aside in its past, unless the version is a person's decision on that.
+
+// Reserves returns [item.Body.Reserves] for a new version.
+func (n *Node) Reserves(space authority.SpaceID, parents []item.ID, decides bool) []identity.DeviceID {
+	n.lock()
+	defer n.unlock()
+	s := n.spaces[space]
+	if s == nil {
+		return nil
+	}
+	next := entry{links: s.entries(parents)}
+	if len(next.links) == 0 || next.links[0].doc == nil {
+		return nil
+	}
+	var writers []identity.DeviceID
+	for _, e := range next.links[0].doc.onTrust() {
+		writers = append(writers, e.signer.device)
+	}
+	for e := range next.unsupportedPast() {
+		if decides {
+			writers = slices.DeleteFunc(writers, func(writer identity.DeviceID) bool { return writer == e.signer.device })
+		} else if !e.signer.live {
+			writers = append(writers, e.signer.device)
+		}
+	}
+	return codec.SortIDs(writers)
+}
+
+// onTrust returns the versions of rule 1, or enough of them to have each such writer.
+func (d *document) onTrust() (list []*entry) {
+	sc := d.scope
+	if !slices.ContainsFunc(sc.signers, func(sg *signer) bool { return !sg.live }) {
+		return nil
+	}
+	for _, versions := range [][]*entry{d.versions, sc.s.entries(slices.Collect(maps.Values(d.unleased)))} {
+		for _, e := range versions {
+			if !e.signer.live && e.supported && (sc.heldOver || sc.keepsViewOf(e.signer) || e.unapproved()) {
+				list = append(list, e)
+			}
+		}
+	}
+	return list
+}
+
+// AwaitsVerdict reports whether a document shows a removed writer's version that came here just ahead of the removal, and on which the hosts are about to rule.
+func (rd *Reader) AwaitsVerdict(space authority.SpaceID, resource item.ResourceID) bool {
+	n := rd.node
+	n.lock()
+	defer n.unlock()
+	d := n.openDocument(space, resource)
+	if d == nil || d.scope.s.hostless() && !d.scope.staleSupport {
+		return false
+	}
+	deadlinesOf, inTime := deadlines(), d.scope.inTime()
+	return slices.ContainsFunc(d.onTrust(), func(e *entry) bool {
+		return !e.archived && d.unleased[e.signer] == e.id && cameBefore(e, deadlinesOf(e)) && !inTime(e) && !e.namedInVouch() &&
+			(d.scope.staleSupport || len(d.scope.verdicts.on[e.id]) == 0)
+	})
+}
