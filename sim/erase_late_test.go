@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 )
 
 func TestWithoutHostsAnAgreedErasureOutlastsARemovalThatHadNotSeenIt(t *testing.T) {
@@ -42,8 +43,78 @@ func TestWithoutHostsAnAgreedErasureOutlastsARemovalThatHadNotSeenIt(t *testing.
 	}
 }
 
+func TestAnAgreedErasureOutlastsItsSignerAndANewHost(t *testing.T) {
+	for _, whole := range []bool{true, false} {
+		w, n := newHostlessBureau(t)
+		story := n.save(n.ben, n.root, "story")
+		n.converge(20 * time.Second)
+		n.laptop.node.Commit()
+		n.laptop.crash()
+		n.erase(n.ada, story, whole)
+		w.run(20 * time.Second)
+		w.must(n.remove(n.ada, n.ada, n.root))
+		w.run(20 * time.Second)
+		host := w.host("first")
+		w.must(n.grant(n.owner, host, n.root, authority.Hold))
+		staysHidden := func() {
+			if w.until(2*time.Minute, func() bool { return story.readBy(n.ben) == nil || story.readBy(n.owner) == nil }) {
+				t.Fatal("it came back")
+			}
+		}
+		staysHidden()
+		w.must(host.node.Cuts.Release(n.id)) // It waits for the laptop too.
+		staysHidden()
+		w.within(20*time.Second, "other work arrives", n.write(n.ben, n.root, "other").savedAndReaches(n.owner))
+		w.within(20*time.Second, "Ben is in sync", func() bool { return n.ben.node.Freshness(n.id, n.root).State.Current() })
+		n.laptop.start()
+		w.within(2*time.Minute, "it is destroyed", func() bool {
+			return n.ben.destroyed[story.entry.Version] == n.root && n.laptop.destroyed[story.entry.Version] == n.root
+		})
+	}
+}
+
+func TestAConsentOfAnEarlierReleaseIsGivenADate(t *testing.T) {
+	w, n := newHostlessBureau(t)
+	story := n.save(n.ben, n.root, "story")
+	n.converge(20 * time.Second)
+	n.laptop.node.Commit()
+	n.laptop.crash()
+	x := n.erase(n.ada, story, true)
+	stamp, err := n.owner.node.Stamp(n.id, n.root, authority.Admin)
+	w.must(err)
+	undated, err := item.Sign(n.owner.device, item.Body{Stamp: stamp, Kind: item.Consent, Needs: x.items})
+	w.must(err)
+	order, _, err := n.ada.node.Reader.Load(n.id, x.items[0])
+	w.must(err)
+	w.must(n.owner.node.Import(order, nil))
+	w.must(n.owner.node.Publish(undated, nil, false))
+	n.owner.settle()
+	w.run(20 * time.Second)
+	w.must(n.remove(n.owner, n.ada, n.root))
+	w.run(20 * time.Second)
+	n.laptop.start()
+	w.within(2*time.Minute, "it is destroyed", func() bool { return n.ben.destroyed[story.entry.Version] == n.root })
+}
+
 // Ada leaves, and then erases from a copy of her disk, next to a device of the owner's that has not heard of her leaving.
 func TestWithoutHostsALeaverCannotBackdateAnErasure(t *testing.T) {
+	t.Run("it stays so", func(t *testing.T) { leaverBackdates(t, func(bureau) {}) })
+	t.Run("the laptop adds a host", func(t *testing.T) {
+		leaverBackdates(t, func(n bureau) {
+			n.w.net.heal()
+			host := n.w.host("first")
+			n.w.net.split(n.owner)
+			n.w.run(time.Minute)
+			n.w.must(n.grant(n.laptop, host, n.root, authority.Hold))
+			n.w.run(time.Minute)
+			n.w.must(host.node.Cuts.Release(n.id))
+			n.w.run(time.Minute)
+		})
+	})
+}
+
+func leaverBackdates(t *testing.T, meanwhile func(bureau)) {
+	t.Helper()
 	w, n := newHostlessBureau(t)
 	story := n.save(n.ben, n.root, "story")
 	n.converge(20 * time.Second)
@@ -59,6 +130,7 @@ func TestWithoutHostsALeaverCannotBackdateAnErasure(t *testing.T) {
 	n.ada.replaceDisk(before)
 	n.erase(n.ada, story, true)
 	w.within(time.Minute, "the laptop agrees", func() bool { return story.readBy(n.laptop) != nil })
+	meanwhile(n)
 	n.owner.node.Commit()
 	n.owner.restart()
 	w.net.heal()

@@ -31,7 +31,8 @@ type arrivals struct {
 // cutArrival is how far the store had got when a cut came, and how far a lease had followed it.
 type cutArrival struct {
 	had, leased store.Ref
-	// at is what this node's clock read. It outlasts a restart on an owner's device, and on the one that made the cut.
+	// at is what this node's clock read. It outlasts a restart on an owner's device, on the one that made the cut,
+	// and without hosts on any, since it may become an owner's.
 	at time.Time
 	// own is set if this device made the cut.
 	own bool
@@ -145,7 +146,7 @@ func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local
 	if !s.n.opening {
 		came.at = s.n.clock()
 	}
-	if put(&as.atCut, r.ID(), came); !s.n.opening && !s.n.cfg.Community && (came.own || s.graph.IsOwner(s.n.self)) {
+	if put(&as.atCut, r.ID(), came); !s.n.opening && !s.n.cfg.Community && (came.own || s.graph.IsOwner(s.n.self) || len(s.graph.Hosts()) == 0) {
 		as.storeCut(r.ID())
 	}
 }

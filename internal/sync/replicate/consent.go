@@ -60,9 +60,15 @@ func (o *order) hidesForOwners() bool {
 func (o *order) owesConsent() bool {
 	sc := o.entry.scope
 	s := sc.s
-	if s.host || !s.hostless() || o.stage >= enacted || o.Extent == item.Thinned || o.Extent == item.Missing || o.agreedBy(s.n.self) {
+	if s.host || !o.leftToOwners() || o.stage >= enacted || o.Extent == item.Thinned || o.Extent == item.Missing || o.agreedBy(s.n.self) && !o.owesDate() {
 		return false
 	}
-	return (s.judges() || o.stage == hidden && s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin && len(o.cuts()) == 0) &&
+	return (s.graph.IsOwner(s.n.self) || o.stage == hidden && s.graph.DeviceLevel(s.n.self, sc.id) == authority.Admin && len(o.cuts()) == 0) &&
 		o.backed() && !o.opposed()
+}
+
+// owesDate reports whether this device's consent has no date, like those of release 0.6.0, and one would still be in time.
+func (o *order) owesDate() bool {
+	self := o.entry.scope.s.n.self
+	return o.hasConsentOf(self) && o.signerHasRight() && !slices.ContainsFunc(o.consents(), func(c consent) bool { return c.by == self && !c.at.IsZero() })
 }

@@ -166,7 +166,11 @@ func (o *order) reaches(author identity.DeviceID) bool {
 
 // signerLive reports whether the order's signer still has the right that it used, or has no more need of it.
 func (o *order) signerLive() bool {
-	return (o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) || o.rightInherited() || o.agreedInTime()) && o.reaches(o.entry.signer.device)
+	return (o.signerHasRight() || o.agreedInTime()) && o.reaches(o.entry.signer.device)
+}
+
+func (o *order) signerHasRight() bool {
+	return o.entry.signerHas(authority.Write, o.entry.scope.s.graph.Heads()) || o.rightInherited()
 }
 
 // rightInherited reports whether the signer has had that right all along, under new terms. No heir makes an owner.
@@ -303,8 +307,7 @@ func (o *order) inForce() bool {
 	if !begun && (o.opposed() || !o.released() || len(o.Rest) > 0 && !o.arrived()) {
 		return false
 	}
-	voters := s.pending.voters()
-	if voters.Len() == 0 { // 3
+	if o.leftToOwners() { // 3
 		return o.agreedByOwners()
 	}
 	if !s.signsAsHost() || !s.fresh.Witness() || s.fresh.Paused() {
@@ -316,7 +319,7 @@ func (o *order) inForce() bool {
 			heard = append(heard, c.link.peer)
 		}
 	}
-	return voters.Majority(heard) && o.salvaged() && (begun || (len(o.Targets) == 0 || s.filled()) && o.mayGoFirst()) // 2
+	return s.pending.voters().Majority(heard) && o.salvaged() && (begun || (len(o.Targets) == 0 || s.filled()) && o.mayGoFirst()) // 2
 }
 
 // filled reports whether this host has fetched what the others can give it.
@@ -332,7 +335,7 @@ func (o *order) passedOver() bool {
 	case len(o.Targets) == 0 || !o.released():
 	case s.n.reached(o.decidedBy):
 		return true
-	case s.hostless():
+	case o.leftToOwners():
 	case s.standing.told.state != freshness.Current || !o.entry.saved() || slices.ContainsFunc(s.entries(o.salvage), onItsWay):
 		o.decidedBy = time.Time{}
 	case o.decidedBy.IsZero():

@@ -13,6 +13,7 @@ import (
 // stay decide which came first. They set the date of someone's answer to the order against when they first had the cut.
 //
 //  1. Without hosts, an order stands once it has a dated consent. An owner's device that had the cut by then refuses it.
+//     If the space gets hosts meanwhile, it is still the owners' devices that decide.
 //  2. If its hosts have gone too, whoever made the cut carries it out, provided that most hosts of some time since its signing had,
 //     and a member who stays had followed them before the cut. Its report then backs the order. For a signer who left, an owner's device does.
 //
@@ -47,8 +48,12 @@ func (o *order) agreedAt() (first time.Time) {
 
 // agreedInTime applies rule 1.
 func (o *order) agreedInTime() bool {
-	sc := o.entry.scope
-	return sc.s.hostless() && !o.agreedAt().IsZero() && !o.agreedTooLate() && !slices.ContainsFunc(sc.ownersDevices(), o.refusedBy)
+	return !o.agreedAt().IsZero() && !o.agreedTooLate() && !slices.ContainsFunc(o.entry.scope.ownersDevices(), o.refusedBy)
+}
+
+// leftToOwners reports whether their devices decide about the order, as consent.go says.
+func (o *order) leftToOwners() bool {
+	return o.entry.scope.s.hostless() || !o.agreedAt().IsZero() && !o.signerHasRight()
 }
 
 // agreedTooLate reports whether this node refuses by rule 1. No clock is asked if those who made the cuts have agreed.
@@ -58,7 +63,7 @@ func (o *order) agreedTooLate() bool {
 		by := s.graph.Record(cut).Signer()
 		return !o.hasConsentOf(by) || !o.couldSign(by)
 	}
-	return !at.IsZero() && s.hostless() && s.judges() && !o.hasConsentOf(s.n.self) && slices.ContainsFunc(o.cuts(), unaware) && o.hadCutBy(at)
+	return !at.IsZero() && s.graph.IsOwner(s.n.self) && !o.hasConsentOf(s.n.self) && slices.ContainsFunc(o.cuts(), unaware) && o.hadCutBy(at)
 }
 
 // outlivesItsHosts reports whether this node carries the order out by rule 2.
