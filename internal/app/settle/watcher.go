@@ -231,7 +231,8 @@ func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched)
 		return 0, nil
 	} else if !w.current(about.scope) {
 		return turn, nil
-	} else if !moved && w.movedOutOfReach(about, log) {
+	}
+	if !moved && w.movedOutOfReach(about, log) {
 		return retryAfter, nil
 	}
 	mine := slices.ContainsFunc(log, func(r vault.Revision) bool { return isOwnWork(r) && r.Author == w.Device })

@@ -68,11 +68,12 @@ func (e *entry) readKnowledge(sg *signer) knowledge {
 		return excused
 	}
 	it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize)
-	if err != nil { // Damage must not bring an earlier text back.
+	switch {
+	case err != nil: // Damage must not bring an earlier text back.
 		return excused
-	} else if !slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) }) {
+	case !slices.ContainsFunc(cuts, func(cut authority.RecordID) bool { return s.graph.Covers(it.Heads, cut) }):
 		return unaware
-	} else if slices.Contains(it.Reserves, sg.device) {
+	case slices.Contains(it.Reserves, sg.device):
 		return reserved
 	}
 	return aware

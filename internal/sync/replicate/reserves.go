@@ -15,6 +15,8 @@ import (
 //
 //  1. counts in its document with nobody's approval; or
 //  2. is set aside in its past, unless the version is a person's decision on that.
+//
+// A device that has been let back in does not name itself, since it may write the same words anew.
 
 // Reserves returns [item.Body.Reserves] for a new version.
 func (n *Node) Reserves(space authority.SpaceID, parents []item.ID, decides bool) []identity.DeviceID {
@@ -39,7 +41,7 @@ func (n *Node) Reserves(space authority.SpaceID, parents []item.ID, decides bool
 			writers = append(writers, e.signer.device)
 		}
 	}
-	return codec.SortIDs(writers)
+	return codec.SortIDs(slices.DeleteFunc(writers, func(writer identity.DeviceID) bool { return writer == n.self }))
 }
 
 // onTrust returns the versions of rule 1, or enough of them to have each such writer.
