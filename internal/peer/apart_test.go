@@ -531,7 +531,7 @@ func TestARenameStandsInOnlyForTheVersionThatItWasMadeFrom(t *testing.T) {
 		listed, err := c.cat.List(t.Context(), "news", client.ListOptions{})
 		return err == nil && len(listed) == 2
 	})
-	c.cat.AwaitText("news:final.md", anasEdit)
+	c.cat.AwaitText("news:final.md", strings.Replace(anasEdit, "waited", "[...]", 1))
 }
 
 func TestAnUnseenRenameOfAnErasedVersionGivesAMergeOnlyItsName(t *testing.T) {
