@@ -83,13 +83,19 @@ type Content struct {
 }
 
 // wholeBody explains a body that stops short: once it has begun, that is the peer's only way to fail.
-type wholeBody struct{ io.ReadCloser }
+type wholeBody struct {
+	io.ReadCloser
+	read int64
+	// cause asks for the rest, and returns the refusal.
+	cause func(after int64) error
+}
 
-func (b wholeBody) Read(p []byte) (int, error) {
+func (b *wholeBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = Errorf(CodeDamaged, "the content ended early: part of it is damaged, or the peer stopped").
-			WithHint("run `harborline verify`, which repairs the store from other peers, and try again")
+	if b.read += int64(n); errors.Is(err, io.ErrUnexpectedEOF) {
+		if err = b.cause(b.read); CodeOf(err) == "" {
+			err = Errorf(CodeUnavailable, "the content ended early: the peer stopped, or could not get the rest in time").WithHint("try again")
+		}
 	}
 	return n, err
 }
@@ -110,12 +116,21 @@ func (c *Client) content(ctx context.Context, r request) (*Content, error) {
 	if err != nil {
 		return nil, err
 	}
+	cause := func(after int64) error {
+		rest := r
+		rest.from += after
+		again, err := c.open(ctx, rest)
+		if err != nil {
+			return err
+		}
+		return again.Body.Close()
+	}
 	setAside, _ := strconv.Atoi(resp.Header.Get(HeaderSetAside)) // It is absent if there are none.
 	clashes, _ := strconv.Atoi(resp.Header.Get(HeaderClashes))
 	return &Content{
 		Clashes:    clashes,
 		SetAside:   setAside,
-		ReadCloser: wholeBody{resp.Body},
+		ReadCloser: &wholeBody{ReadCloser: resp.Body, cause: cause},
 		Resource:   resp.Header.Get(HeaderResource),
 		Version:    resp.Header.Get(HeaderVersion),
 		Size:       resp.ContentLength,

@@ -148,7 +148,10 @@ func TestAWaitEndsWithItsContextOrItsStream(t *testing.T) {
 func TestContentThatIsLeftOrCutShortSpoilsNoOtherCall(t *testing.T) {
 	c, _ := stubbed(t, func(w http.ResponseWriter, r *http.Request) {
 		text := r.URL.Query().Get("path")
-		if text == "short" {
+		if r.Header.Get("Range") == "bytes=5-" {
+			http.Error(w, `{"error": {"code": "damaged", "message": "a chunk is damaged"}}`, http.StatusServiceUnavailable)
+			return
+		} else if text == "short" {
 			w.Header().Set("Content-Length", "100")
 		}
 		_, _ = io.WriteString(w, text)

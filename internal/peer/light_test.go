@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/testnet"
 )
 
 func TestADeviceWithABudgetListsReadsAndEditsASpaceThatDoesNotFit(t *testing.T) {
@@ -48,5 +50,21 @@ func TestADeviceWithABudgetListsReadsAndEditsASpaceThatDoesNotFit(t *testing.T) 
 			d.Errorf("offline, a document that is not here gives %v", err)
 		}
 		must(d.ben.Put(ctx, photo(2), bytes.NewReader(edited), local))(d.T)
+	}})
+}
+
+func TestADownloadThatLosesItsHostsIsNotCalledDamaged(t *testing.T) {
+	atDesks(t, map[string]func(*desk){"with a budget": func(d *desk) {
+		ctx, film, content := d.Context(), client.Doc{Scope: "desk", Path: "film"}, make([]byte, 48<<20)
+		rand.Read(content)
+		must(d.ana.Put(ctx, film, bytes.NewReader(content), client.WriteOptions{Wait: client.Replicated, Timeout: testnet.Patience}))(d.T)
+		must(d.ben.SetSettings(ctx, client.Settings{FollowStrangers: true, Budget: 2_000_000}))(d.T)
+		d.admit(client.Write)
+		download := must(d.ben.Get(ctx, film, ""))(d.T)
+		defer download.Close()
+		d.host.Stop()
+		d.ana.Stop()
+		_, err := io.Copy(io.Discard, download)
+		wantCode(d.T, err, client.CodeUnavailable)
 	}})
 }

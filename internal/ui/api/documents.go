@@ -2,13 +2,9 @@ package api
 
 import (
 	"context"
-	"io"
 	"net/http"
-	"strconv"
-	"time"
 
 	"harborline/client"
-	"harborline/internal/app/locate"
 	"harborline/internal/peer"
 )
 
@@ -94,34 +90,6 @@ func serveContent(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.sendContent(content)
-	return nil
+	return c.sendContent(content)
 }
 
-func (c *call) sendContent(content *locate.Content) {
-	header := c.w.Header()
-	// A browser behind the web app must never render a colleague's bytes as a page.
-	header.Set("Content-Type", client.ContentBinary)
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set(client.HeaderResource, content.Resource)
-	header.Set(client.HeaderVersion, content.Version)
-	if content.SetAside > 0 {
-		header.Set(client.HeaderSetAside, strconv.Itoa(content.SetAside))
-	}
-	if content.Clashes > 0 {
-		header.Set(client.HeaderClashes, strconv.Itoa(content.Clashes))
-	}
-	if whole, ok := content.ReadSeeker.(io.WriterTo); ok && content.Size > largeContent && wantsAll(c.r) {
-		// ServeContent would have it decrypted on one core, 32 KB at a time.
-		header.Set("Accept-Ranges", "bytes")
-		header.Set("Content-Length", strconv.FormatInt(content.Size, 10))
-		_, _ = whole.WriteTo(c.w) // the caller learns of a failure from a body that stops short
-		return
-	}
-	http.ServeContent(c.w, c.r, "", time.Time{}, content)
-}
-
-// wantsAll reports whether a request is for a whole body, on no condition.
-func wantsAll(r *http.Request) bool {
-	return r.Method == http.MethodGet && r.Header.Get("Range")+r.Header.Get("If-Match")+r.Header.Get("If-None-Match") == ""
-}

@@ -48,8 +48,7 @@ func serveFollowed(c *call) error {
 	if slices.ContainsFunc(c.peer.Following.List(), func(f client.Followed) bool { return f.Resource == content.Resource && f.Stale }) {
 		c.mark(client.Freshness{Reason: "no host has confirmed this version"})
 	}
-	c.sendContent(&content.Content)
-	return nil
+	return c.sendContent(&content.Content)
 }
 
 // startGateway serves public documents over HTTP, if the operator has turned that on.

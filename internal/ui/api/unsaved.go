@@ -24,8 +24,7 @@ func unsavedRoutes() []route {
 					return err
 				}
 				defer file.Close()
-				c.sendContent(&locate.Content{ReadSeeker: file, Size: file.Size()})
-				return nil
+				return c.sendContent(&locate.Content{ReadSeeker: file, Size: file.Size()})
 			},
 		},
 		command("/v1/unsaved/discard", "Delete a file of that work", func(p *peer.Peer, _ context.Context, req client.UnsavedRequest) error {

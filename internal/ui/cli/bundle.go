@@ -31,10 +31,7 @@ func (x bundleExportCmd) Run(ctx context.Context, e *env, c *client.Client) erro
 		return err
 	}
 	defer made.Close()
-	if err := saveAs(x.Output, bundleName, made); client.CodeOf(err) == client.CodeDamaged {
-		return client.Errorf(client.CodeUnavailable, "the bundle broke off, since access changed or something could not be read").
-			WithHint("try again, and if it fails again run `harborline verify`")
-	} else if err != nil {
+	if err := saveAs(x.Output, bundleName, made); err != nil {
 		return err
 	}
 	if err := flushSaved(x.Output, bundleName); err != nil {

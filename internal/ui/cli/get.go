@@ -80,8 +80,8 @@ func (g getCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 // cutShort words the failure of a download that had begun.
 func cutShort(err error) error {
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return client.Errorf(client.CodeDamaged, "the peer could not read the whole document").
-			WithHint("run `harborline verify` to repair the store, then try again")
+		return client.Errorf(client.CodeUnavailable, "it broke off, since the peer stopped, access changed or something could not be read").
+			WithHint("try again, and if it fails again run `harborline verify`")
 	}
 	return fileError("write", err)
 }
@@ -119,6 +119,9 @@ func replace(root *os.Root, name string, mode fs.FileMode, content io.Reader) er
 		return fileError("write", &fs.PathError{Path: filepath.Join(root.Name(), name), Err: errors.Unwrap(err)})
 	}
 	_, err = io.Copy(f, content)
+	if _, absent := root.Lstat(name); err == nil && absent == nil { // A power cut must not leave an empty file in the old one's place.
+		err = f.Sync()
+	}
 	if err = cmp.Or(err, f.Close()); err == nil {
 		err = root.Rename(temp, name)
 	}
