@@ -92,4 +92,3 @@ func serveContent(c *call) error {
 	}
 	return c.sendContent(content)
 }
-
