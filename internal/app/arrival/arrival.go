@@ -113,6 +113,7 @@ func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *
 		before, looked := *missed, time.Now()
 		mail = a.checkMail(asked)
 		coming := mail == mesh.MailAwaited || a.onItsWay(before)
+		a.AwaitPaths() // Names follow the node's events too.
 		if missed = look(); missed == nil || !coming && *missed == before {
 			break
 		}
@@ -128,6 +129,11 @@ func (a *Waiter) KeepLooking(ctx context.Context, look func() *Search) (missed *
 func (a *Waiter) onItsWay(s Search) bool {
 	for e := range a.unmet(s.Space, s.least()) {
 		if !e.overdue() {
+			return true
+		}
+	}
+	for _, status := range a.Node.Status() {
+		if status.Freshness.State != freshness.Offline && a.awaitsName(s, status) {
 			return true
 		}
 	}

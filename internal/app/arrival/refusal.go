@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/describe"
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
@@ -30,8 +31,8 @@ func (a *Waiter) ExplainSearch(refusal error, s Search, mail mesh.Mail) error {
 	byName := s.Space == catalog.AnySpace && !s.ByID
 	for _, status := range a.Node.Status() {
 		switch {
-		case byName && a.awaitsName(status):
-			return doubt(refusal, "the name of the space %.12s has not arrived", status.Space)
+		case a.awaitsName(s, status):
+			return doubt(refusal, "the names in the space %.12s have not arrived", status.Space)
 		case !byName && (s.Space == catalog.AnySpace || s.Space == status.Space) && mayBeOld(status):
 			return doubt(refusal, "%s has not been compared with another peer since the start", a.Catalog.ScopePath(catalog.RootOf(status.Space)))
 		}
@@ -63,9 +64,17 @@ func (a *Waiter) qualify(refusal error, s Search) error {
 	return refusal
 }
 
-// awaitsName reports whether a space is still being fetched, and its name is among what is to come.
-func (a *Waiter) awaitsName(status replicate.SpaceStatus) bool {
-	return status.Membership == authority.Member && !status.Listed && a.Catalog.LastName(status.Space) == "" && !a.Catalog.KnowsNames(status.Space)
+// awaitsName reports whether a space is still being fetched, and a name that a search could match is among what is to come.
+// It goes by the space itself, since a grant's records can outrun its notice.
+func (a *Waiter) awaitsName(s Search, status replicate.SpaceStatus) bool {
+	space := status.Space
+	if s.ByID || status.Membership != authority.Member || a.Role == mesh.RoleCommunity || s.Space != catalog.AnySpace && s.Space != space {
+		return false
+	}
+	coming := !status.Listed || slices.ContainsFunc(a.Catalog.ReadableScopes(space), func(id authority.ScopeID) bool {
+		return a.Vault.AwaitsKey(vault.Scope{Space: space, ID: id})
+	})
+	return coming && !a.Catalog.KnowsNames(space) && (s.Space == space || a.Catalog.ScopeNames(space)[space.Root()] == "")
 }
 
 func mayBeOld(status replicate.SpaceStatus) bool {
