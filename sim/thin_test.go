@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 	"harborline/tools/slow"
 )
 
@@ -185,7 +183,7 @@ func TestAVersionIsThinnedOnlyOnceWhatReplacesItIsSaved(t *testing.T) {
 	d.mustKeep(y.last)
 }
 
-func TestThinningLeavesRoomForAPersonsErasure(t *testing.T) {
+func TestThinningNeverStopsAndLeavesRoomForAPersonsErasure(t *testing.T) {
 	d := newDesk(t, 3)
 	for _, p := range append([]*peer{d.owner}, d.hosts...) {
 		p.overhead = 16 << 10
@@ -201,10 +199,16 @@ func TestThinningLeavesRoomForAPersonsErasure(t *testing.T) {
 		_, _, err = d.owner.vault.Thin(t.Context(), in, resource, vault.Retention{Now: d.w.now.Add(time.Hour)})
 		d.owner.settle()
 	}
-	if !errors.Is(err, replicate.ErrNoRoomForUpkeep) || rounds < 3 {
+	if err != nil { // Those rounds take over twice the allowance.
 		t.Fatalf("after %d rounds, thinning ended with: %v", rounds, err)
 	}
+	y.types(30)
+	d.converge(time.Minute)
 	d.mustKeep(y.last)
+	for _, h := range d.hosts {
+		st, _ := h.node.SpaceStatus(d.id)
+		h.node.SetQuota(0, st.Bytes)
+	}
 
 	// Listing 30 versions takes as much room as a round of thinning.
 	log, err := d.owner.vault.Log(in, resource)

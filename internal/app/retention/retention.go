@@ -108,9 +108,6 @@ func (s *Service) sweep(ctx context.Context, in vault.Scope, policy vault.Retent
 			var err error
 			policy.Settled = s.settled[doc.Resource].versions
 			_, more, err = s.Vault.Thin(ctx, in, doc.Resource, policy)
-			if errors.Is(err, replicate.ErrNoRoomForUpkeep) && errors.Is(failed, err) {
-				continue // It is said once.
-			}
 			// What cannot be read here, or is for an admin to thin, is no failure.
 			if !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, replicate.ErrNotAlone) {
 				failed, more = errors.Join(failed, err), more || err != nil

@@ -89,7 +89,6 @@ func (v *Vault) eraseUnused(ctx context.Context, in Scope, loose replicate.Loose
 		if needed = len(parts) == 0; needed || x.check(parts) != nil {
 			return nil //nolint:nilerr // A colleague has written since, so they are left to an admin.
 		}
-		x.optional = true
 		return x.erase(item.Thinned, nil, parts)
 	})
 	return needed, err

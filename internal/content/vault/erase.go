@@ -118,8 +118,6 @@ type eraser struct {
 	made   []item.ID
 	// joint is for the last of those.
 	joint item.Joint
-	// optional is set for upkeep that can be left undone, and so must leave room for other erasures.
-	optional bool
 }
 
 type unreadVersion struct {
@@ -331,11 +329,6 @@ func (x *eraser) erase(extent item.Extent, versions, carriers []item.ID) error {
 	}
 	latestFirst := slices.SortedFunc(slices.Values(versions), func(a, b item.ID) int { return age[a] - age[b] })
 	for targets := slices.Concat(latestFirst, carriers); len(targets) > 0; {
-		if x.optional {
-			if err := x.s.v.node.Eraser.MayThin(x.s.Space); err != nil {
-				return err
-			}
-		}
 		var spared, keptFor, parts []item.ID
 		n := 0
 		for ; n < len(targets) && len(x.published) < item.MaxLinks/2 && n+len(parts) < item.MaxTargets; n++ {

@@ -57,9 +57,6 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	if v.node.Writes.State(in.Space, doc.Heads[0]) < replicate.Saved {
 		return 0, true, nil // The erasure could overtake it, and leave the document on this disk alone.
 	}
-	if err := v.node.Eraser.MayThin(in.Space); err != nil {
-		return 0, true, err
-	}
 	log, err := v.logToThin(in, resource, doc.Versions, policy)
 	if err != nil {
 		return 0, false, err
@@ -89,7 +86,6 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 		}
 	}
 	_, err = v.erasing(ctx, in, resource, func(x *eraser) error {
-		x.optional = true
 		return x.eraseVersions(ctx, item.Thinned, doomed)
 	})
 	return len(doomed), more, err

@@ -1,8 +1,10 @@
 package replicate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -308,12 +310,24 @@ func (s *space) account(e *entry, sign int) {
 
 // overAllowance reports whether an item's author has used up its room outside documents.
 func (s *space) overAllowance(it *item.Item) bool {
-	a := allowance{it.Author, it.Kind}
-	used := s.overhead[a] + len(it.Raw)
-	if it.Kind == item.Note && used > s.n.maxOverhead() {
-		used -= noteBytesPerVersion * s.documentItems()
+	used, most := s.overhead[allowance{it.Author, it.Kind}]+len(it.Raw), cmp.Or(s.n.cfg.Overhead, maxOverheadBytes)
+	switch {
+	case it.Kind.OfDocument() || used <= most:
+		return false
+	case it.Kind == item.Note:
+		return used-noteBytesPerVersion*s.documentItems() > most
+	case it.Kind == item.Envelope:
+		return used/envelopeBytesPerMember >= len(s.graph.Members())
+	case it.Kind == item.Erasure, it.Kind == item.Erased && s.couldFill(it): // Thinning makes these without end.
+		return !s.room.fits(len(it.Raw) - most)
 	}
-	return !it.Kind.OfDocument() && used > s.n.maxOverhead() && (it.Kind != item.Envelope || used/envelopeBytesPerMember >= len(s.graph.Members()))
+	return true
+}
+
+// couldFill reports whether an item's author is trusted with the space's room anyway, as a writer or as a host.
+func (s *space) couldFill(it *item.Item) bool {
+	g := s.graph
+	return g.IsHost(it.Author) || slices.Contains(g.FormerHosts(), it.Author) || g.SeemedEntitled(it.Author, it.Scope, authority.Write, it.Grants, it.Heads)
 }
 
 // documentItems counts the versions and what goes with them.

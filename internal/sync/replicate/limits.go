@@ -42,14 +42,12 @@ const (
 	// longer in, and maxAllHandOverBytes what all such people may.
 	maxHandOverBytes    = 256 << 20
 	maxAllHandOverBytes = 1 << 30
-	// maxOverheadBytes bounds each of one author's epochs, notes, vouches, erasures and reports of them
-	// in one space. It bounds its envelopes too, or in a large space envelopeBytesPerMember does.
+	// maxOverheadBytes bounds each of one author's epochs, notes and vouches in one space. It bounds its envelopes too, or in a
+	// large space envelopeBytesPerMember does. Past so many of its erasures or reports, it bounds how far those may exceed a quota.
 	maxOverheadBytes       = 256 << 20
 	envelopeBytesPerMember = 256 << 10
 	// noteBytesPerVersion is how much more room notes get for each version, since inventories list them: twice a listing.
 	noteBytesPerVersion = 128
-	// Upkeep stops at one part in upkeepShare of that. The rest is for the erasures that people ask for.
-	upkeepShare = 2
 	// Past fewParked items, what they need is left to the comparison that is under way.
 	fewParked = 32
 	// manyBehind is the fewest people whose falling behind makes a host hold its writers back.
