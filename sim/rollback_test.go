@@ -82,6 +82,27 @@ func TestTwoHostsThatWereRolledBackTogetherAreNotEachOthersWitnesses(t *testing.
 	n.withholds(n.ben, n.ada)
 }
 
+func TestMostHostsThatLostTheirDisksWaitThoughTheThirdStillHasALease(t *testing.T) {
+	w, n := newBureau(t, 3)
+	n.setLease(n.owner, 300)
+	n.converge(20 * time.Second)
+	w.run(pastLease)
+	w.net.split(n.hosts[2], n.ada, n.ben, n.cam)
+	w.run(pastLease)
+	n.cut(n.ada)
+	n.owner.node.Commit()
+	n.owner.crash()
+	n.hosts[1].crash()
+	n.hosts[0].wipe()
+	n.hosts[1].wipe()
+	w.net.heal()
+	w.run(5 * time.Minute)
+	n.withholds(n.ben, n.ada)
+	n.owner.start()
+	w.run(30 * time.Second)
+	n.delivers(n.ben, n.cam)
+}
+
 // The owner has missed an admin's cut, and still has her lease when the only host forgets that cut.
 func TestARolledBackOnlyHostWaitsForEveryAdmin(t *testing.T) {
 	for _, lease := range []authority.LeaseSeconds{authority.DefaultLease, 600} {

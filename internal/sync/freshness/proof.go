@@ -97,11 +97,11 @@ func (c *Copy) Awaited(s Situation) (a Awaited) {
 }
 
 // hostsSuffice reports whether the hosts together still have every confirmed cut. They may not if this one could confirm by itself.
-// Nor may they, once all leases have ended, if most of their stores are new or were put back. With no witness
+// Nor may they if most of their stores are new or were put back. With no witness
 // among them one such store is too many, since another may have been rolled back with no trace.
 func (c *Copy) hostsSuffice(s Situation) bool {
 	intact := c.intact(s)
-	return !s.alone() && (len(without(s.Voters.All(), intact)) == 0 || c.heardWitness(s) && s.Voters.Prevails(intact) || c.leaseLasts(s))
+	return !s.alone() && (len(without(s.Voters.All(), intact)) == 0 || c.heardWitness(s) && s.Voters.Prevails(intact))
 }
 
 func (c *Copy) heardWitness(s Situation) bool {
