@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/app/settle"
 	"harborline/internal/sync/item"
 )
 
@@ -31,4 +32,28 @@ func TestThinnedSavesThatWaitForAMergeGoInTimeToConverge(t *testing.T) {
 			d.converge(10 * time.Second)
 		})
 	}
+}
+
+func TestThinnedSavesGoOnceTheWorkOnThemIsMerged(t *testing.T) {
+	d := newDesk(t, 3)
+	w, y := d.w, d.newStory(d.ann, 20)
+	y.types(20)
+	w.net.split(d.bert)
+	apart := (&typist{d, d.bert, y.last}).save(append([]byte("A new opening.\n"), y.last.content...))
+	y.types(20)
+	w.run(11 * time.Minute)
+	d.thin(d.ann, y.last)
+	w.net.heal()
+	w.within(30*time.Second, "both sides have met", func() bool { return apart.isSaved() && y.last.reaches(d.bert)() })
+	in, resource, base := apart.entry.Scope, apart.entry.Resource, apart.entry.Parents[0]
+	if w.run(10 * time.Second); !d.bert.has(d.id, base) {
+		t.Fatal("he has dropped the save before the merge")
+	}
+	w.must(settle.Settler{Node: d.bert.node, Vault: d.bert.vault, Device: d.bert.id}.Merge(t.Context(), in, resource))
+	d.bert.settle()
+	w.within(15*time.Second, "he drops it", func() bool { return !d.bert.has(d.id, base) })
+	d.converge(10 * time.Second)
+	merged, err := d.ann.vault.Stat(in, resource, item.ID{})
+	w.must(err)
+	d.mustKeep(apart, &write{entry: merged, content: append([]byte("A new opening.\n"), y.last.content...)})
 }

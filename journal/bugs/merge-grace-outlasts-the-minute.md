@@ -5,9 +5,9 @@
 **Cause.** A device keeps thinned saves for 45 s if it has built on them, so that it can merge exactly. That began when the order came into force, here 13 s after the heal and 8 s after the order came.
 It ended at the next retry, and those back off to 8 s.
 
-**Fix.** The 45 s count from the order's arrival, since the device can merge from then on, and end on time. It still gets 15 s once the order is in force.
+**Fix.** The 45 s count from the order's arrival, since the device can merge from then on, and end on time. It still gets 15 s once the order is in force. The wait ends as soon as the merge is saved.
 A shorter wait for all was not built: on a slow link it would turn exact merges into conflict copies.
 
-**Test.** `TestThinnedSavesThatWaitForAMergeGoInTimeToConverge`, both cases of which fail without the fix.
+**Test.** `TestThinnedSavesThatWaitForAMergeGoInTimeToConverge`, both cases of which fail without the fix, and `TestThinnedSavesGoOnceTheWorkOnThemIsMerged`.
 
-**Left.** A device that gets the order over 15 s after a heal, and does not merge, still holds the saves past the minute.
+**Left.** A device that gets the order over 15 s after a heal, and cannot merge, still holds the saves past the minute.

@@ -390,7 +390,7 @@ func (o *order) advance() {
 			o.advanceLed()
 		}
 	}
-	if s.due(o.graceUntil) {
+	if s.due(o.graceUntil) || !o.graceUntil.IsZero() && o.ownWorkIsMerged() {
 		o.graceUntil = time.Time{}
 		o.condemn()
 	} else if o.stage == enacted && !o.told && o.salvaged() {

@@ -15,3 +15,10 @@ func (o *order) takesBaseOfOwnWork() bool {
 		return e.own() && !isTarget(e.id) && (e.inDoubt() || !slices.Contains(o.Spared, e.id) && slices.ContainsFunc(d.parentsOf(e), isTarget))
 	})
 }
+
+// ownWorkIsMerged reports whether that work has been joined with the versions that the order kept, and needs nothing of its targets.
+func (o *order) ownWorkIsMerged() bool {
+	d := o.doc
+	absent := func(id item.ID) bool { return d.scope.s.item(id) == nil }
+	return len(d.heads) == 1 && d.heads[0].saved() && d.setAside == 0 && len(d.doubted()) == 0 && len(o.Spared) > 0 && !slices.ContainsFunc(o.Spared, absent)
+}
