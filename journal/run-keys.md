@@ -22,6 +22,4 @@ The author keeps both copies, so the write counts even if the host never returns
 
 ## What stays disputed
 
-- The host was replaced before the removal was made. To believe it then would give a hostile host that power for every later removal.
-- It restarted behind the partition before it saved the write, so no judge has its key. A thief with its disk would look the same.
-- A person dismissed it, or it resigned.
+A write is disputed if its host was replaced before the removal, restarted before the write, or was dismissed by a person. [The arguments](what-stays-disputed.md) have their own page.

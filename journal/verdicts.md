@@ -52,7 +52,7 @@ The order cannot be known, so such a write is now disputed. The check had though
 
 ## What it costs
 
-- Without hosts, all of a leaver's work that the remover's device lacked is disputed. After a recovery that can be every document, so one command accepts them all.
+- Without hosts, a leaver's work that the remover's device lacked is disputed, [unless a colleague can date it](what-stays-disputed.md). After a recovery that can be every document, so one command accepts them all.
 - A write that only a replaced host had saved is disputed, unless [its run key](run-keys.md) speaks for it.
 - A removed person with a changed program can have each document disputed [once](bugs/removed-writer-locks-a-document-again.md). Nothing tells that from an honest claim.
 - If a write's saver loses its disk, and its author loses the receipt in a crash, nobody knows that it was saved. The author disputes it if her disk shows that it may have been sent (seed 1563). [It always does](bugs/wrong-verdicts.md) by the time that she is told it is saved.

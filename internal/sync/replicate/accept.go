@@ -200,7 +200,7 @@ func (s *space) welcome(e *entry, from *channel, live bool) {
 	}
 	if e.own() {
 		s.outbox.track(e)
-	} else if s.judges() && !e.signer.live {
+	} else if s.hearsEvidence() && !e.signer.live {
 		s.evidence.reconsider()
 	}
 	s.blobs.cameAnew(e, from)

@@ -31,6 +31,8 @@ type evidence struct {
 	// so that it knows of every cut that matters, and has just compared its clock.
 	askedAt time.Time
 	runKeys runKeys
+	// witnessed are the versions for which witness.go has made a receipt.
+	witnessed map[item.ID]bool
 }
 
 // precedence says that an item is from before a cut was confirmed.
@@ -75,7 +77,10 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 	byDevice := m.Dated.Verify(m.Signer)
 	return l.on(number, func(c *channel) error {
 		s := c.space
-		if c.membership != authority.Stranger && s.judges() && s.graph.Membership(m.Signer) != authority.Stranger &&
+		if m.Dated.Date.IsZero() && m.Signer != c.link.peer { // Nothing signs its age.
+			m.Age = 0
+		}
+		if c.membership != authority.Stranger && s.hearsEvidence() && s.graph.Membership(m.Signer) != authority.Stranger &&
 			(byDevice || s.evidence.runKeys.signed(m.Signer, m.Dated)) && s.evidence.withinRation(c, m.Dated) {
 			s.evidence.take(m)
 		}
@@ -87,7 +92,9 @@ func (ev *evidence) take(m *protocol.Evidence) {
 	n := ev.space.n
 	r := &datedReceipt{Dated: m.Dated, signer: m.Signer, at: n.clock().Add(-m.Age), claimed: n.now.Add(-m.Age), due: true}
 	if i := slices.IndexFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }); i >= 0 {
-		ev.list[i].at, ev.list[i].claimed = r.at, r.claimed
+		if m.Age != 0 || !r.Date.IsZero() {
+			ev.list[i].at, ev.list[i].claimed = r.at, r.claimed
+		}
 	} else if r.IDs = ev.worthKeeping(r); len(r.IDs) > 0 {
 		ev.keep(r)
 		n.disk.lastRepair = max(n.disk.lastRepair, r.ref) // The sender may erase its copy once its items are confirmed.
@@ -290,8 +297,9 @@ func (ev *evidence) tick() {
 	}
 	switch began, held := s.leaseBegan(); {
 	case ev.askedAt.IsZero():
-	case !s.host && s.judges():
+	case !s.host && s.hearsEvidence():
 		ev.judge(nil)
+		ev.show()
 	case !s.signsAsHost():
 		ev.askedAt = time.Time{}
 		ev.show()
@@ -308,7 +316,7 @@ func (ev *evidence) show() {
 	for _, c := range s.channels {
 		judges := c.host || s.hostless() && s.graph.IsOwner(c.link.peer)
 		for _, r := range ev.list {
-			if !r.due || !judges || slices.Contains(r.shownOn, c) || r.spare && len(ev.unsettled(r)) == 0 {
+			if !r.due || slices.Contains(r.shownOn, c) || !judges && !slices.Contains(ev.removers(r), c.link.peer) || r.spare && len(ev.unsettled(r)) == 0 {
 				continue
 			} else if c.progress().crowded() {
 				ev.askedAt = s.wakeIn(retryEvery)
@@ -316,7 +324,7 @@ func (ev *evidence) show() {
 			}
 			r.shownOn = append(slices.DeleteFunc(r.shownOn, func(old *channel) bool { return old.closed }), c)
 			for _, m := range ev.toShow(r) {
-				c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: s.n.clock().Sub(r.at), Dated: m})
+				c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: r.age(s.n), Dated: m})
 			}
 		}
 	}

@@ -115,7 +115,7 @@ func (h *hearing) weigh(r *datedReceipt, e *entry) outcome {
 		}
 		order := clocks.Before
 		switch {
-		case e.ref <= d.had && h.votedAlone(h.ballots[d.cut]):
+		case e.ref <= d.had && h.votedAlone(h.ballots[d.cut]), r.signer != e.signer.device && e.scope.witnessedBefore(r, d):
 		case !e.scope.believes(r.signer, d.cut) && !s.believesReplaced(r, d):
 			order = clocks.NotBefore
 		case r.Date.Before != d.cut || s.graph.Record(d.cut).Signer() != r.signer:

@@ -125,6 +125,7 @@ func (rt *routes) choose() {
 		}
 		if !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
 			rt.toMembers()
+			s.evidence.callRemovers()
 		}
 		rt.toCarrier()
 		rt.toConfirmedHosts()

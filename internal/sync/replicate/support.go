@@ -215,7 +215,7 @@ func (sc *scope) recountAndTell(inTime func(*entry) bool) {
 			d.announceChange()
 		}
 	}
-	if !sc.s.host || overdue {
+	if sc.witness(); !sc.s.host || overdue {
 		sc.s.evidence.reconsider()
 	}
 }

@@ -1,0 +1,28 @@
+# Saved writes that stay disputed
+
+Two promises meet here: what was saved before a removal stays, and what was signed after it does not count.
+Each row has two histories. Every peer that remains gets the same bytes in both, at the same readings of its own clock. So any rule decides them alike, and a dispute is the only verdict that is wrong in neither.
+
+| The saved write | The late edit that looks the same |
+|---|---|
+| Its saver was removed or dismissed too, before anyone who remains had the write | The author signs an edit after her removal. The saver, who is no longer trusted, signs a receipt with the earlier date |
+| Its host was cut off, restarted, saved it, and was replaced. No other host has the new process's [run key](run-keys.md) | The host was seized when it fell silent. After the removal its disk is started with the clock set back, and saves her edit |
+| Its host was cut off, and was replaced before the removal | The replaced process is hostile, and signs the earlier date with its run key |
+| Without hosts, the colleague's device restarted between the removal and meeting the remover's | Its clock was slow, it got the edit after the removal, and the clock was right after the restart |
+| Without hosts, the remover's device restarted in that time | Its clock was fast when it made the cut, and right after the restart |
+| Without hosts, the write led the cut by less than a fifteenth of the time until the two met | One clock ran 3% fast and the other 3% slow, as the lease allows |
+
+A signature can prove that it was made after something, by citing it. It cannot prove that it was made before. That takes a witness, and in the first three rows the only one is a peer that the space has stopped trusting.
+
+## What each way out would cost
+
+| Option | Cost |
+|---|---|
+| Call a write saved only once most hosts have it | Nothing is saved on the small side of a partition |
+| Believe a removed saver | Two removed people can rewrite any document at any later time |
+| Keep the run key on disk, or in memory that outlives the process | Whoever has the disk, or the running machine, backdates with the unchanged program |
+| Believe a replaced host's process for later removals | A former host keeps for good a power that the threat model ends at its replacement |
+| Without hosts, go by wall clocks | One wrong clock makes a late edit count |
+| Without hosts, store comparisons of devices' clocks, to have a second measure | Not built, so the two rows about restarts hold only for processes that had never met. It would take a stored date for every version |
+
+Without hosts, a write also stays disputed if only readers had it, or its remover is the admin of a group alone. Those two are not limits: a reader's word is not taken, and such an admin is not told.
