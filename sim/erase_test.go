@@ -369,6 +369,52 @@ func TestAnErasureMakesRoomWhenEveryHostsDiskIsFull(t *testing.T) {
 	d.w.within(time.Minute, "a host takes the next write", func() bool { return d.hosts[0].has(d.id, next.entry.Version) })
 }
 
+func TestOneVersionIsErasedThoughEveryHostIsFull(t *testing.T) {
+	for limit, fill := range map[string]func(*peer){
+		"disk": func(host *peer) {
+			host.node.Commit()
+			host.diskSize = host.disk.Used() + 300_000
+			host.disk.SetCapacity(host.diskSize)
+		},
+		"quota": func(host *peer) { host.node.SetQuota(0, 1_000_000) },
+	} {
+		for _, edit := range []string{"before", "afterwards", "offline"} {
+			t.Run(limit+", edited "+edit, func(t *testing.T) {
+				d := newDesk(t, 3)
+				first := d.story(d.ann, 60_000)
+				d.converge(20 * time.Second)
+				var second *write
+				if edit == "before" {
+					second = d.edited(d.admin, first)
+					d.converge(20 * time.Second)
+				}
+				_, err := d.tryWrite(d.bert, d.root, "leak", 12_000_000)
+				d.w.must(err)
+				d.converge(2 * time.Minute)
+				for _, host := range d.hosts {
+					fill(host)
+				}
+				refused := d.write(d.bert, d.root, "next")
+				if d.w.run(10 * time.Second); edit == "offline" {
+					d.w.net.split(d.admin)
+					d.w.run(time.Minute)
+				}
+				if second == nil {
+					second = d.edited(d.admin, first)
+					d.w.run(10 * time.Second)
+				}
+				x := d.erase(d.admin, first, false)
+				d.w.net.heal()
+				d.w.within(time.Minute, "the erasure is confirmed", x.isConfirmed)
+				d.w.within(time.Minute, "Ann has only the edit", func() bool { return !d.ann.has(d.id, first.entry.Version) && second.readBy(d.ann) == nil })
+				if limit == "quota" && d.hosts[0].has(d.id, refused.entry.Version) {
+					t.Error("another write has got past the quota")
+				}
+			})
+		}
+	}
+}
+
 func TestAnOwnerErasesAWholeScope(t *testing.T) {
 	d := newDesk(t, 3)
 	story := d.story(d.ann, 60_000)

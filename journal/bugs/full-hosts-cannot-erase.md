@@ -6,3 +6,8 @@
 - **Fix.** A community peer looks at its disk before it takes an item, and keeps some room for erasures, their reports and records.
 - **Cost.** 8 MB of each host's disk, or a 32nd of a small one, and one system call for each item.
 - **Test.** `TestAnErasureMakesRoomWhenEveryHostsDiskIsFull`.
+
+## One version
+
+That left the erasure of one version pending, since its salvage is no order, and nor is the edit that took the name out. A full host now takes both, up to 8 MB past its quota and three quarters of the room that it keeps.
+The test is `TestOneVersionIsErasedThoughEveryHostIsFull`. An erasure that needs more than that still waits for room.

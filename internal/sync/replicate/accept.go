@@ -124,7 +124,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 		return nil, fmt.Errorf("%w: this device has used up its room for keys and notes in the space", ErrNoRoom)
 	}
 	err := ErrNoRoom
-	if len(n.disk.unwritten) == 0 && (e != nil || it.Kind.Essential() || s.room.fits(sizeOf(m))) {
+	if len(n.disk.unwritten) == 0 && (e != nil || s.room.takes(m, from)) {
 		err = s.arrivals.append(&st, payload, from)
 	}
 	if err != nil {

@@ -311,7 +311,7 @@ func (c *channel) onStanding(st protocol.Standing) {
 	}
 	switch {
 	case gained(protocol.NoRoom):
-		if c.queue.drop(func(o *outgoing) bool { return o.entry != nil && !o.entry.kind.Essential() }) {
+		if c.queue.drop(func(o *outgoing) bool { return o.entry != nil && !o.goesToFull(c) }) {
 			c.lag.withhold()
 		}
 	case !c.records.heard || c.admission.strange():

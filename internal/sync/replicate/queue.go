@@ -138,7 +138,7 @@ func (q *sendQueue) addStored(lane laneID, list []*entry, flags protocol.ItemFla
 func (q *sendQueue) add(lane laneID, o *outgoing) {
 	c := q.channel
 	n := c.link.n
-	if c.theirs&protocol.NoRoom != 0 && (o.entry == nil || !o.entry.kind.Essential()) {
+	if c.theirs&protocol.NoRoom != 0 && !o.goesToFull(c) {
 		c.lag.withhold()
 		return
 	}

@@ -1,6 +1,13 @@
 package replicate
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/protocol"
+)
 
 // room is set while a space takes no items, because the disk or a quota is full.
 // Its peers are told, and send nothing until there is room again.
@@ -10,6 +17,8 @@ type room struct {
 	checkAt time.Time
 	// wanted is the size of the largest item that was refused.
 	wanted int
+	// overdrawnFrom is what the space held when an erasure first took more than fits, or zero.
+	overdrawnFrom int64
 }
 
 func (r *room) short() bool { return !r.checkAt.IsZero() }
@@ -18,7 +27,35 @@ func (r *room) short() bool { return !r.checkAt.IsZero() }
 func (r *room) fits(size int) bool {
 	s := r.space
 	cfg, more := &s.n.cfg, int64(size)
-	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota) && s.n.leavesHeadroom(more)
+	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota) && s.n.leavesHeadroom(more, false)
+}
+
+// takes is fits for a given item. An erasure makes room, but a host must first store its salvage, and the versions that this is for.
+// For those the space may grow by headroom bytes past any quota.
+func (r *room) takes(m *protocol.Item, from *channel) bool {
+	s, it, more := r.space, m.Item, int64(sizeOf(m))
+	if it.Kind.Essential() {
+		return true
+	} else if r.fits(sizeOf(m)) {
+		r.overdrawnFrom = 0
+		return true
+	}
+	isSalvage := func(of *item.Item) bool { return of.Kind == item.Salvage && !of.Blind() && of.Resource == it.Resource }
+	awaits := func(pi *parkedItem) bool { return !pi.gone && isSalvage(pi.message.Item) }
+	if from == nil || !s.host || !isSalvage(it) && !slices.ContainsFunc(s.parked.list, awaits) {
+		return false
+	}
+	r.overdrawnFrom = cmp.Or(r.overdrawnFrom, s.bytes)
+	return s.bytes+more <= r.overdrawnFrom+headroom && s.n.leavesHeadroom(more, true)
+}
+
+// goesToFull reports whether an item is sent to a peer that has no room.
+func (o *outgoing) goesToFull(c *channel) bool {
+	e := o.entry
+	mayNeed := func(x *order) bool {
+		return x.Extent == item.Listed && (x.stage == hidden || slices.Contains(x.Spared, e.id))
+	}
+	return e != nil && (e.kind.Essential() || c.host && e.doc != nil && (e.kind == item.Salvage || slices.ContainsFunc(e.doc.orders, mayNeed)))
 }
 
 // A community peer leaves headroom bytes of its disk free, or one part in headroomShare of what it could use if that is less.
@@ -28,8 +65,8 @@ const (
 	headroomShare = 32
 )
 
-// leavesHeadroom reports whether so many more bytes would.
-func (n *Node) leavesHeadroom(more int64) bool {
+// leavesHeadroom reports whether so many more bytes would, or with an overdraft a quarter of it.
+func (n *Node) leavesHeadroom(more int64, overdraws bool) bool {
 	if !n.cfg.Community || n.cfg.Free == nil {
 		return true
 	}
@@ -39,6 +76,9 @@ func (n *Node) leavesHeadroom(more int64) bool {
 	}
 	spare := free - min(headroom, (n.bytes+free)/headroomShare)
 	n.cfg.Store.LimitReserve(max(spare/4, leastReserved)) // What the store has reserved does not show as free.
+	if overdraws {
+		spare += (free - spare) * 3 / 4
+	}
 	return int64(n.disk.unsynced)+more <= spare
 }
 
