@@ -63,7 +63,11 @@ func (s *socksProxy) serve(conn net.Conn) {
 		}
 		return b
 	}
-	read(int(read(2)[1]))
+	hello := read(2)
+	if hello[0] != 5 { // Another test's peer may still be calling whoever had this port before.
+		return
+	}
+	read(int(hello[1]))
 	_, _ = conn.Write([]byte{5, 0})
 	var host string
 	if read(4)[3] == 3 {
