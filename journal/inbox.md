@@ -29,7 +29,7 @@ An open web app asks every 2 s, or after 50 times as long as the last answer too
 | One time for each person | Work that was done offline arrives with an older date, and would never be news |
 | The ID of each version that was read | An import of 100,000 files takes 100,000 marks, and thinning removes the versions that are marked |
 | One time for each author's device | A clock that was once a year ahead hides a year's work |
-| **A span of one device's own clock, for one document, remark or import** | A change that is dated over 30 days back is not shown |
+| **A span of one device's own clock, for one document, remark or import** | A device keeps only so many |
 
 The first build added a mark each time that an open document changed. By arithmetic, 25 minutes of typing together would then have used up all the marks,
 and every older change would have counted as read. A document's marks are now joined, and are made only when it is opened and left.

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/app/comments"
 	"harborline/internal/app/locate"
 	"harborline/internal/content/document"
+	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -32,12 +33,14 @@ type digest struct {
 
 // change is one version.
 type change struct {
-	id, parent item.ID
-	resource   item.ResourceID
-	author     identity.DeviceID
-	written    time.Time
-	action     document.Action
-	typed      bool
+	id, parent     item.ID
+	resource       item.ResourceID
+	author         identity.DeviceID
+	written        time.Time
+	action         document.Action
+	typed, deleted bool
+	// dated is when it became news.
+	dated time.Time
 	// alone and inImport are the subjects of the marks that can cover it.
 	alone, inImport subject
 }
@@ -60,11 +63,11 @@ func (s *Service) digest(in vault.Scope, doc replicate.Document, earlier *digest
 	}
 	if !slices.ContainsFunc(doc.Heads, func(head item.ID) bool {
 		c, err := s.readChange(in, doc.Resource, head)
-		return c.written.After(since) || err != nil && !isForGood(err)
+		return c.dated.After(since) || err != nil && !isForGood(err)
 	}) {
 		return d
 	}
-	known, opens := map[item.ID]change{}, map[item.ID]bool{}
+	known, opens, deleted := map[item.ID]change{}, map[item.ID]bool{}, map[item.ID]bool{}
 	if d.whole = !doc.Previewed; earlier != nil {
 		for _, c := range earlier.changes {
 			known[c.id] = c
@@ -73,7 +76,7 @@ func (s *Service) digest(in vault.Scope, doc replicate.Document, earlier *digest
 	standings := s.Vault.Standings(in, doc.Resource)
 	for _, r := range s.Node.Reader.History(in.Space, doc.Resource) {
 		c, read := known[r.ID]
-		if !standings.Of(r.ID).Admitted() {
+		if standings.Of(r.ID) != standing.Counts {
 			continue
 		} else if !read {
 			var err error
@@ -85,7 +88,10 @@ func (s *Service) digest(in vault.Scope, doc replicate.Document, earlier *digest
 		if c.parent = (item.ID{}); len(r.Parents) > 0 && opens[r.Parents[0]] { // An erasure changes it.
 			c.parent = r.Parents[0]
 		}
-		d.changes, opens[r.ID] = append(d.changes, c), true
+		opens[r.ID], deleted[r.ID] = true, c.deleted
+		if wasDeleted := slices.ContainsFunc(r.Parents, func(id item.ID) bool { return deleted[id] }); !c.deleted || !wasDeleted {
+			d.changes = append(d.changes, c)
+		}
 	}
 	return d
 }
@@ -94,8 +100,23 @@ func (s *Service) readChange(in vault.Scope, resource item.ResourceID, id item.I
 	e, err := s.Vault.Stat(in, resource, id)
 	return change{
 		id: id, resource: resource, author: e.Author, written: e.Written, action: e.Action, typed: len(e.Edits) > 0,
+		deleted: e.Deleted, dated: s.dateOf(in, id, e.Written),
 		alone: subjectOf(resource, e.Author), inImport: subjectOf(in.ID, e.Author),
 	}, err
+}
+
+// dateOf returns when a version or a remark became news here.
+func (s *Service) dateOf(in vault.Scope, id item.ID, written time.Time) time.Time {
+	came, joined := s.Node.Reader.Came(in.Space, id)
+	return newsDate(written, came, joined)
+}
+
+// newsDate is when something came, however long it was on its way. What was written before the device joined is history, and keeps its own date.
+func newsDate(written, came, joined time.Time) time.Time {
+	if written.After(joined) && came.After(written) {
+		return came
+	}
+	return written
 }
 
 func (s *Service) readThreads(d *digest, in vault.Scope, margin replicate.Document) {

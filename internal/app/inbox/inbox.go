@@ -45,6 +45,15 @@ type Service struct {
 
 	mu      sync.Mutex
 	digests map[item.ResourceID]*digest
+	// otherWindow is zero outside tests.
+	otherWindow time.Duration
+}
+
+// SetWindow replaces the time for which a change is shown, in tests.
+func (s *Service) SetWindow(other time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.otherWindow = other
 }
 
 // readStates returns each device's, by its key in the list.
@@ -74,9 +83,9 @@ func (s *Service) Entries(ctx context.Context) (entries []schema.InboxEntry, unk
 			names[space] = s.Names.In(space)
 		}
 		switch shown, err := s.describe(e, names[space]); {
-		case err == nil && (!shown.Deleted || !e.isThread()):
+		case err == nil:
 			entries = append(entries, shown)
-		case err != nil && !isForGood(err) && !errors.Is(err, vault.ErrNotFound):
+		case !isForGood(err) && !errors.Is(err, vault.ErrNotFound):
 			v.unknown++
 		}
 	}
@@ -88,7 +97,7 @@ func (s *Service) describe(e entry, names schema.Names) (schema.InboxEntry, erro
 	author := s.Catalog.AuthorsIn(e.home.Space)(e.author)
 	out := schema.InboxEntry{
 		ID: codec.FormatID(e.id()), Kind: e.kind, Scope: e.doc.Scope.ID.String(), ScopePath: s.Catalog.ScopePath(e.doc.Scope), Resource: e.doc.Resource.String(),
-		Path: current.Path, Deleted: current.Deleted, Author: author, AuthorName: names[author], PassedOn: e.passedOn, Time: e.written, Count: e.count,
+		Path: current.Path, Deleted: e.deleted, Author: author, AuthorName: names[author], PassedOn: e.passedOn, Time: e.written, Count: e.count,
 	}
 	if e.kind == schema.InboxChange {
 		out.From, out.To = describe.ID(e.first), e.latest.String()

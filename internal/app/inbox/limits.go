@@ -3,7 +3,7 @@ package inbox
 import "time"
 
 const (
-	// window is how far back changes and resolved threads are shown.
+	// window is for how long after they came changes and resolved threads are shown.
 	window = 30 * 24 * time.Hour
 	// An import is at least leastImported documents that one device wrote outside the editor, with no pause over importPause.
 	leastImported = 10

@@ -24,12 +24,12 @@ type entry struct {
 	kind schema.InboxKind
 	doc  locate.Document
 	// latest is the version or the remark to show, which is in the scope home. first is the version before the change, or the thread.
-	first, latest item.ID
-	home          vault.Scope
-	author        identity.DeviceID
-	passedOn      bool
-	written       time.Time
-	count         int
+	first, latest     item.ID
+	home              vault.Scope
+	author            identity.DeviceID
+	passedOn, deleted bool
+	written           time.Time
+	count             int
 	// unread is all that it stands for.
 	unread map[subject][]time.Time
 }
@@ -51,7 +51,7 @@ type survey struct {
 
 // survey finds the entries. The caller holds the lock.
 func (s *Service) survey(ctx context.Context) (*survey, error) {
-	v := &survey{Service: s, since: time.Now().Add(-window), kept: make(map[item.ResourceID]*digest, len(s.digests))}
+	v := &survey{Service: s, since: time.Now().Add(-cmp.Or(s.otherWindow, window)), kept: make(map[item.ResourceID]*digest, len(s.digests))}
 	for _, state := range s.readStates() {
 		v.changes.add(state.Changes)
 		v.threads.add(state.Threads)
@@ -111,8 +111,8 @@ func (v scopeSurvey) run(ctx context.Context) {
 }
 
 func (v scopeSurvey) isNews(c *change) bool {
-	merged := c.action == document.Joined || c.action == document.Conflicted
-	return !merged && c.written.After(v.since) && (c.action == document.Mirrored || !v.isMine(c.author)) &&
+	noNewWords := c.action == document.Joined || c.action == document.Conflicted || c.action == document.Declined
+	return !noNewWords && c.dated.After(v.since) && (c.action == document.Mirrored || !v.isMine(c.author)) &&
 		!v.changes.covers(c.alone, c.written) && (c.typed || !v.changes.covers(c.inImport, c.written))
 }
 
@@ -164,6 +164,7 @@ func (v scopeSurvey) addRun(kind schema.InboxKind, run []*change, count int) {
 	e := entry{
 		kind: kind, doc: locate.Document{Scope: v.in, Resource: first.resource}, first: first.parent, latest: last.id, home: v.in,
 		author: last.author, passedOn: last.action == document.Mirrored, written: last.written, count: count, unread: map[subject][]time.Time{},
+		deleted: kind == schema.InboxChange && last.deleted,
 	}
 	for _, c := range run {
 		of := c.alone
@@ -184,22 +185,27 @@ func (v scopeSurvey) addThread(about locate.Document, t comments.Activity) {
 		of := subjectOf(turn.ID)
 		if v.isMine(turn.Author) {
 			tookPart = true
-		} else if !v.threads.covers(of, turn.Written) && (!t.Resolved || turn.Written.After(v.since)) {
+		} else if !v.threads.covers(of, turn.Written) && (!t.Resolved || v.dateOf(v.in, turn.ID, turn.Written).After(v.since)) {
 			if mentions := slices.Contains(turn.Mentions, v.Device.Person()); mentions || !mentioned {
 				shown, mentioned = turn, mentions
 			}
 			e.unread[of] = []time.Time{turn.Written}
 		}
 	}
+	_, firstUnread := e.unread[subjectOf(e.first)]
 	switch e.count = len(e.unread); {
 	case e.count == 0:
 		return
 	case mentioned:
 		e.kind = schema.InboxMention
-	case t.Undecided && !v.isMine(t.Turns[0].Author) && v.mayWrite(about.Scope):
-		e.kind = schema.InboxSuggestion
+	case t.Undecided && !v.isMine(t.Turns[0].Author) && v.mayDecide(about):
+		if e.kind = schema.InboxReply; firstUnread {
+			e.kind, shown = schema.InboxSuggestion, t.Turns[0]
+		}
 	case t.Resolved && v.isMine(t.Turns[len(t.Turns)-1].Author): // They had the last word.
 		return
+	case tookPart && shown.ID == e.first: // The only replies are their own.
+		e.kind = schema.InboxComment
 	case tookPart:
 		e.kind = cmp.Or(schema.InboxKind(shown.Decision), schema.InboxReply)
 	case !t.Resolved && (about.Scope != v.in || v.wroteIn(about)):
@@ -211,9 +217,10 @@ func (v scopeSurvey) addThread(about locate.Document, t comments.Activity) {
 	v.entries = append(v.entries, e)
 }
 
-func (v scopeSurvey) mayWrite(in vault.Scope) bool {
-	level, _ := v.Catalog.LevelIn(in) // an unknown space gives no rights
-	return level >= authority.Write
+func (v scopeSurvey) mayDecide(doc locate.Document) bool {
+	level, _ := v.Catalog.LevelIn(doc.Scope)                       // an unknown space gives no rights
+	current, _ := v.Vault.Stat(doc.Scope, doc.Resource, item.ID{}) // describing the entry reports a failure
+	return level >= authority.Write && !current.Deleted
 }
 
 func (v scopeSurvey) wroteIn(doc locate.Document) bool {
