@@ -62,4 +62,5 @@ const (
 	InvitationExpired   = schema.InvitationExpired
 	InvitationWithdrawn = schema.InvitationWithdrawn
 	InvitationFailed    = schema.InvitationFailed
+	InvitationBarred    = schema.InvitationBarred
 )

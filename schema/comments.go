@@ -40,6 +40,8 @@ type Thread struct {
 	Suggestion *Suggestion `json:"suggestion,omitempty"`
 	// Guest is the name of the guest whose thread this is, and who sees every reply in it. Only admins are shown such threads.
 	Guest string `json:"guest,omitempty"`
+	// GuestLeft is set once the share has ended, so that the guest sees no more of it.
+	GuestLeft bool `json:"guest_left,omitempty"`
 }
 
 // SuggestionStatus is where a suggestion stands.

@@ -16,6 +16,7 @@ const (
 	InvitationExpired   InvitationState = "expired"   // nobody accepted it in time
 	InvitationWithdrawn InvitationState = "withdrawn" // the inviter took it back
 	InvitationFailed    InvitationState = "failed"    // the inviter can no longer grant what it offered
+	InvitationBarred    InvitationState = "barred"    // the person who accepted it had lost access since it was made
 )
 
 // InviteRequest describes an invitation.

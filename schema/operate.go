@@ -78,7 +78,9 @@ type SpaceStatus struct {
 	ToReview int `json:"to_review,omitempty"`
 	// Unsaved counts this device's writes that no other peer has confirmed.
 	Unsaved int `json:"unsaved"`
-	// Checking counts those that it has fetched back after losing them, and for which it awaits a new confirmation. They are not among the unsaved.
+	// UnsavedDocuments counts the documents that they are in. A document's comments count as one more.
+	UnsavedDocuments int `json:"unsaved_documents,omitempty"`
+	// Checking counts the writes that it has fetched back after losing them, and for which it awaits a new confirmation. They are not among the unsaved.
 	Checking int `json:"checking,omitempty"`
 	// AbsentBytes is the content that is listed and not on this device, and BytesToCome the part of it that is being fetched.
 	AbsentBytes int64 `json:"absent_bytes,omitempty"`
@@ -87,6 +89,8 @@ type SpaceStatus struct {
 	Heads []string `json:"heads"`
 	// Removed is set once this device has lost all access.
 	Removed bool `json:"removed,omitempty"`
+	// PersonRemoved is set if its person has too, and it was not just the device that was retired or kept off.
+	PersonRemoved bool `json:"person_removed,omitempty"`
 	// Needed is set on a dismissed host until the remaining hosts hold all that it does. It must stay on until then.
 	Needed bool `json:"needed,omitempty"`
 	// Released is set while this host serves the space on its operator's word, without most of the hosts.

@@ -102,10 +102,11 @@ func TestAnInvitationUndoesOnlyARemovalThatItHadSeen(t *testing.T) {
 	must(editor.Revoke(t.Context(), client.RevokeRequest{Who: sam.Self.Person, Scope: "paper"}))(t)
 
 	admin.Start()
-	awaitInvitation(t, sam, client.InvitationFailed)
+	awaitInvitation(t, sam, client.InvitationBarred)
 	if mayRead(t, admin, sam, "paper") {
 		t.Fatal("the removed person is back")
 	}
+	wantCode(t, joinPatiently(t, testnet.Device(t, "other", hosts...), link), "")
 	wantCode(t, joinPatiently(t, sam, must(admin.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link), "")
 }
 

@@ -203,6 +203,9 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 		} else if m.expiry {
 			change.By, change.Text = "", "This grant reached its end: "+grant.Text(words)
 		}
+		if rest, stands := standingBeside(g, grant); stands && !m.void {
+			change.Text += ". This still stood: " + rest.Text(words)
+		}
 	case authority.KindRemove:
 		change.Person, change.Text = m.Person().String(), fmt.Sprintf("%s removed %s from %s", words.Person(signer), words.Person(m.Person()), words.Scope(m.Scope()))
 	case authority.KindRetire:
@@ -214,6 +217,17 @@ func (q question) describe(g *authority.Graph, m *moment, before []authority.Cha
 		change.Text = "This came too late, and had no effect: " + change.Text
 	}
 	return change
+}
+
+// standingBeside returns the latest live grant that someone has on the scope of one that has ended, or on a fellow group, as a guest's new share is.
+func standingBeside(g *authority.Graph, ended authority.Grant) (authority.Grant, bool) {
+	parent, isGroup := g.Parent(ended.Scope)
+	for _, other := range slices.Backward(g.LiveGrantsTo(ended.To)) {
+		if above, below := g.Parent(other.Scope); other.Scope == ended.Scope || isGroup && below && above == parent {
+			return other, true
+		}
+	}
+	return authority.Grant{}, false
 }
 
 func unix(seconds int64) time.Time {

@@ -137,6 +137,7 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 		if t.home() != d.Document {
 			terms, _, _ := s.Catalog.ShareTerms(t.home().Scope)
 			shown.Guest = cmp.Or(names[terms.Person.String()], s.Catalog.GuestName(d.Scope, t.home().Scope.ID), names.Of(terms.Person.String()))
+			_ = s.Node.Graph(d.Scope.Space, func(g *authority.Graph) { shown.GuestLeft = g.Level(terms.Person, t.home().Scope.ID) < authority.Read })
 		}
 		if first := t[0].Pin; first != nil {
 			now, found := x.place(t, d.Document, d.current.Version)

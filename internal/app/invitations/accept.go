@@ -148,6 +148,8 @@ func Refusal(state schema.InvitationState, expires time.Time) *schema.Error {
 			WithHint("tell the person who sent it: if it was meant for you, they should revoke whoever used it and send a new one")
 	case schema.InvitationWithdrawn:
 		return schema.Errorf(schema.CodeForbidden, "the invitation was withdrawn").WithHint(askAgain)
+	case schema.InvitationBarred:
+		return schema.Errorf(schema.CodeForbidden, "your access was taken away after this invitation was made").WithHint(askAgain)
 	default:
 		return schema.Errorf(schema.CodeForbidden, "the person who invited you can no longer grant that access").WithHint("ask an admin of the space")
 	}
@@ -167,7 +169,7 @@ func (s *Service) ReceiveVerdict(notice mesh.Notice) error {
 		_, err := s.editInvitation(v.ID, func(i *Invitation) { i.Heard = true })
 		return err
 	}
-	refusals := []schema.InvitationState{schema.InvitationUsed, schema.InvitationExpired, schema.InvitationWithdrawn}
+	refusals := []schema.InvitationState{schema.InvitationUsed, schema.InvitationExpired, schema.InvitationWithdrawn, schema.InvitationBarred}
 	i.State = schema.InvitationFailed
 	if a := v.Admitted; a != nil && a.Card.Person == i.Person && a.Link.Check() == nil {
 		if i.Source {

@@ -105,6 +105,8 @@ func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string)
 		return i, err
 	}
 	switch i = s.asItStands(id, i); {
+	case i.State == schema.InvitationWaiting && s.bars(id, i, card.Person): // It is still good for whomever it was meant for.
+		i.State, i.Person = schema.InvitationOpen, identity.PersonID{}
 	case i.State == schema.InvitationWaiting:
 		i.State = schema.InvitationFailed
 	case i.State == schema.InvitationAdmitted && i.Person == card.Person && !i.Source && s.hasAccess(i.Space, i.Person):
@@ -116,22 +118,38 @@ func (s *Service) admit(id ID, i Invitation, card identity.Card, claimed string)
 }
 
 func (s *Service) hasAccess(space authority.SpaceID, person identity.PersonID) (has bool) {
-	_ = s.Node.Graph(space, func(g *authority.Graph) {
-		has = slices.Contains(g.Owners(), person) || len(g.LiveGrantsTo(authority.Audience{Person: person})) > 0
-	})
+	_ = s.Node.Graph(space, func(g *authority.Graph) { has = HasAccess(g, person) })
 	return has
+}
+
+// HasAccess reports whether a person is still in a space, or in any part of it.
+func HasAccess(g *authority.Graph, person identity.PersonID) bool {
+	return slices.Contains(g.Owners(), person) || len(g.LiveGrantsTo(authority.Audience{Person: person})) > 0
+}
+
+// bars reports whether an invitation would undo a removal of a person that it had not seen. A source's link is for one person, and fails instead.
+func (s *Service) bars(id ID, i Invitation, person identity.PersonID) (bars bool) {
+	level, _ := input.ParseLevel(i.Level) // it was checked when the invitation was made
+	_ = s.Node.Graph(i.Space, func(g *authority.Graph) {
+		bars = !i.Source && g.Undoes(i.offer(id).Offer, authority.Terms{To: authority.Audience{Person: person}, Scope: i.Scope, Level: level, CanShare: i.CanShare, NoHistory: i.NoHistory})
+	})
+	return bars
 }
 
 func (s *Service) judge(id ID, i Invitation, asker identity.PersonID) verdict {
 	switch {
+	case i.State == schema.InvitationOpen && s.bars(id, i, asker):
+		return verdict{ID: id, State: schema.InvitationBarred}
 	case i.State == schema.InvitationOpen:
 		return verdict{ID: id, State: schema.InvitationExpired}
 	case i.Person != asker && i.Person != identity.PersonID{}:
 		return verdict{ID: id, State: schema.InvitationUsed}
 	case i.State != schema.InvitationAdmitted:
 		return verdict{ID: id, State: i.State}
-	case !s.hasAccess(i.Space, asker): // They are not told where the space, or this device, is now.
+	case i.Source && !s.hasAccess(i.Space, asker):
 		return verdict{ID: id, State: schema.InvitationFailed}
+	case !s.hasAccess(i.Space, asker): // They are not told where the space, or this device, is now.
+		return verdict{ID: id, State: schema.InvitationBarred}
 	}
 	link := s.Reach.HostsLink(i.Space)
 	if !i.Source {

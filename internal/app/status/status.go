@@ -129,7 +129,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	out := schema.SpaceStatus{
 		Space: space.String(), Name: r.Catalog.LastName(space), State: describe.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
 		Serving: status.Serving, ToReview: status.ToReview, AbsentBytes: status.Absent, BytesToCome: status.ToCome,
-		Unsaved: status.Unsaved, Checking: status.Checking, Removed: status.Membership == authority.Former, Needed: status.Needed, Released: status.Released,
+		Unsaved: status.Unsaved, UnsavedDocuments: status.UnsavedResources, Checking: status.Checking, Removed: status.Membership == authority.Former, Needed: status.Needed, Released: status.Released,
 		Peers: []schema.PeerStatus{}, Heads: []string{},
 	}
 	problem := func(format string, args ...any) { out.Problems = append(out.Problems, fmt.Sprintf(format, args...)) }
@@ -155,6 +155,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	if r.Node.Graph(space, func(g *authority.Graph) {
 		out.Heads, hosts = describe.IDs(g.Heads()), len(g.Hosts())
 		out.Pending = describePending(g, status)
+		out.PersonRemoved = out.Removed && r.Role != mesh.RoleCommunity && !invitations.HasAccess(g, r.Device.Person())
 		if g.DeviceLevel(r.Device.ID(), space.Root()) == authority.Admin {
 			lateCuts = len(r.Access.ShownLateCuts(g))
 		} else {

@@ -74,6 +74,8 @@ type SpaceStatus struct {
 	Peers []PeerStatus
 	// Unsaved and Unreplicated count this device's versions, and SetAside everyone's.
 	Unsaved, Unreplicated, SetAside int
+	// UnsavedResources counts those that have an unsaved version.
+	UnsavedResources int
 	// Checking counts this device's versions that another peer has sent back, and for which no receipt has come yet. They are not among the unsaved.
 	Checking int
 	// Introduced is set, in a space without hosts, once another device has a note that this one wrote.
@@ -206,7 +208,11 @@ func (rp *reporter) outline() SpaceStatus {
 	if st.State == Synced && s.damage.expected(s) {
 		st.State, st.Listed = Behind, false
 	}
-	st.Unsaved = len(s.unsavedStranded())
+	unsavedIn := map[item.ResourceID]bool{}
+	for _, stranded := range s.unsavedStranded() {
+		st.Unsaved++
+		unsavedIn[stranded.item.Resource] = true
+	}
 	st.Unreplicated = st.Unsaved
 	for _, e := range s.outbox.list {
 		st.Introduced = st.Introduced || e.kind == item.Note && e.saved()
@@ -215,12 +221,14 @@ func (rp *reporter) outline() SpaceStatus {
 				st.Checking++
 			} else if !e.saved() {
 				st.Unsaved++
+				unsavedIn[e.doc.id] = true
 			}
 			if e.scope.id == s.id.Public() && !s.itemConfirmed(e) && slices.Contains(e.doc.heads, e) {
 				st.PendingPublic = append(st.PendingPublic, e.doc.id)
 			}
 		}
 	}
+	st.UnsavedResources = len(unsavedIn)
 	for _, sc := range s.scopes {
 		st.HandingOver = st.HandingOver || sc.handOver != nil
 	}

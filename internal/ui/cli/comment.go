@@ -161,7 +161,9 @@ func (e *env) thread(t client.Thread) {
 	default:
 		e.say("The whole document%s", resolved)
 	}
-	if t.Guest != "" {
+	if t.GuestLeft {
+		e.say("With %s, whose share has ended", t.Guest)
+	} else if t.Guest != "" {
 		e.say("With the guest %s, who sees every reply", t.Guest)
 	}
 	if t.Suggestion != nil {

@@ -6,7 +6,7 @@ import { fromStore, store } from './store.js';
 import { button } from './ui.js';
 import { count } from './words.js';
 
-const unsaved = () => /** @type {{unsaved?: number}[]} */ (store.spaces).reduce((sum, space) => sum + (space.unsaved ?? 0), 0);
+const unsaved = () => /** @type {{unsaved_documents?: number}[]} */ (store.spaces).reduce((sum, space) => sum + (space.unsaved_documents ?? 0), 0);
 
 /** Online, work is saved within this, and a warning would only flash by. */
 const usualSaving = 4000;

@@ -44,6 +44,7 @@ func TestATrusteeReplacesTheOwner(t *testing.T) {
 	b.see("Any one of these trustees")
 	b.inspect("owners")
 	b.click("Remove the owner Founder")
+	b.set("who", "You")
 	b.submit("Continue")
 	b.seeIn("dialog", "will lose all access")
 	b.inspect("remove-owner")

@@ -217,7 +217,7 @@ func TestPhoneJoinsWorksAndIsRemoved(t *testing.T) {
 	c.editor.Write("Courier:afterwards.md", "not for the phone", client.Replicated)
 	p.until(`() => !document.querySelector('.sidebar').textContent.includes('Courier')`)
 	p.do(chromedp.Navigate(c.origin))
-	p.see("Start a space")
+	p.see("Start a space", "has ended, so its documents are gone")
 	p.seeNo("body", "afterwards")
 }
 
@@ -345,7 +345,7 @@ func TestPhoneIsLinkedToChosenSpacesAndRetired(t *testing.T) {
 	p.paste(" From my phone.")
 	c.editor.AwaitText(commented, strings.Replace(story, "notice.", "notice. From my phone.", 1))
 	p.goTo("Settings")
-	p.see("Chosen spaces only")
+	p.see("Chosen spaces only", "Another of your devices")
 	p.inspect("phone-devices")
 	p.until(`() => !/Payroll|New space|Link a/.test(document.body.textContent)`)
 

@@ -24,7 +24,7 @@ func TestAListingNamesADocumentThatIsOnlySetAside(t *testing.T) {
 
 	b := open(t, n.editor.Start())
 	b.click("Courier")
-	b.see("1 document by someone who was removed is set aside for review")
+	b.see("1 document from a device that had lost access is set aside for review")
 	b.click("interview.md")
 	b.click("Accept this version")
 	b.editorReads("She said so.\n")

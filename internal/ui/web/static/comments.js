@@ -16,7 +16,7 @@ import { count, explain, stateChip, subject, when } from './words.js';
 /**
  * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string }} Comment
  * @typedef {{ status: 'open' | 'outdated' | 'accepted' | 'declined', original: string, replacement: string }} Suggestion
- * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string }} Thread
+ * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string, guest_left?: boolean }} Thread
  * @typedef {{ kind: string, scope?: string, resource?: string }} PeerEvent
  */
 
@@ -184,7 +184,9 @@ export class CommentPanel {
     const goTo = () => (this.#focus(t.comment), this.passages.goTo(t.comment));
     const resolve = () => call('comments/resolve', { doc: this.#at, thread: t.comment, reopen: Boolean(t.resolved) }).then(this.#reload);
     return h('section.thread' + (t.comment === this.#current ? '.current' : ''),
-      t.guest && banner('warn', ['With the guest ', named(t.guest), ', who sees every reply here. Of the team, only admins do.']),
+      t.guest && (t.guest_left
+        ? banner('note', ['With ', named(t.guest), ', whose share has ended. Only admins see this thread.'])
+        : banner('warn', ['With the guest ', named(t.guest), ', who sees every reply here. Of the team, only admins do.'])),
       t.passage && button(h('span', named(t.passage.quote)), goTo, { style: '.quotation', title: 'Show it in the text', 'data-key': 'passage' + t.comment }),
       t.detached && h('small', t.was ? 'Its passage is no longer in the text.' : 'Its passage cannot be found, since the version that it was in is gone or cannot be read here.'),
       t.suggestion ? wording(t.suggestion) : t.was && h('small.was', 'It read: ', named(t.was)),

@@ -79,7 +79,7 @@ export const orPending = (change) => change.catch((/** @type {Failure} */ error)
 
 /**
  * Opens a dialog whose action is such a change, and follows it with a warning if that is pending.
- * @param {{title: unknown, body: unknown, action: string, danger?: boolean, submit: (form: Record<string, string>) => Promise<object>}} form
+ * @param {{title: unknown, body: unknown, action: string, danger?: boolean, until?: AbortSignal, submit: (form: Record<string, string>) => Promise<object>}} form
  */
 export async function changeDialog(form) {
   const changes = (/** @type {Status} */ s) => (s.pending ?? []).filter((change) => change.kind !== 'change to a public copy').map((change) => change.record);

@@ -8,7 +8,7 @@ import { reviewKinds, settingsTabs } from './registry.js';
 import { retire } from './retire.js';
 import { changed, fromStore, store } from './store.js';
 import { button, checkbox, copyBox, dialog, field, input, pasteBox, primary, qrCode, reviewCard } from './ui.js';
-import { count, scopeName } from './words.js';
+import { capital, count, scopeName, thisDevice } from './words.js';
 
 /** @typedef {{device: string, name?: string, this?: boolean, linked_by?: string, retired?: boolean, confined?: boolean, new?: boolean, unreviewed?: number}} Device */
 
@@ -54,8 +54,8 @@ function deviceRow(d) {
     submit: ({ name }) => call('device/rename', { device: d.device, name }),
   });
   return h('li.row', icon('device'),
-    h('span.what', h('strong', named(d.name || 'Unnamed device'), d.this && h('span.tag.note', 'This one'), d.confined && h('span.tag', 'Chosen spaces only'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
-    h('.actions', d.new && confirm(d), !d.retired && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }),
+    h('span.what', h('strong', named(d.name || (!isConfined() ? 'Unnamed device' : d.this ? capital(thisDevice) : 'Another of your devices')), d.this && h('span.tag.note', 'This one'), d.confined && h('span.tag', 'Chosen spaces only'), d.new && h('span.tag.warn', 'New'), d.retired && h('span.tag', 'Retired')), h('small', deviceID(d.device), ' · ', named(origin(d)))),
+    h('.actions', d.new && confirm(d), !d.retired && !isConfined() && button('Rename', rename, { 'aria-label': `Rename ${deviceName(d)}` }),
       !d.retired && !(onPhone && d.this) && !isConfined() && button('Keep a space off', () => keepOff(d), { 'aria-label': `Keep a space off ${d.this ? 'this device' : deviceName(d)}` }),
       !d.this && (!d.retired || d.unreviewed) && retireButton(d)));
 }

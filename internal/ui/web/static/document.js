@@ -2,7 +2,7 @@
 import { accessView } from './access.js';
 import { call, ref } from './api.js';
 import { CommentPanel } from './comments.js';
-import { banner, empty, fill, h, link, named } from './dom.js';
+import { banner, empty, fill, h, link, named, opening } from './dom.js';
 import { draftOf } from './draft.js';
 import { editor } from './editor.js';
 import { erase } from './erase.js';
@@ -25,7 +25,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
     const erased = new AbortController();
     const signal = AbortSignal.any([viewSignal, erased.signal]);
     const guestCopy = Boolean(scopeOf(scope).for_guest);
-    const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content')];
+    const [title, state, byline, actions, notes, body] = [h(''), h('span'), h('span'), h('.actions'), h(''), h('.content', opening())];
     const comments = tab === '' && !scopeOf(scope).public ? new CommentPanel(signal, at, wanted) : undefined;
     fill(page, h('header.heading', h('', title, h('p.sync', state, byline, staleTag(signal, scopeOf(scope).space))), actions), tabs('Views', [
       [docHref(at), 'Document', tab === ''],
@@ -72,14 +72,14 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
           showHeading();
         }),
         may('write', scope) && !guestCopy && [button(h('span', 'Rename', h('span.roomy', ' or move')), () => moveDocument(doc, erased.signal)), button('Delete', () => deleteDocument(doc, erased.signal))],
-        may('admin', scope) && !guestCopy && button('Share', () => shareDocument(doc)),
-        may('write', scope) && !guestCopy && mayPublish(scope) && button('Publish', () => publish(doc), { drawing: 'globe' }),
-      ], may('write', scope) && button('Erase', () => erase(doc)));
+        may('admin', scope) && !guestCopy && button('Share', () => shareDocument(doc, erased.signal)),
+        may('write', scope) && !guestCopy && mayPublish(scope) && button('Publish', () => publish(doc, erased.signal), { drawing: 'globe' }),
+      ], may('write', scope) && button('Erase', () => erase(doc, erased.signal)));
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
         doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
-        doc.disputed && banner('bad', `This document’s text is disputed: nobody can tell whether a change was made before or after its author was removed. ${may('write', scope) ? 'Accept or decline it in the history.' : 'A writer has to choose.'}`, toHistory),
-        doc.set_aside > 0 && !doc.disputed && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author was removed'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
+        doc.disputed && banner('bad', `This document’s text is disputed: nobody can tell whether a change was made before or after its author’s device lost access. ${may('write', scope) ? 'Accept or decline it in the history.' : 'A writer has to choose.'}`, toHistory),
+        doc.set_aside > 0 && !doc.disputed && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author’s device lost access'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
     }
 

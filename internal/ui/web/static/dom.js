@@ -34,6 +34,9 @@ export const link = (href, label, spec = '') => h('a' + spec, { href }, label);
 
 export const empty = (title, ...text) => h('.empty', h('h2', title), text.map((t) => (t instanceof Node ? t : t && h('p', t))));
 
+/** Stands where a page's first answer will be. With no host in reach, that can take seconds. */
+export const opening = () => h('p.muted', { role: 'status' }, 'Opening…');
+
 export const banner = (tone, text, ...actions) => h('.banner.' + tone, h('p', text), actions);
 
 export function avatar(name, id) {

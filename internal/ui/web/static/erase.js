@@ -19,9 +19,10 @@ const notErased = (/** @type {string} */ what) => h('p', `Not erased: ${what}.`)
  * @param {string} operation
  * @param {object} request
  * @param {(preview: Erased) => {title: unknown, what: string, action: string}} words
+ * @param {AbortSignal} [until]
  * @returns {Promise<Erased | undefined>}
  */
-async function destroy(operation, request, words) {
+async function destroy(operation, request, words, until) {
   /** @type {Erased} */
   const preview = await call(operation, { ...request, dry_run: true });
   const { title, what, action } = words(preview);
@@ -29,6 +30,7 @@ async function destroy(operation, request, words) {
   /** @type {{erased: Erased} | undefined} */
   const done = await changeDialog({
     title,
+    until,
     body: [
       h('p', `${what} on every colleague’s device, in their synced folders and on the hosts.`),
       preview.moved_from.length > 0 && h('p', 'That includes its history and comments where it was moved from: ', named(list(preview.moved_from)), '.'),
@@ -63,13 +65,14 @@ async function destroy(operation, request, words) {
 /**
  * Erases a document with its history, or only some versions: the saves that one row of its history stands for.
  * @param {Doc} doc
+ * @param {AbortSignal} until It closes the dialog, which has the document's name.
  * @param {string[]} [saves]
  */
-export async function erase(doc, saves) {
+export async function erase(doc, until, saves) {
   const name = named(baseName(doc.path));
   const gone = await destroy('erase', { doc: ref(doc), version: saves?.[0], also: saves?.slice(1) }, ({ documents, versions }) => (documents
     ? { title: ['Erase ', name, '?'], what: `The document and its history of ${count(versions, 'version')} are destroyed`, action: 'Erase' }
-    : { title: ['Erase this version of ', name, '?'], what: `The other versions stay, with any of its text that they have. This one${versions > 1 ? `, with all its ${count(versions, 'save')},` : ''} is destroyed`, action: 'Erase' }));
+    : { title: ['Erase this version of ', name, '?'], what: `The other versions stay, with any of its text that they have. This one${versions > 1 ? `, with all its ${count(versions, 'save')},` : ''} is destroyed`, action: 'Erase' }), until);
   if (gone) location.hash = gone.documents ? scopeHref(doc.scope) : docHref(doc, 'history');
 }
 

@@ -1,11 +1,11 @@
 // Making, uploading, downloading, moving and deleting documents.
 import { call, downloadAddress, ref, upload, versionRef } from './api.js';
 import { withConsent } from './consent.js';
-import { h, named } from './dom.js';
+import { banner, h, named } from './dom.js';
 import { draftOf } from './draft.js';
-import { may, readable } from './store.js';
+import { may, readable, store } from './store.js';
 import { dialog, field, input, select } from './ui.js';
-import { baseName, docHref, folderHref, place } from './words.js';
+import { baseName, docHref, folderHref, list, place } from './words.js';
 
 export const isMarkdown = (path) => /\.(md|markdown)$/i.test(path);
 export const isProse = (path) => isMarkdown(path) || /\.(txt|docx|odt)$/i.test(path);
@@ -67,9 +67,20 @@ export async function downloadText(doc, text) {
 export const placeField = (scope, hint = 'If it goes to another, its history and comments stay behind, under Deleted.') =>
   field('Space or group', select('scope', readable().filter((s) => may('write', s.scope)).map((s) => [s.scope, place(s.scope)]), scope), hint);
 
+const guestsOf = async (doc) => list((await call('shares', ref(doc))).map((share) => share.name ?? 'a guest'));
+const sourceWarning = (scope) => store.source_spaces.includes(scope) && banner('warn', 'The source will no longer see it on their page.');
+
+/** Is placeField for a move, with warnings that show once another place is chosen. */
+export function destinationField(scope, warning) {
+  const [choice, warnings] = [placeField(scope), h('', { hidden: true }, warning, sourceWarning(scope))];
+  choice.querySelector('select').onchange = ({ target }) => (warnings.hidden = target.value === scope);
+  return [choice, warnings];
+}
+
 /** @param {AbortSignal} erased It closes the dialog, which has the document's name. */
 export async function moveDocument(doc, erased) {
   await settled(doc);
+  const guests = await guestsOf(doc);
   let known = doc.path;
   const name = /** @type {HTMLInputElement} */ (input('path', { value: known }));
 
@@ -95,7 +106,7 @@ export async function moveDocument(doc, erased) {
     until: erased,
     body: [
       field('Name', name, 'Write folder/name to put it in a folder.'),
-      placeField(doc.scope),
+      destinationField(doc.scope, guests && banner('warn', ['Moving it there ends its share with ', named(guests), '.'])),
     ],
     submit: async (to) => {
       const written = await move({ ...to, path: to.path === known || to.path.endsWith('/') ? to.path : newName(to.path, known) }, await unrenamed());
@@ -108,9 +119,15 @@ export async function moveDocument(doc, erased) {
 /** @param {AbortSignal} erased */
 export async function deleteDocument(doc, erased) {
   await settled(doc);
+  const [guests, published] = await Promise.all([guestsOf(doc), call('publication', ref(doc)).catch(() => null)]);
   const done = await dialog({
     title: ['Delete ', named(baseName(doc.path)), '?'],
-    body: h('p', `It leaves the list for everyone. Its history is not erased: anyone in ${place(doc.scope)} can still read it under Deleted.`),
+    body: [
+      h('p', `It leaves the list for everyone. Its history is not erased: anyone in ${place(doc.scope)} can still read it under Deleted.`),
+      published && banner('warn', 'Its public copy comes down too.'),
+      guests && banner('warn', ['It is taken from ', named(guests), ' too.']),
+      sourceWarning(doc.scope),
+    ],
     action: 'Delete',
     until: erased,
     danger: true,

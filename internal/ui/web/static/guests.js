@@ -17,8 +17,11 @@ import { baseName, count, docHref, levels, personName } from './words.js';
 /** @type {(doc: Doc, terms: {who: string, level: string, until?: string}) => Promise<any>} */
 const send = (doc, terms) => withConsent(({ confirmed, answers }) => call('share', { doc: ref(doc), ...terms, confirmed, answers }));
 
-/** @param {Doc} doc */
-export async function shareDocument(doc) {
+/**
+ * @param {Doc} doc
+ * @param {AbortSignal} erased
+ */
+export async function shareDocument(doc, erased) {
   /** @type {Share[]} */
   const shares = await call('shares', ref(doc));
   const who = select('who', [...(await peopleToPick(scopeOf(doc.scope).space)), ['card', 'Someone new, by their card']], store.contacts[0]?.person ?? 'card');
@@ -39,6 +42,7 @@ export async function shareDocument(doc) {
   const shared = await changeDialog({
     title: ['Share only ', named(baseName(doc.path))],
     action: 'Share',
+    until: erased,
     body: [
       h('p', 'They get this document as it is now, and every later change. They see no other document, no earlier version and none of your comments. If they may comment, admins see what they say and can answer.'),
       field('With', who), more,

@@ -69,7 +69,7 @@ export function historyView(el, signal, at, wanted) {
     ], () => draw((chosen = v.version)), { style: '.row', 'data-key': v.version, 'aria-current': v === selected && 'true' })), paging);
     const rivals = entries.filter((v) => v.head && !toReview(v)).length > 1;
     const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals, everySave, selected.versions].join();
-    if (key !== shown) showChange(detail, selected, current, rivals, entries);
+    if (key !== shown) showChange(detail, signal, selected, current, rivals, entries);
     shown = key;
   }
 
@@ -106,7 +106,7 @@ function rivalChoice(v, entries, compare) {
   return others.length > 0 && h('.field.rival', h('span', 'Compare with'), Object.assign(choice, { ariaLabel: 'Compare with' }));
 }
 
-function showChange(el, v, current, rivals, entries) {
+function showChange(el, signal, v, current, rivals, entries) {
   const body = h('.prose.plain-text', { dir: 'auto' });
   const act = (label, operation, done, make = primary) => make(label, async () => {
     const here = location.hash;
@@ -135,10 +135,10 @@ function showChange(el, v, current, rivals, entries) {
   fill(el,
     h('.toolbar',
       h('h2', peopleOf(v), ' · ', when(v.time)),
-      !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, v.versions)), action()])),
+      !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, signal, v.versions)), action()])),
     rivalChoice(v, entries, compare),
-    v.disputed && banner('warn', 'Nobody can tell whether this was written before or after its author was removed. The document has no current text until you accept or decline it.'),
-    v.set_aside && !v.disputed && banner('warn', 'This arrived after its author was removed, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
+    v.disputed && banner('warn', 'Nobody can tell whether this was written before or after its author’s device lost access. The document has no current text until you accept or decline it.'),
+    v.set_aside && !v.disputed && banner('warn', 'This arrived after its author’s device lost access, and its date cannot be trusted. Accepting it adds its changes to the current text.'),
     v.crossed_deletion && banner('warn', 'This was written while the document was being deleted. Accepting it brings the document back, with these changes.'),
     v.left_behind && !v.crossed_deletion && banner('warn', 'This was written while the document was being moved elsewhere. Accepting it adds its changes to the document where it is now.'),
     body);

@@ -1,7 +1,7 @@
 // The first page: what changed lately, or how to begin.
 import { call } from './api.js';
 import { findSpaces, isConfined, isRetired } from './devices.js';
-import { banner, empty, fill, h, link } from './dom.js';
+import { banner, empty, fill, h, link, named, opening } from './dom.js';
 import { staleBanner } from './freshness.js';
 import { invitationList } from './invite.js';
 import { documentRow, lockedIn } from './listing.js';
@@ -9,16 +9,17 @@ import { waiting } from './review.js';
 import { leftOut } from './search.js';
 import { onPhone } from './platform.js';
 import { joinSpace, newSpace } from './spaces.js';
-import { aboutScope, fromStore, live, readable, store } from './store.js';
+import { aboutScope, fromStore, live, readable, store, update } from './store.js';
 import { button, copyBox, primary } from './ui.js';
 import { count, explain, place } from './words.js';
 
 export function homePage(page, signal) {
-  const [notice, invitations, body] = [h(''), h(''), h('')];
-  fill(page, h('header.heading', h('h1', 'Recent')), notice, staleBanner(signal), invitations, body);
+  const [notice, removals, invitations, body] = [h(''), h(''), h(''), h('', opening())];
+  fill(page, h('header.heading', h('h1', 'Recent')), notice, removals, staleBanner(signal), invitations, body);
   // The answer to an invitation can come days later, and "used" means that it may have been intercepted.
   invitationList(invitations, signal, (i) => i.received && (i.state === 'waiting' || (i.state === 'used' && Date.parse(i.expires) > Date.now()) || (i.state !== 'admitted' && !readable().length)));
   fromStore(signal, waiting, (n) => fill(notice, n > 0 && banner('warn', `${count(n, 'thing waits', 'things wait')} for your review.`, link('#/review', 'Review', '.button'))));
+  fromStore(signal, untoldRemovals, (spaces) => fill(removals, spaces.map(removalBanner)));
   const reload = live({
     signal,
     when: aboutScope(),
@@ -31,6 +32,12 @@ export function homePage(page, signal) {
   });
   fromStore(signal, () => [readable(), isRetired(), anyLocked()], reload);
 }
+
+const untoldRemovals = () => store.spaces.filter((s) => s.person_removed && !localStorage.getItem('told:' + s.heads[0])).map(({ name, heads }) => ({ name, heads }));
+
+/** It is dismissed by the latest record, so that a second removal is told too. */
+const removalBanner = ({ name, heads }) => banner('warn', ['Your access to ', name ? named(name) : 'a space', ' has ended, so its documents are gone from this device.'],
+  button('Dismiss', () => update(localStorage.setItem('told:' + heads[0], 'yes'))));
 
 const anyLocked = () => readable().some(({ scope }) => lockedIn(scope));
 

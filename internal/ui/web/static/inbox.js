@@ -25,8 +25,11 @@ let limit = 100;
 /** @returns {Inbox} */
 export const inbox = () => store.inbox ?? { entries: [] };
 
+const isFromSource = (/** @type {Entry} */ e) => !e.thread && store.source_spaces.includes(e.scope);
+const isForYou = (/** @type {Entry} */ e) => Boolean(e.thread) || isFromSource(e);
+
 /** The entries that are addressed to the user. */
-export const forYou = () => inbox().entries.filter((e) => e.thread);
+export const forYou = () => inbox().entries.filter(isForYou);
 
 let asked = 0;
 let answered = 0;
@@ -44,8 +47,8 @@ const reload = coalesced(load, 0);
 /** @param {Entry[]} entries */
 const markRead = async (entries) => void (entries.length > 0 && (await call('inbox/read', { entries: entries.map((e) => e.entry) }).then(reload)));
 
-/** The changes to the document whose text an address shows. */
-const changesAt = (/** @type {string} */ hash) => inbox().entries.filter((e) => e.kind === 'change' && `${hash}//`.startsWith(docHref(e, '', '')));
+/** The changes to the document whose text an address shows, or to its conversation. */
+const changesAt = (/** @type {string} */ hash) => inbox().entries.filter((e) => (e.kind === 'change' && `${hash}//`.startsWith(docHref(e, '', ''))) || (isFromSource(e) && hash === scopeHref(e.scope, 'conversation')));
 
 /**
  * A document's changes are read when it is opened and when it is left. Marking each as it comes would keep the home peers busy.
@@ -99,7 +102,7 @@ async function showDifference(e) {
     body,
     until: gone.signal,
     opened({ closed }) {
-      listen(closed, (/** @type {{ kind: string }} */ event) => aboutErasure(event) && compare());
+      listen(closed, (/** @type {{ kind: string }} */ event) => aboutErasure(event) && call('document', ref(e)).then(compare, (error) => (error.erased ? gone.abort() : compare())));
       fromStore(closed, () => scopeOf(e.scope)?.level, () => may('read', e.scope) || gone.abort());
     },
   });
@@ -108,7 +111,7 @@ async function showDifference(e) {
 
 /** @param {Entry} e */
 function row(e) {
-  const open = link(e.kind === 'import' ? scopeHref(e.scope) : e.thread ? docHref(e, '', e.thread) : docHref(e), headline(e));
+  const open = link(isFromSource(e) ? scopeHref(e.scope, 'conversation') : e.kind === 'import' ? scopeHref(e.scope) : e.thread ? docHref(e, '', e.thread) : docHref(e), headline(e));
   open.addEventListener('click', () => markRead([e]).catch(report));
   return h('li.row', avatar(doer(e), e.author),
     h('span.what', open, e.text && h('span.was', named(e.text)), h('small', named(place(e.scope)), ' · ', when(e.time))),
@@ -128,7 +131,7 @@ export function inboxSections() {
   return [
     failure && banner('bad', failure),
     section('For you', forYou()),
-    section('Changed since you last read', entries.filter((e) => !e.thread)),
+    section('Changed since you last read', entries.filter((e) => !isForYou(e))),
     more && button(`Show all (${more.toLocaleString('en')} more)`, () => ((limit = 0), reload())),
     unknown && h('p.muted', `There may be more in ${count(unknown, 'document')} that this device cannot read yet.`),
   ];

@@ -14,6 +14,7 @@ const states = {
   expired: 'Expired',
   withdrawn: 'Withdrawn',
   failed: 'The inviter can no longer share this',
+  barred: 'Refused, since your access was taken away after it was made. Ask for a new one',
 };
 
 export const expiry = () => field('The link works for', select('expires', [['1h', 'An hour'], ['24h', 'A day'], ['168h', 'A week'], ['720h', '30 days']], '168h'));
@@ -56,7 +57,7 @@ export async function showSourceLink(invitation) {
 export function invitationList(el, signal, wanted) {
   const row = (i) => h('li.row',
     h('span.what', h('strong', named(i.name || (i.received ? 'An invitation to you' : i.source ? 'A source' : 'Whoever has the link'))),
-      h('small', [i.scope, levels[i.level], i.paused ? 'Paused, since this device was put back from a backup. Keep it unless you had withdrawn it' : states[i.state],
+      h('small', [!/^[0-9a-f]{32,}$/.test(i.scope) && i.scope, i.state !== 'admitted' && levels[i.level], i.paused ? 'Paused, since this device was put back from a backup. Keep it unless you had withdrawn it' : states[i.state],
         i.state === 'open' && `expires ${when(i.expires)}`,
         i.state === 'open' && i.until && `access ends ${when(i.until)}`].filter(Boolean).join(' · '))),
     i.paused && button('Keep', () => call('invitation/keep', { id: i.id }).then(changed), { 'data-key': `keep-${i.id}` }),

@@ -1,6 +1,6 @@
 // The documents of a scope, folder by folder.
 import { call } from './api.js';
-import { banner, empty, fill, h, icon, link, named } from './dom.js';
+import { banner, empty, fill, h, icon, link, named, opening } from './dom.js';
 import { isProse, newDocument } from './files.js';
 import { aboutScope, fromStore, live, liveNames, may, scopeOf, statusOf } from './store.js';
 import { droppedFiles, folderActions } from './tree.js';
@@ -34,7 +34,7 @@ const lockedBanner = (locked) => banner('warn', `${lockedWords(locked)}, so this
 /** The folder is the one at a depth above the document called within: see folderHref. */
 export function listing(el, signal, scope, deleted, within = '', depth = 0) {
   const writable = may('write', scope) && !deleted && !scopeOf(scope).for_guest;
-  const [trail, rows, whole, waiting, locks] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h(''), h('.actions.whole-folder'), h(''), h('')];
+  const [trail, rows, whole, waiting, locks] = [h('nav.crumbs', { 'aria-label': 'Folder' }), h('', opening()), h('.actions.whole-folder'), h(''), h('')];
   let opened = foldersByHref.get(location.hash);
   const folder = () => opened ?? '';
   const pick = ({ target }) => uploadFiles(scope, folder(), pickedFiles(target)).then(() => (target.value = ''));
@@ -84,7 +84,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
 /** Names the documents that exist only as versions which wait for review. */
 function setAsideBanner(docs) {
   const shown = docs.slice(0, 5).map((doc) => [' ', link(docHref(doc, 'history', doc.version), named(doc.path))]);
-  return docs.length > 0 && banner('warn', [`${count(docs.length, 'document')} by someone who was removed ${docs.length > 1 ? 'are' : 'is'} set aside for review:`, shown, docs.length > shown.length && ' …']);
+  return docs.length > 0 && banner('warn', [`${count(docs.length, 'document')} from a device that had lost access ${docs.length > 1 ? 'are' : 'is'} set aside for review:`, shown, docs.length > shown.length && ' …']);
 }
 
 function folderRow(name, docs, href) {

@@ -30,7 +30,7 @@ let known;
 /** @type {{ entry: string, shown: Notification } | undefined} */
 let latest;
 
-fromStore(undefined, () => store.inbox && !store.inbox.failure && forYou(), (/** @type {import('./inbox.js').Entry[] | undefined} */ entries) => {
+fromStore(undefined, () => store.inbox && !store.inbox.failure && forYou().filter((e) => e.thread), (/** @type {import('./inbox.js').Entry[] | undefined} */ entries) => {
   if (!entries) return;
   if (!entries.some((e) => e.entry === latest?.entry)) latest?.shown.close();
   const news = entries.find((e) => known && !known.has(e.entry));

@@ -62,28 +62,34 @@ settingsTabs.push({
     h('section.card', h('h2', 'Have the answers come back?'), h('p', 'Paste them all to put your proposal into force, or to take over a source’s space.'), button('Apply approvals', apply))),
 });
 
-/** @returns {string[][]} The ID and name of everyone who could be picked. */
-function candidates(/** @type {Ownership} */ o) {
-  const known = Object.entries(o.names).filter(([id]) => !scopeOf(id) && !isMe(id));
-  return o.for_source ? contacts() : [[store.me.person, 'You'], ...known];
+/** @returns {Promise<string[][]>} The ID and name of everyone who could be picked: members, trustees, and contacts who have never lost access here. */
+async function candidates(/** @type {Ownership} */ o) {
+  if (o.for_source) return contacts();
+  /** @type {Record<'access' | 'in_groups' | 'grants', {person?: string, level: string, live?: boolean}[]>} */
+  const { access, in_groups, grants } = await call('graph', { scope: o.space });
+  const members = [...access, ...in_groups].flatMap((a) => (a.person && a.level !== 'hold' ? a.person : []));
+  const outsiders = contacts().map(([id]) => id).filter((id) => !grants.some((g) => g.person === id && !g.live));
+  return [[store.me.person, 'You'], ...[...new Set([...members, ...(o.trustees?.people ?? []), ...outsiders])].filter((id) => !isMe(id)).map((id) => [id, personName(o.names, id)])];
 }
 
-const newcomers = (/** @type {Ownership} */ o) => candidates(o).filter(([id]) => !o.owners.includes(id));
+/** Nobody is chosen until the user has chosen. */
+const newOwner = async (/** @type {Ownership} */ o, /** @type {boolean} */ required) =>
+  Object.assign(select('who', [['', required ? 'Choose…' : 'Nobody'], ...(await candidates(o)).filter(([id]) => !o.owners.includes(id))]), { required });
 
 /** @param {Ownership} o */
-const addOwner = (o) => propose(o, 'Add an owner', field('Who', select('who', newcomers(o)), 'Anyone else must be added under Contacts first.'), ({ who }) => ({ add: [who] }));
+const addOwner = async (o) => propose(o, 'Add an owner', field('Who', await newOwner(o, true), 'Anyone else must be added under Contacts first.'), ({ who }) => ({ add: [who] }));
 
 /**
  * @param {Ownership} o
  * @param {string} id
  */
-const removeOwner = (o, id) => propose(o, 'Remove an owner',
-  field('Who takes their place', select('who', [...(o.owners.length > 1 ? [['', 'Nobody']] : []), ...newcomers(o)])), ({ who }) => ({ remove: [id], add: who ? [who] : [] }));
+const removeOwner = async (o, id) => propose(o, 'Remove an owner',
+  field('Who takes their place', await newOwner(o, o.owners.length === 1)), ({ who }) => ({ remove: [id], add: who ? [who] : [] }));
 
 /** @param {Ownership} o */
-const nameTrustees = (o) => propose(o, 'Name trustees', [
+const nameTrustees = async (o) => propose(o, 'Name trustees', [
   h('p', 'They replace the present ones, and need not be in the space. Being a trustee shows them no document.'),
-  candidates(o).map(([id, name]) => checkbox(named(name), { name: id, checked: o.trustees?.people.includes(id) })),
+  (await candidates(o)).map(([id, name]) => checkbox(named(name), { name: id, checked: o.trustees?.people.includes(id) })),
   field('How many must agree', input('need', { type: 'number', min: 1, required: false }), 'Leave it empty for more than half.'),
 ], ({ need, ...picked }) => ({ trustees: { people: Object.keys(picked), need: Number(need) } }));
 

@@ -11,7 +11,7 @@ import { docHref, explain, place, size, stateChip } from './words.js';
 
 export const mayPublish = (scope) => may('admin', rootOf(scopeOf(scope)?.space)?.scope);
 
-export async function publish(doc) {
+export async function publish(doc, erased) {
   await settled(doc);
   if ((await call('document', ref(doc))).concurrent) throw new Error('this was changed in two places at once; settle which text stands, then publish');
   const plan = await call('publish', { doc: ref(doc), dry_run: true }).catch(async (error) => {
@@ -24,6 +24,7 @@ export async function publish(doc) {
   const done = await dialog({
     title: plan.update ? 'Update the public copy?' : 'Publish for anyone to read?',
     action: 'Publish',
+    until: erased,
     body: [
       h('p', 'The public copy is the document as it is now, with no history and no authors. Later edits stay private until you publish again.'),
       field('Public name', input('as', { value: plan.path }), plan.whyNoName),
@@ -37,7 +38,7 @@ export async function publish(doc) {
       return call('publish', { doc: ref(doc), answers: plan.question, as: form.as === plan.path ? form.as : newName(form.as, doc.path), keep_metadata: keep, despite: keep || staying.length > 0, wait: 'local' }, cancelled);
     },
   });
-  if (done) await showLink(done);
+  if (done) await showLink(done, erased);
 }
 
 /** Says, for as long as it is so, that a document has a public copy. */
@@ -51,14 +52,15 @@ export function publicBanner(signal, doc) {
     load: () => call('publication', ref(doc)).catch((error) => (error.code === 'not_found' ? null : Promise.reject(error))),
     draw: (p) => fill(el, p && banner('note',
       [h('strong', 'Public. '), isPublic ? 'Anyone with the link can read this.' : ['Anyone with the link can read a copy of this', p.path && [', as ', named(p.path)], '. Edits stay private until it is published again. Deleting this takes the copy down.']],
-      button('Public link', () => showLink(p)),
-      mayPublish(p.scope) && button('Withdraw', () => withdraw(p)))),
+      button('Public link', () => showLink(p, signal)),
+      mayPublish(p.scope) && button('Withdraw', () => withdraw(p, signal)))),
     failed: () => {}, // the page around it reports that
   });
   return el;
 }
 
-const showLink = (publication) => dialog({
+const showLink = (publication, until) => dialog({
+  until,
   title: ['The link to ', publication.path ? named(publication.path) : 'the public copy'],
   body: [h('p', 'Anyone with Harborline can follow it, once the space’s hosts have the copy. It says nothing of your space or its members.'), copyBox('Public link', publication.link)],
 });
@@ -78,7 +80,8 @@ export function publishedPage(page, signal) {
   keep(followed, 'following', (all) => all.length > 0 && [h('h2.section', 'Following'), h('ul.rows.people', all.map(followedRow))]);
 }
 
-const withdraw = (p) => dialog({
+const withdraw = (p, until) => dialog({
+  until,
   title: ['Withdraw ', named(p.path), '?'],
   body: h('p', 'The link stops working once the space’s hosts have heard. Copies that readers saved cannot be taken back.'),
   action: 'Withdraw',

@@ -86,7 +86,7 @@ function remarkCard(remark) {
   const decide = (operation) => () => call(operation, { scope, resource, version }).then(changed);
   return card([named(remark.path), ' has a comment that was set aside'],
     h('div', h('p', named(authorOf(remark)), ' wrote it in ', named(place(scope)),
-      remark.disputed ? ', and nobody can tell whether that was before they were removed.' : ', but it arrived after they were removed.'), h('blockquote', named(remark.comment))),
+      remark.disputed ? ', and nobody can tell whether that was before the device that they used lost access.' : ', but it arrived after the device that they used lost access.'), h('blockquote', named(remark.comment))),
     button('Decline', decide('decline')), primary('Accept', decide('accept')));
 }
 
@@ -103,10 +103,10 @@ function setAsideCard(version) {
   }
   if (version.disputed) {
     return card([named(version.path || 'A locked document'), ' has a disputed change'],
-      h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', and nobody can tell whether that was before they were removed. The document cannot be opened until someone chooses.'), read);
+      h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', and nobody can tell whether that was before the device that they used lost access. The document cannot be opened until someone chooses.'), read);
   }
   return card([named(version.path || 'A locked document'), ' has a change that was set aside'],
-    h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', but it arrived after they were removed. It may be honest offline work, so it was kept for you to read.'),
+    h('p', named(authorOf(version)), ' wrote it in ', named(place(version.scope)), ', but it arrived after the device that they used lost access. It may be honest offline work, so it was kept for you to read.'),
     read);
 }
 

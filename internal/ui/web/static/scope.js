@@ -1,5 +1,6 @@
 // The page of a space or a group.
 import { accessView } from './access.js';
+import { isRetired } from './devices.js';
 import { empty, fill, h, link, named } from './dom.js';
 import { deleteScope } from './erase.js';
 import { asOf } from './freshness.js';
@@ -18,13 +19,14 @@ export const crumbs = (scopes) => h('nav.crumbs', { 'aria-label': 'Location' }, 
 export function whileLevel(page, signal, id, view) {
   let turn = new AbortController();
   const within = () => readable().filter((s) => lineage(s).some((above) => above.scope === id));
-  fromStore(signal, () => (may('read', id) ? scopeOf(id).level : within()), (inside) => {
+  fromStore(signal, () => (may('read', id) ? scopeOf(id).level : [within(), isRetired()]), () => {
+    const inside = within();
     turn.abort();
     turn = new AbortController();
     if (may('read', id)) return view(AbortSignal.any([signal, turn.signal]));
     fill(page, inside.length
       ? empty('You are in a part of this space', h('p.actions', inside.map((s) => link(scopeHref(s.scope), named(scopeName(s)), '.button'))))
-      : empty('You cannot open this', 'Either you were removed, or it has not reached this device yet.', h('p', 'Anything that you typed and could not save is under ', link('#/review', 'To review'), '.')));
+      : empty('You cannot open this', isRetired() ? 'This device has been retired.' : 'Either you were removed, or it has not reached this device yet.', h('p', 'Anything that you typed and could not save is under ', link('#/review', 'To review'), '.')));
   });
 }
 
@@ -58,7 +60,7 @@ export function scopePage(page, pageSignal, id, tab = '', ...folder) {
   });
 }
 
-function syncLine({ state = 'offline', last_sync, reason, unsaved } = {}, folders = [], locked) {
+function syncLine({ state = 'offline', last_sync, reason, unsaved_documents: unsaved } = {}, folders = [], locked) {
   const onlyLocked = locked && state === 'in sync';
   const parts = [onlyLocked ? lockedWords(locked) : syncWords[state]];
   if (state === 'offline' || state === 'behind') parts.push(asOf({ last_sync }));

@@ -80,7 +80,10 @@ export function searchPage(page, signal) {
       else if (found.unscanned > 0) again = setTimeout(reload, 5000);
       return { query, listing, ends, ...found, freshness: undefined };
     },
-    failed: (error) => fill(body, banner('bad', explain(error))),
+    failed: (error) => {
+      fill(summary);
+      fill(body, banner('bad', explain(error)));
+    },
     draw: ({ query, listing, ends, hits, total, next, documents, unread, unscanned, skipped, left_out }) => {
       const which = listing ? 'not searched inside, or only in part' : `for ${query}`;
       summary.textContent = query || listing ? `${count(total, 'document')} ${which}${ends.length || next ? `, page ${ends.length + 1}` : ''}` : '';

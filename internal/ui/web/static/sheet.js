@@ -154,13 +154,27 @@ export class Sheet {
   /** @param {string} sign */
   wrap(sign) {
     const { from, to } = this.view.state.selection.main;
-    this.#format({ changes: [{ from, insert: sign }, { from: to, insert: sign }], selection: EditorSelection.range(from + sign.length, to + sign.length) });
+    // Emphasis cannot begin or end with a space, nor take in a line's end or the sign at its start.
+    const start = this.view.state.doc.lineAt(from).from;
+    const stretches = [...this.view.state.sliceDoc(start, to).matchAll(/^([ \t]*(?:(?:#{1,6}|>|[-*+]|\d+[.)]) +)*).*/gm)].flatMap(({ index, 0: line, 1: lead }) => {
+      const skipped = Math.max(lead.length, from - start - index);
+      const words = /\S(.*\S)?/.exec(line.slice(skipped));
+      return words ? [0, words[0].length].map((offset) => start + index + skipped + words.index + offset) : [];
+    });
+    const ends = stretches.length > 0 ? stretches : [to, to];
+    this.#format({ changes: ends.map((at) => ({ from: at, insert: sign })), selection: EditorSelection.range(ends[0] + sign.length, ends[ends.length - 1] + (ends.length - 1) * sign.length) });
   }
 
-  /** @param {string} sign */
+  /**
+   * Gives the caret's line a sign in place of any that it has, or takes that same one away.
+   * @param {string} sign
+   */
   startLine(sign) {
     const { head } = this.view.state.selection.main;
-    this.#format({ changes: { from: this.view.state.doc.lineAt(head).from, insert: sign }, selection: { anchor: head + sign.length } });
+    const { from, text } = this.view.state.doc.lineAt(head);
+    const old = /^(#{1,6}|>|-) /.exec(text)?.[0] ?? '';
+    const insert = old === sign ? '' : sign;
+    this.#format({ changes: { from, to: from + old.length, insert }, selection: { anchor: Math.max(from, head - old.length) + insert.length } });
   }
 
   /** @param {import('./libraries.js').TransactionSpec} spec */

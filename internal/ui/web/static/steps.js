@@ -33,5 +33,6 @@ export const passphraseFields = (label = 'Passphrase (optional)') => [
 /** @param {Values} values */
 export function passphraseOf({ passphrase, again }) {
   if (passphrase !== again) throw new Error('the two passphrases differ');
+  if (passphrase && !passphrase.trim()) throw new Error('the passphrase has only spaces');
   return passphrase;
 }

@@ -4,7 +4,7 @@ import { call } from './api.js';
 import { withConsent } from './consent.js';
 import { copyDialog } from './copy.js';
 import { h, named } from './dom.js';
-import { placeField, save } from './files.js';
+import { destinationField, save } from './files.js';
 import { addressOf } from './platform.js';
 import { may } from './store.js';
 import { button, dialog, field, input, toast } from './ui.js';
@@ -37,7 +37,7 @@ async function move(from) {
   const moved = await dialog({
     title: 'Rename or move the folder',
     action: 'Save',
-    body: [field('Name', input('path', { value: from.path }), 'Write other/name to put it in another folder.'), placeField(from.scope)],
+    body: [field('Name', input('path', { value: from.path }), 'Write other/name to put it in another folder.'), destinationField(from.scope, h('p', 'Any share of its documents with a guest ends.'))],
     submit: async ({ scope, path }) => {
       const written = await withConsent((consent, base) => call('tree/move', { from, to: { scope, path }, base, ...consent }));
       return Boolean(written) && folderHref({ scope, ...written.documents[0] }, path.replace(/\/?$/, '/'));
@@ -53,7 +53,7 @@ async function move(from) {
 async function remove(folder, documents) {
   const done = await dialog({
     title: ['Delete the folder ', named(baseName(folder.path)), '?'],
-    body: h('p', `It leaves the list for everyone, with its ${count(documents, 'document')}. Their history is not erased: anyone in ${place(folder.scope)} can still read it under Deleted.`),
+    body: h('p', `It leaves the list for everyone, with its ${count(documents, 'document')}. Their history is not erased: anyone in ${place(folder.scope)} can still read it under Deleted. Any public copies come down, and guests lose theirs.`),
     action: 'Delete',
     danger: true,
     submit: () => withConsent(() => call('tree/delete', folder)),

@@ -79,14 +79,19 @@ export function dialog({ title, body, action, danger, until, cancelled, submit =
   const closed = new AbortController();
   let result;
   onSubmit(form, problem, async (values) => {
-    result = (await submit(values, closed.signal)) ?? true;
-    if (result) await changed().then(() => el.close());
+    try {
+      result = (await submit(values, closed.signal)) ?? true;
+      if (result) await changed().then(() => el.close());
+    } finally {
+      if (until?.aborted) el.close(); // which may be the action's own doing
+    }
   });
   const [refocus, openedAt] = [noteFocus(), location.hash];
   addEventListener('hashchange', () => location.hash !== openedAt && el.close(), { signal: closed.signal });
-  until?.addEventListener('abort', () => el.close(), { signal: closed.signal });
+  until?.addEventListener('abort', () => form.ariaBusy === 'true' || el.close(), { signal: closed.signal });
   document.body.append(el);
   el.showModal();
+  if (until?.aborted) el.close();
   opened?.({ form, confirm, closed: closed.signal });
   return new Promise((resolve) => {
     el.onclose = () => {

@@ -71,12 +71,15 @@ const plainErrors = {
 const lacksLevel = ({ code, hint = '' }) => code === 'forbidden' && /an admin can grant it|lists the admins, who can/.test(hint);
 
 /** Pages name things by ID, and the peer repeats what it was given. */
-const withoutIDs = (text) => text.replace(/\b[0-9a-f]{32,}\b/g, (id) => (scopeOf(id) ? place(id) : id.slice(0, 8)));
+const withoutIDs = (text) => text.replace(/"[0-9a-f]{32,}(:[0-9a-f]*)?(\.\.\.|…)"|"[0-9a-f]{32,}:[0-9a-f]{32,}"/g, 'that document').replace(/\b[0-9a-f]{32,}\b/g, (id) => (scopeOf(id) ? place(id) : id.slice(0, 8)));
+
+/** A phone's files are in the browser's storage, where nobody can open them. */
+const withoutPaths = (text) => (onPhone ? text.replace(/(?<=^|\s)\/home\b[\w/.-]*(?<!\.)/g, 'this phone’s storage').replaceAll('this computer', thisDevice) : text);
 
 /** An error's cause and next step, as sentences. */
 export function explain(error) {
   if (lacksLevel(error)) return 'You do not have permission to do this here. An admin of the space can give it to you.';
-  const sentence = (text) => text && capital(withoutIDs(text)).replace(/`([^`]*)`/g, '“$1”').replace(/\.?$/, '.');
+  const sentence = (text) => text && capital(withoutPaths(withoutIDs(text))).replace(/`([^`]*)`/g, '“$1”').replace(/\.?$/, '.');
   const parts = [withoutCommands(error.message ?? '', false), withoutCommands(error.hint ?? '', true)];
   return plainErrors[error.code] ?? [...parts.map(({ rest }) => sentence(rest)), ...new Set(parts.flatMap(({ advice }) => advice))].filter(Boolean).join(' ');
 }
