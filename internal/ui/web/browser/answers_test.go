@@ -100,6 +100,7 @@ func TestALeavingOwnerSeesHerHandOverConfirmed(t *testing.T) {
 	b.click("Courier")
 	b.click("Owners")
 	b.click("Remove the owner Founder")
+	b.set("who", "Deputy")
 	b.submit("Continue")
 	b.set("recovery", key.Secret())
 	disks.Lock()

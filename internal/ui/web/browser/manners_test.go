@@ -131,7 +131,7 @@ func TestErrorsNameTheAppsPagesAndNoIDs(t *testing.T) {
 		{"recover", map[string]any{}, "This takes your recovery code."},
 		{"recover", map[string]any{"recovery": "hlrecovery1qq"}, "The recovery code is incomplete or mistyped. Check each group; it starts with hlrecovery1."},
 		{"recover", map[string]any{"recovery": identity.NewRecovery().Secret()}, "That recovery code is another person's. Give your own."},
-		{"device/retire", map[string]any{"device": "phone --old"}, `You have no device "phone --old". Devices and recovery are under Settings.`},
+		{"device/retire", map[string]any{"device": "phone --old"}, `You have no device "phone --old" that this one has heard from. One that was just linked appears once it and this one have been online. Devices and recovery are under Settings.`},
 	} {
 		got := must(evaluate[string](b, `async (operation, input) => (await import('/api.js')).call(operation, input).catch((await import('/words.js')).explain)`, c.operation, c.input))(t)
 		if t.Log(got); got == "" || jargon.MatchString(got) || c.want != "" && got != c.want {
