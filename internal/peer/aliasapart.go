@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -30,12 +31,17 @@ func (as *Aliases) lacksProxy(kept keptAlias) bool {
 	return kept.Terms.Proxied && as.proxy() == "" && !as.everyday.home.Settings.Get().SourcesDirect
 }
 
-// unawareHosts returns the community peers that may see an alias at this device's address, and have yet to see the everyday key.
-func (p *Peer) unawareHosts() []identity.DeviceID {
-	if p.Aliases.proxy() != "" {
-		return nil
+// unawareHosts returns the community peers that have seen an alias at this device's address, or may, and have yet to see the everyday key.
+func (p *Peer) unawareHosts() (hosts []identity.DeviceID) {
+	if p.Aliases.proxy() == "" {
+		hosts = slices.DeleteFunc(p.shunned(), p.wasShown)
 	}
-	return slices.DeleteFunc(p.shunned(), p.wasShown)
+	for _, e := range p.mesh.Directory() {
+		if !p.endpoint.MayShow(e.Key) {
+			hosts = append(hosts, e.Key)
+		}
+	}
+	return hosts
 }
 
 // wasShown reports whether a community peer has seen the everyday identity.
@@ -46,34 +52,92 @@ func (p *Peer) wasShown(key identity.DeviceID) bool {
 var errKeptApart = errors.New("that community peer knows another of your identities, and could match the two by your address")
 
 // mayShow comes before every dial under this peer's key. Of an alias and the everyday identity, only the first to meet a host dials it.
+// A proxy for aliases lifts no guard, since the host remembers the address.
 func (p *Peer) mayShow(key identity.DeviceID) error {
 	as := p.everyday().Aliases
 	switch {
-	case !as.everyday.Self.IsEveryday() || as.proxy() != "":
-	case p == as.everyday && as.guards(key), p != as.everyday && as.passesOver(p, key):
+	case !as.everyday.Self.IsEveryday() || p.hidesAddress():
+	case p == as.everyday && as.guards(key), p != as.everyday && slices.Contains(p.carriers(p.cover.space), key) && as.passesOver(p, key):
 		return errKeptApart
 	}
 	return nil
 }
 
-// guards reports whether the everyday key keeps away from a peer.
+func (p *Peer) hidesAddress() bool { return p.home.Settings.Get().Proxy != "" }
+
+// awaitGuards holds up the everyday key's first call of a host, which another device may have guarded meanwhile.
+func (p *Peer) awaitGuards(ctx context.Context, key identity.DeviceID) error {
+	if err := p.mayShow(key); err != nil || p.wasShown(key) || p.hidesAddress() || p.device.Chain().IsConfined() {
+		return err
+	}
+	return cmp.Or(p.mesh.AwaitList(ctx, key), p.mayShow(key))
+}
+
+// claimHost comes before an alias syncs with a peer, whether or not its records name that yet. On strict terms it calls only one that is guarded.
+func (p *Peer) claimHost(ctx context.Context, key identity.DeviceID) error {
+	as := p.everyday().Aliases
+	switch kept, _ := as.table.Lookup(p.device.Person()); {
+	case p.hidesAddress():
+		return nil
+	case as.passesOver(p, key):
+		return errKeptApart
+	case !kept.Terms.Strict() || as.guards(key):
+		return nil
+	}
+	if err := as.everyday.mesh.AwaitList(ctx, key); err != nil {
+		return err
+	}
+	if as.passesOver(p, key) {
+		return errKeptApart
+	}
+	as.guard(key)
+	return nil
+}
+
+// guard keeps the everyday key from some peers for good, on all the devices that read the list.
+func (as *Aliases) guard(keys ...identity.DeviceID) {
+	for _, key := range keys {
+		if as.everyday.mesh.Get(ownlist.Key(ownlist.GuardedEntry, key)) == nil {
+			as.everyday.ownList.Publish(ownlist.GuardedEntry, key, true)
+			as.everyday.mesh.SaveProfile()
+		}
+	}
+}
+
+// guards reports whether the everyday key keeps away from a peer. The table still says so if the list has been lost with the store.
 func (as *Aliases) guards(key identity.DeviceID) bool {
 	for _, kept := range as.table.Get() {
 		if slices.Contains(kept.Terms.Guarded, key) {
-			return !as.everyday.wasShown(key)
+			return true
 		}
 	}
-	return false
+	return as.everyday.mesh.Get(ownlist.Key(ownlist.GuardedEntry, key)) != nil
 }
 
-// passesOver reports whether an alias keeps away from a peer that has come to serve its space. It does while it has a host that is safe.
+// passesOver reports whether an alias keeps away from a peer that has come to serve its space.
+// Unless its terms are strict, it does so only while it has a host that is safe.
 func (as *Aliases) passesOver(q *Peer, key identity.DeviceID) bool {
 	kept, _ := as.table.Lookup(q.device.Person())
-	safe := func(host identity.DeviceID) bool {
-		return !q.wasShown(host) || slices.Contains(kept.Terms.Shared, host)
+	if kept.Terms.Strict() {
+		return q.wasShown(key) || !as.guards(key) && q.circle()[key] >= mesh.Shown
 	}
-	guarded := func(host identity.DeviceID) bool { return safe(host) && slices.Contains(kept.Terms.Guarded, host) }
-	return !safe(key) && slices.Contains(q.carriers(kept.Space), key) && slices.ContainsFunc(q.hostsWithin(kept.Space, nil, mesh.Unrelated), guarded)
+	safe := func(host identity.DeviceID) bool { return as.guards(host) && !q.wasShown(host) }
+	return q.wasShown(key) && !slices.Contains(slices.Concat(kept.Terms.Shared, kept.Terms.Met), key) &&
+		slices.ContainsFunc(q.hostsWithin(kept.Space, nil, mesh.Unrelated), safe)
+}
+
+// withTerms returns an alias with what its space's records add to its terms.
+func (as *Aliases) withTerms(kept keptAlias) keptAlias {
+	q := as.peerOf(kept.Person)
+	if q == nil || as.proxy() != "" {
+		return kept
+	}
+	more := alias.Terms{Guarded: q.toGuard(kept.Space, kept.Terms)}
+	if kept.Terms.Equal(alias.Terms{}) {
+		more.Met = q.hostsWithin(kept.Space, q.circle(), mesh.Acquainted)
+	}
+	kept.Terms = kept.Terms.Merge(more)
+	return kept
 }
 
 // carriers returns the community peers that serve a space, or have.
@@ -93,7 +157,9 @@ func (p *Peer) toGuard(space authority.SpaceID, terms alias.Terms) []identity.De
 		return nil
 	}
 	circle := p.circle()
-	return slices.DeleteFunc(fresh, func(key identity.DeviceID) bool { return circle[key] > mesh.Fallback })
+	return slices.DeleteFunc(fresh, func(key identity.DeviceID) bool {
+		return circle[key] > mesh.Fallback && !p.everyday().Aliases.guards(key)
+	})
 }
 
 // hostsWithin returns the hosts of a space that are at least so close to the everyday identity.
@@ -106,29 +172,35 @@ func (p *Peer) hostsWithin(space authority.SpaceID, circle mesh.Circle, least me
 
 // exposures says which aliases lack their proxy, and which have a host that has come close to the everyday identity since the reporter was asked.
 func (as *Aliases) exposures() (problems []string) {
-	running := as.running()
-	if len(running) == 0 {
+	if !as.everyday.Self.IsEveryday() {
 		return nil
 	}
 	circle := as.everyday.circle()
-	needed := func(host identity.DeviceID) bool { return circle[host] >= mesh.Fallback } // Mail moves before this device hears of that.
-	for _, q := range running {
+	for _, q := range as.running() {
 		kept, _ := as.table.Lookup(q.device.Person())
 		untold := func(host identity.DeviceID) bool {
-			return !slices.Contains(kept.Terms.Shared, host) && !as.guards(host)
+			return !slices.Contains(kept.Terms.Shared, host) && (q.wasShown(host) || !as.guards(host))
 		}
+		passed := func(host identity.DeviceID) bool { return as.passesOver(q, host) }
 		near := q.hostsWithin(kept.Space, circle, mesh.Acquainted)
 		switch {
 		case q.catalog.Membership(kept.Space) == authority.Former:
 		case as.lacksProxy(kept):
 			problems = append(problems, "the source's space "+as.nameOf(kept)+" has been used with a proxy, and does not sync without one: "+
 				"run `harborline serve --source-proxy ADDR`, or `--source-proxy off` to show its hosts this device's address")
+		case as.proxy() == "" && kept.Terms.Strict() && slices.ContainsFunc(q.hostsWithin(kept.Space, nil, mesh.Unrelated), passed):
+			problems = append(problems, "a host of the source's space "+as.nameOf(kept)+" knows your everyday key, so this device does not call it for that space, "+
+				"which waits if it has too few others: run `harborline serve --source-proxy ADDR`")
 		case as.proxy() == "" && slices.ContainsFunc(near, untold):
 			problems = append(problems, "a host of the source's space "+as.nameOf(kept)+" has your everyday key or may be sent it, "+
 				"and could match the two by your address: run `harborline serve --source-proxy ADDR`")
-		case as.proxy() == "" && slices.ContainsFunc(kept.Terms.Guarded, func(host identity.DeviceID) bool { return needed(host) && as.guards(host) }):
-			problems = append(problems, "a host of the source's space "+as.nameOf(kept)+" may now also keep your mail or another of your spaces. "+
-				"This device does not call it with your everyday key, so those wait while no other peer has them: run `harborline serve --source-proxy ADDR`")
+		}
+	}
+	for key := range circle { // Mail moves to a fallback before this device hears of that.
+		if !as.everyday.endpoint.MayShow(key) {
+			return append(problems, "a community peer that has hosted a source's space may now also keep your mail or another of your spaces. "+
+				"This device does not call it with your everyday key, so those wait while no other peer has them: "+
+				"give the space another host, or run `harborline serve --proxy ADDR`")
 		}
 	}
 	return problems

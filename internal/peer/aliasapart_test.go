@@ -107,13 +107,16 @@ func TestTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace(t *testing.T)
 	}
 	far.Start()
 	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
+	if status := must(rita.Status(t.Context()))(t); warnsOf("everyday key")(status) {
+		t.Fatalf("at first the problems are %q", status.Problems)
+	}
 	newSpace(t, editor, "paper", hosts[0], hosts[1], far)
 	editor.Share(rita, "paper", client.Write)
 	for _, text := range []string{"before a restart", "after it"} {
 		rita.Write("paper:story", text, client.Saved)
 		editor.AwaitText("paper:story", text)
 		rita.Write("tips:note", text, client.Replicated)
-		rita.AwaitStatus("to tell her", warnsOf("everyday key"))
+		rita.AwaitStatus("to tell her", warnsOf("does not call it with your everyday key"))
 		if rita.Stop(); shown.Load() {
 			t.Fatal("the source's host has met her everyday key")
 		}

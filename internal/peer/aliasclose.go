@@ -41,6 +41,7 @@ func (p *Peer) hasEnded() bool {
 // forget stops an alias, and takes it off the list and off this device. The table goes last,
 // so after a crash the alias starts, finds its space deleted, and is forgotten again.
 func (as *Aliases) forget(kept keptAlias, q *Peer) error {
+	as.guard(kept.Terms.Guarded...)
 	as.everyday.ownList.Publish(ownlist.AliasEntry, kept.Person, nil)
 	as.everyday.ownList.Publish(ownlist.AliasTermsEntry, kept.Person, nil)
 	for _, key := range kept.Keys {

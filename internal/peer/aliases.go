@@ -126,6 +126,9 @@ func (as *Aliases) startAll() (err error) {
 		}
 		for _, kept := range as.table.Get() {
 			as.everyday.life.LogFailure("starting an alias", as.run(kept))
+			if kept.Terms.Equal(alias.Terms{}) && len(as.everyday.mesh.Directory()) > 0 { // The everyday key has yet to dial.
+				as.everyday.life.LogFailure("keeping an alias apart", as.keep(as.withTerms(kept)))
+			}
 		}
 	})
 	return err
@@ -291,8 +294,8 @@ func (as *Aliases) tend(kept keptAlias) error {
 	}
 	q, own := as.peerOf(kept.Person), as.everyday.Self.Card()
 	as.redirect(q)
-	if q != nil && as.proxy() == "" && as.everyday.Self.Registered.Load() {
-		kept.Terms = kept.Terms.Merge(alias.Terms{Guarded: q.toGuard(kept.Space, kept.Terms)})
+	if as.everyday.Self.Registered.Load() {
+		kept = as.withTerms(kept)
 	}
 	switch ending := q != nil && q.isEnding(); {
 	case ending && q.hasEnded() && as.deleting.Load() == 0:
@@ -338,6 +341,7 @@ func (as *Aliases) keep(kept keptAlias) error {
 			return err
 		}
 	}
+	as.guard(kept.Terms.Guarded...)
 	as.everyday.ownList.Publish(ownlist.AliasTermsEntry, kept.Person, kept.Terms)
 	as.everyday.ownList.Publish(ownlist.AliasEntry, kept.Person, kept.Alias)
 	for _, key := range kept.Keys {

@@ -305,7 +305,8 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Invitations = invitations.Service{
 		Device: p.device, Home: p.home, Joined: kept.joined, Mesh: p.mesh, Node: p.node, Role: p.role,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Joining: p.Joining,
-		Names: p.Names, Access: p.Access, IsOwnAlias: p.isOwnAlias, Table: kept.invitations, Store: p.store, MainStore: p.everyday().store,
+		Names: p.Names, Access: p.Access, IsOwnAlias: p.isOwnAlias, Table: kept.invitations, Store: p.store,
+		MainStore: p.everyday().store, MainMesh: p.everyday().mesh,
 	}
 	*p.Devices = devices.Service{
 		Device: p.device, Home: p.home, Log: p.log, Mesh: p.mesh, Node: p.node, Restart: p.restart, Role: p.role,

@@ -336,8 +336,9 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	config.RosterFile = p.home.Path(home.NetworkDir, "members")
 	if p.Self.IsAlias { // it takes no calls, and keeps to peers that do not know the person
 		config.OnSync, config.Avoid, config.ResealEvery = nil, p.circle, aliasListEvery
+		config.BeforeSync = p.claimHost
 	} else if p.role == mesh.RoleDevice {
-		config.OnShown, config.Shunned = p.noteShown, p.unawareHosts
+		config.OnShown, config.Shunned, config.BeforeSync = p.noteShown, p.unawareHosts, p.awaitGuards
 		config.UseBridges = settings.Proxy == "" // One that carried an alias too could tell whose it is.
 	}
 	if config.Bridge, err = p.openBridge(settings.Bridge); err != nil {

@@ -6,5 +6,5 @@
 - **Fix.** The endpoint asks one function before every dial under the device's key (`Peer.mayShow`). An alias's terms list the hosts that it met first, and the everyday key dials none of those.
   An alias passes over a later host that has seen the everyday key.
 - **Cost.** Without a proxy, mail or a space waits while only such hosts have it, and `status` says so.
-- **What remains.** An alias whose hosts have all seen the everyday key still dials them, with a warning, since the source would otherwise be cut off.
+- **What remains.** See [the gaps in the guard](guard-of-a-sources-host-had-gaps.md).
 - **Tests.** `TestTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace`, `TestTheEverydayKeyNeverCallsASourcesHostThatBecomesAHomePeer`.

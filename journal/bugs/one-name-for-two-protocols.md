@@ -6,3 +6,5 @@
 - **Fix.** The protocol is `harborline-sync/5`, so both sides warn. No release spoke the fourth.
 - **Test.** It was played with both programs. No Go test has the earlier one.
 - **What is left.** That build does not refuse a store that this version has opened, as 0.4.0 does.
+
+A tester, which is a model, saw it again after 0.6.0: consents and reports had gained a date, so one erasure disconnected old peers with no word of versions. The protocol became `harborline-sync/7`.

@@ -30,7 +30,9 @@ func salvageKey(lost identity.DeviceID) string { return ownlist.Key(salvageEntry
 // leadsToASpace leaves out contacts, for one, since a contact's grants are followed unasked.
 func leadsToASpace(key string) bool {
 	kind, _, _ := strings.Cut(key, "/")
-	return slices.Contains([]string{ownlist.SpaceEntry, ownlist.AliasEntry, ownlist.AliasKeyEntry, ownlist.AliasTermsEntry, ownlist.ShownEntry}, kind)
+	return slices.Contains([]string{
+		ownlist.SpaceEntry, ownlist.AliasEntry, ownlist.AliasKeyEntry, ownlist.AliasTermsEntry, ownlist.ShownEntry, ownlist.GuardedEntry,
+	}, kind)
 }
 
 func (s *Service) hasNetwork() bool {

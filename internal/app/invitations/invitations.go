@@ -41,8 +41,9 @@ type Service struct {
 	Node   *replicate.Node
 	Role   mesh.Role
 	Store  *store.Store
-	// MainStore is that of the everyday identity.
+	// MainStore and MainMesh are those of the everyday identity.
 	MainStore *store.Store
+	MainMesh  *mesh.Mesh
 
 	Life     *lifetime.Lifetime
 	Self     *self.Self
@@ -300,7 +301,7 @@ func (s *Service) CloseExpiredInvitations() error {
 
 // CloseInvitations puts some of the open invitations in a final state.
 func (s *Service) CloseInvitations(state schema.InvitationState, which func(Invitation) bool) error {
-	return s.Table.Edit(func(all map[ID]Invitation) error {
+	err := s.Table.Edit(func(all map[ID]Invitation) error {
 		for id, i := range all {
 			if i.State == schema.InvitationOpen && which(i) {
 				i.State = state
@@ -309,4 +310,5 @@ func (s *Service) CloseInvitations(state schema.InvitationState, which func(Invi
 		}
 		return nil
 	})
+	return cmp.Or(err, s.ListWithdrawals())
 }

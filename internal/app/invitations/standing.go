@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 	"harborline/internal/sync/store"
 	"harborline/schema"
 )
@@ -18,6 +19,7 @@ import (
 // This device's file may have been put back from a backup. So that an invitation is spent is in
 // the space's records, and that it is withdrawn is in the person's list. Both outrank the file.
 // A withdrawal that was made offline is in neither, so a restore pauses every open invitation until the person keeps it.
+// An alias's withdrawals are also in the everyday list, which is kept with the main store: what loses that list pauses the link.
 
 // errPaused has an acceptance wait.
 var errPaused = errors.New("the invitation is paused after a restore")
@@ -48,7 +50,7 @@ func (s *Service) asItStands(id ID, i Invitation) Invitation {
 			i.State = schema.InvitationFailed
 		}
 	})
-	if i.State != schema.InvitationAdmitted && s.Mesh.List()[id.listKey()] != nil {
+	if i.State != schema.InvitationAdmitted && (s.Mesh.Get(id.listKey()) != nil || s.MainMesh.Get(id.listKey()) != nil) {
 		i.State, i.Person = schema.InvitationWithdrawn, identity.PersonID{}
 	}
 	return i
@@ -57,10 +59,17 @@ func (s *Service) asItStands(id ID, i Invitation) Invitation {
 // ListWithdrawals puts every withdrawal that this device's file has in the person's list. It is due at each start.
 func (s *Service) ListWithdrawals() error {
 	for id, i := range s.Table.Get() {
-		if !i.Received && i.State == schema.InvitationWithdrawn {
-			if err := s.Mesh.Set(id.listKey(), []byte{}); err != nil {
+		if i.Received || i.State != schema.InvitationWithdrawn {
+			continue
+		}
+		for _, list := range []*mesh.Mesh{s.MainMesh, s.Mesh} {
+			if list.Get(id.listKey()) != nil {
+				continue
+			}
+			if err := list.Set(id.listKey(), []byte{}); err != nil {
 				return err
 			}
+			list.SaveProfile()
 		}
 	}
 	return nil
@@ -71,7 +80,6 @@ func (s *Service) announceWithdrawals(ctx context.Context) error {
 	if err := s.ListWithdrawals(); err != nil {
 		return err
 	}
-	s.Mesh.SaveProfile()
 	s.Life.Poll(ctx, listWait, s.Mesh.Published)
 	if !s.Mesh.Published() {
 		return schema.Errorf(schema.CodeTimeout, "withdrawn on this device, but no other peer has heard of that yet").

@@ -25,6 +25,8 @@ const (
 	ContactEntry = "contact"
 	// ShownEntry is for a community peer that has been shown the key of one of the devices.
 	ShownEntry = "shown"
+	// GuardedEntry is for one that has seen an alias at the person's address, and is never shown that key. It outlasts the alias.
+	GuardedEntry = "guarded"
 	// AliasEntry and AliasKeyEntry bring aliases to the person's other devices.
 	AliasEntry    = "alias"
 	AliasKeyEntry = "alias-key"

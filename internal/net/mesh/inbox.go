@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline/internal/identity"
@@ -13,7 +14,8 @@ import (
 type inbox struct {
 	mesh     *Mesh
 	work     job
-	handling sync.Mutex // callbacks run one at a time
+	handling sync.Mutex   // callbacks run one at a time
+	lists    atomic.Int32 // those that have yet to be handled
 
 	mu       sync.Mutex
 	queue    []delivery
@@ -43,6 +45,11 @@ func (in *inbox) add(d delivery) bool {
 		return false
 	}
 	in.queue, in.bytes = append(in.queue, d), in.bytes+d.push.size()
+	for _, p := range d.push.Parcels {
+		if p.Kind == listParcel {
+			in.lists.Add(1)
+		}
+	}
 	in.work.kick()
 	return true
 }
@@ -74,7 +81,9 @@ func (in *inbox) drain(ctx context.Context) {
 			if d.from != nil && p.Kind != noticeParcel {
 				d.from.noteHeld(p.tag())
 			}
-			in.handle(p, d.fresh, nil)
+			if in.handle(p, d.fresh, nil); p.Kind == listParcel {
+				in.lists.Add(-1)
+			}
 			if d.from != nil && p.Kind == noticeParcel && in.mesh.profile.sawNotice(p.tag()) {
 				d.from.noteHandled(p.tag())
 			}

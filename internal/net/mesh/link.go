@@ -21,6 +21,7 @@ type link struct {
 	calling sync.Mutex    // one request at a time
 	outline atomic.Uint64 // the digest that the home peer last gave
 	settled atomic.Bool   // the mailbox as it was at first has been handled
+	drained atomic.Bool   // all of that has reached the inbox
 	broken  atomic.Bool
 	unkept  atomic.Uint64 // the tag of the last list that the home peer did not take
 	// noticesOnly marks a second link, whose other parcels come by the first.
@@ -94,6 +95,7 @@ func (l *link) read(ctx context.Context) {
 		if (len(p.Parcels) > 0 || p.Drained) && !m.inbox.add(delivery{l, p, fresh}) {
 			return
 		}
+		l.drained.Store(drained)
 	}
 }
 

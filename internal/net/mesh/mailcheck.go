@@ -1,6 +1,12 @@
 package mesh
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"harborline/internal/base/await"
+	"harborline/internal/identity"
+)
 
 // Mail says whether a device has had what its home peer holds for it.
 type Mail uint8
@@ -33,6 +39,42 @@ func (m *Mesh) CheckMail(asOf time.Time) Mail {
 	}
 	return MailRead
 }
+
+// AwaitList is for a dial of a peer that the person's list may forbid. It returns once this device has the list
+// as a home peer holds it, or has just sought one in vain. If ctx ends first, the next call for that peer goes on with the wait.
+func (m *Mesh) AwaitList(ctx context.Context, peer identity.DeviceID) error {
+	var asOf time.Time // With no other device to write to it, one reading lasts.
+	if len(m.Card().Unconfined()) > 1 {
+		first, _ := m.resident.wanted.LoadOrStore(peer, time.Now())
+		asOf, _ = first.(time.Time)
+	}
+	for pause := time.Millisecond; !m.resident.checkList(asOf); pause = min(2*pause, m.timing.settle) {
+		if err := await.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	m.resident.wanted.Delete(peer)
+	return nil
+}
+
+// checkList reports whether the wait for the list as of a time is over. If not, it asks for the search or the ping that is lacking.
+func (r *resident) checkList(asOf time.Time) bool {
+	switch l := r.current(); {
+	case l == nil:
+		if missed := r.missed.Load(); missed != nil && !missed.Before(asOf) {
+			return true
+		}
+	case asOf.IsZero() || l.answeredSince(asOf):
+		return l.listsRead()
+	default:
+		l.doubted.Store(true)
+	}
+	r.wake.Ring()
+	return false
+}
+
+// listsRead does not wait for notices, since handling one may take a dial.
+func (l *link) listsRead() bool { return l.drained.Load() && l.mesh.inbox.lists.Load() == 0 }
 
 func (l *link) answeredSince(t time.Time) bool {
 	pinged := l.pinged.Load()

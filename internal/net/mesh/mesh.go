@@ -85,6 +85,8 @@ type Config struct {
 	ShowRosters func(queries [][]byte) (pages [][]byte)
 	// OnShown, if set, is told of each community peer that has been shown this device's key.
 	OnShown func(identity.DeviceID)
+	// BeforeSync, if set, may delay or refuse each [Mesh.Dial] of a peer whose address is known.
+	BeforeSync func(context.Context, identity.DeviceID) error
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
 	Avoid func() Circle
 	// Shunned, if set, returns community peers that should not learn this device's key. It attaches to none

@@ -21,6 +21,10 @@ type resident struct {
 	link atomic.Pointer[link]
 	// misses counts the searches since one last found a home peer.
 	misses atomic.Int64
+	// missed is when the last search in vain began.
+	missed atomic.Pointer[time.Time]
+	// wanted has, by peer, when [Mesh.AwaitList] began to wait.
+	wanted sync.Map
 	// searching paces the dials of those searches. A peer that refuses answers at once, so nothing else would.
 	searching *rate.Limiter
 
@@ -38,6 +42,7 @@ func (r *resident) run(ctx context.Context) {
 		l, err := r.find(ctx)
 		if err != nil {
 			r.misses.Add(1)
+			r.missed.Store(&started)
 			m.log.Debug("no home peer answered", "error", err)
 			if !r.wake.Wait(ctx, pause.next()-time.Since(started)) {
 				return
@@ -134,7 +139,7 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 				publishAt = time.Now().Add(m.timing.settle + time.Duration(size)*time.Second/(16*slowLink))
 			}
 		}
-		if better := r.better(l); len(better) > 0 {
+		if better := r.better(l); len(better) > 0 && l.listsRead() { // The list may forbid some.
 			if !time.Now().Before(moveAt) {
 				moveAt = time.Now().Add(moving.next())
 				if moved, err := r.attach(ctx, better, m.takesCalls()); err == nil {

@@ -66,6 +66,11 @@ func (m *Mesh) Dial(ctx context.Context, key identity.DeviceID) (c *wire.Conn, e
 			return false
 		}
 		tried = append(tried, address)
+		if m.config.BeforeSync != nil {
+			if err = m.config.BeforeSync(ctx, key); err != nil {
+				return false
+			}
+		}
 		if c, err = m.config.Endpoint.Dial(ctx, address, wire.Sync, key); err == nil && m.config.OnShown != nil {
 			m.config.OnShown(key)
 		}
