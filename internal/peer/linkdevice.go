@@ -60,7 +60,11 @@ func seedHome(dir string, passphrase home.Passphrase, w devices.Welcome) (err er
 	if err != nil {
 		return err
 	}
-	return errors.Join(devices.ConfirmDevices(h, w.Known...), kept.joined.Edit(func(joined map[authority.SpaceID]links.Link) error {
+	guarding := h.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		s.Guarded = w.Guarded
+		return s, nil
+	})
+	return errors.Join(guarding, devices.ConfirmDevices(h, w.Known...), kept.joined.Edit(func(joined map[authority.SpaceID]links.Link) error {
 		for _, link := range w.Spaces {
 			joined[link.Space] = link
 		}
@@ -71,4 +75,16 @@ func seedHome(dir string, passphrase home.Passphrase, w devices.Welcome) (err er
 		}
 		return nil
 	}))
+}
+
+// adoptGuards lists the guards that came with the link, before anything dials.
+func (p *Peer) adoptGuards() error {
+	if len(p.home.Settings.Get().Guarded) == 0 {
+		return nil
+	}
+	p.Aliases.guard(p.home.Settings.Get().Guarded...)
+	return p.home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+		s.Guarded = nil
+		return s, nil
+	})
 }

@@ -125,7 +125,7 @@ func (p *Peer) open() error {
 	}
 	p.wireParts(kept)
 	p.wireNeighbours()
-	return nil
+	return p.adoptGuards()
 }
 
 func (p *Peer) openHome() (err error) {

@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/app/contacts"
 	"harborline/internal/app/links"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/base/qr"
@@ -32,6 +33,8 @@ type Welcome struct {
 	Contacts []contacts.Contact `cbor:"5,keyasint,omitempty"`
 	// Known are the devices that the user has confirmed, which the new one need not announce.
 	Known []identity.DeviceID `cbor:"6,keyasint,omitempty"`
+	// Guarded are the peers that it must not call. It cannot read the list until another device has heard from it.
+	Guarded []identity.DeviceID `cbor:"7,keyasint,omitempty"`
 }
 
 // IsLinkAnswer reports whether text is meant as the answer to a device's request.
@@ -60,6 +63,7 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 	if confined {
 		err = s.confine(&w, request, req)
 	} else {
+		w.Guarded = ownlist.Guarded(s.Mesh)
 		w.Certificate, err = s.certify(request, req.Recovery)
 	}
 	if err != nil {

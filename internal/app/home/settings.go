@@ -33,6 +33,8 @@ type Settings struct {
 	Proxy string `json:"proxy,omitempty"`
 	// SourceProxy is one for the connections of sources' spaces only.
 	SourceProxy string `json:"source_proxy,omitempty"`
+	// Guarded are the peers that the device which linked this one told it not to call. The first start moves them to the person's list.
+	Guarded []identity.DeviceID `json:"guarded,omitempty"`
 	// SourcesDirect is the user's word that this device may connect without one, even to a source's space that has been used with one.
 	SourcesDirect bool   `json:"sources_direct,omitempty"`
 	Listen        string `json:"listen,omitempty"`

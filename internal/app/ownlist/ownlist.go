@@ -7,6 +7,7 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
+	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 )
 
@@ -42,6 +43,17 @@ func ListedSpace(key string) (authority.SpaceID, bool) {
 	id, isSpace := strings.CutPrefix(key, SpaceEntry+"/")
 	space, err := authority.ParseSpaceID(id)
 	return space, isSpace && err == nil
+}
+
+// Guarded returns the peers that have a [GuardedEntry].
+func Guarded(m *mesh.Mesh) (peers []identity.DeviceID) {
+	for key := range m.List() {
+		id, guarded := strings.CutPrefix(key, GuardedEntry+"/")
+		if peer, err := identity.ParseDeviceID(id); guarded && err == nil {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 // Publish sets an entry of the list, or deletes it if value is nil.
