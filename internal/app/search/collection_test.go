@@ -1,7 +1,9 @@
 package search
 
 import (
+	"bufio"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"harborline/internal/content/filetext"
@@ -66,6 +68,16 @@ func TestAFilterNeedsNoAccents(t *testing.T) {
 	for value, want := range map[string]bool{"tromso kai": true, "TROMSØ KAI/cafe": true, "tromsokai": false, "tromso": false} {
 		if holds, err := parseFilter("folder", value); err != nil || holds(&document{Path: "Tromsø kai/Café/bid.txt"}, stamp{}) != want {
 			t.Errorf("folder:%s should give %v: %v", value, want, err)
+		}
+	}
+}
+
+func TestAMailboxOfOneMessageIsLeftToShareAProcess(t *testing.T) {
+	const message = "From a@example.org Mon Jan  1 10:00:00 2001\nMessage-ID: <1@example.org>\n\nThe dredger.\n\n"
+	for file, want := range map[string]string{message: message, message + message: ""} {
+		r, in := reader{Service: new(Service), drafts: map[*shelf]*draft{}}, task{shelf: newShelf(vault.Scope{}, Library{})}
+		if lone := r.parseUnlessLone(t.Context(), in, bufio.NewReader(strings.NewReader(file))); string(lone) != want || (len(r.drafts) == 0) != (want != "") {
+			t.Errorf("of %q it leaves %q, and has begun %d batches", file, lone, len(r.drafts))
 		}
 	}
 }
