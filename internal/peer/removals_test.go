@@ -161,6 +161,14 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		"an edit moved twice, a deletion":       {"rm", "edit, " + toDesk + ", " + toLegal, nil, nil},
 		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: strings.Replace(withoutSource, "rained", "[...]", 1), "news:copy": snowed(withSource)}, nil},
 		"an undeletion, a cut and its erasure":  {"cut, erase-version", "rm, restore", stories{here: withoutSource, "news:copy": withSource}, nil},
+		"a moved replacement, a cut":            {"cut", "edit, rm, put, " + toDesk, stories{desk: snowed(withoutSource)}, nil},
+		"a moved replacement, a deletion":       {"rm", "rm, put, " + toDesk, nil, nil},
+		"a moved replacement, an erasure":       {"erase", "rm, put, " + toDesk, nil, nil},
+		"a replaced copy, a cut":                {"cut", toDesk + ", edit, rm, put", stories{desk: snowed(withoutSource)}, nil},
+		"a replaced copy, a deletion":           {"rm", toDesk + ", rm, put", nil, nil},
+		"a replaced copy, a late cut":           {toDesk + ", rm, put", "cut", stories{desk: withoutSource}, nil},
+		"a replaced copy moves on, a cut":       {"cut", toDesk + ", rm, put, " + toLegal, stories{legal: withoutSource}, nil},
+		"replaced at both ends, a cut":          {"cut", "rm, put, " + toDesk + ", rm, put", stories{desk: withoutSource}, nil},
 		"a replaced edit, an erasure":           {"erase-version", "edit, rm, put", nil, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -301,6 +309,22 @@ func TestACutReachesARivalCopyThoughNeitherMoverReachesBoth(t *testing.T) {
 			want := stories{"news:story.md": draft, "news/legal:" + name: withoutSource}
 			maps.Copy(want, his)
 			c.awaitStories(c.ana, want)
+		})
+	}
+}
+
+func TestAMovedEditThatCrossedADeletionComesBackWithTheCutBeforeThat(t *testing.T) {
+	for _, his := range []string{"mv news/desk:story.md, edit", "edit, mv news/desk:story.md, put"} {
+		t.Run(his, func(t *testing.T) {
+			c := newColleagues(t)
+			c.crossOver("cut, rm", his)
+			c.awaitStories(c.ana, nil)
+			waiting := must(c.ana.SetAside(t.Context(), "news/desk"))(t)
+			if len(waiting) != 1 {
+				t.Fatalf("%+v wait for review", waiting)
+			}
+			must(c.ana.Accept(t.Context(), client.Doc{Scope: "news/desk", Resource: waiting[0].Resource}, waiting[0].Version, confirmed))(t)
+			c.awaitStories(c.ana, stories{"news/desk:story.md": snowed(withoutSource)})
 		})
 	}
 }

@@ -6,6 +6,6 @@
 
 **Cause.** Of two sides that undo each other's cuts, the one that was online won, or else the one that brought back fewer words. In prose the name is then blanked, which a Word file does not allow.
 
-**Fix.** Where it cannot be blanked, the side without a cut name wins. If each has the name that the other cut, one of them stays.
+**Fix.** Where it cannot be blanked, the side without a cut name wins. A tester, a model, showed that this missed tables, a name that opens a sentence, and a file that had moved. One measure now serves them all. If each has the name that the other cut, one of them stays.
 
-**Test.** `TestOfTwoWordFilesThatUndoEachOthersCutsTheOneWithoutTheNameWins`.
+**Test.** `TestOfTwoWordFilesThatUndoEachOthersCutsTheOneWithoutTheNameWins`, `TestOfTwoFilesThatCannotBeBlankedTheOneWithoutTheNameWins`.

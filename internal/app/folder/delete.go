@@ -114,6 +114,7 @@ func (f *folder) pushDeletion(r *record) error {
 			}
 		}
 	}
+	f.noteGone(r)
 	f.toOutline = append(f.toOutline, r)
 	f.index.depart(r)
 	f.unsynced.entry(r.Name)

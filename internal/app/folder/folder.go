@@ -90,6 +90,8 @@ type view struct {
 	backlog []key
 	// missing has the time since which each known file has been absent.
 	missing map[key]time.Time
+	// justGone has when the deletions of the last few files were dealt with.
+	justGone map[*record]time.Time
 	// asked is since when the other folders must have looked for the files that are leaving.
 	asked time.Time
 	// unanswered is set while some have not.

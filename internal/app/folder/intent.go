@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 )
@@ -58,7 +59,9 @@ func (f *folder) intendToSend(batch []*upload) error {
 			f.index.put(r)
 			f.noteArrival(u, r.Resource)
 		} else {
-			rand.Read(u.seed[:])
+			if rand.Read(u.seed[:]); u.replaces != nil && !f.allowed.has(u.key) {
+				u.seed = vault.SeedReplacing(u.replaces.Resource)
+			}
 			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
 			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Undid: u.undid})
 			f.noteArrival(u, resource)

@@ -74,6 +74,8 @@ type upload struct {
 	// heldOf is that of a held file which it was made from, and wasHeldAs are its holds under other names.
 	heldOf    item.ResourceID
 	wasHeldAs []*record
+	// replaces is a file that has just gone, and that this new one is like.
+	replaces *record
 	// seed fixes the ID of a new document.
 	seed [32]byte
 	// rival is a document that has the name of a new file.
@@ -118,6 +120,7 @@ func (f *folder) push() error {
 			u.err = fmt.Errorf("%w: %s", errNotTaken, refusal.Error())
 		}
 	}
+	f.findReplaced(batch)
 	f.holdBack(batch)
 	for _, u := range batch {
 		if u.doubtful && (u.err == nil || errors.Is(u.err, errReadOnly)) {

@@ -54,15 +54,7 @@ func (f *folder) question(batch []*upload) {
 	erasedAt, moves := f.erasedByLength(batch), sync.OnceValue(f.findOriginals)
 	synced := sync.OnceValue(func() set[sum] { return f.index.syncedAmong(batch) })
 	each(f.disk, batch, false, func(u *upload, in dir, base string) (err error) {
-		file := &revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum), Content: func() (data []byte) {
-			if data = u.data; data == nil {
-				err = in.stream(base, u.stamp, u.growing, func(content io.Reader) (err error) {
-					data, err = io.ReadAll(content)
-					return err
-				})
-			}
-			return data
-		}}
+		file := f.fileOf(u, in, base, &err)
 		if u.asked == nil && u.was != nil {
 			u.asked = f.askOfEdit(u, file, moves)
 		}
@@ -87,6 +79,19 @@ func (f *folder) question(batch []*upload) {
 		}
 		return errors.Join(err, f.ctx.Err())
 	})
+}
+
+// fileOf describes an upload's file, which is read only if that is needed. A failure to read it is left in err.
+func (f *folder) fileOf(u *upload, in dir, base string, err *error) *revival.File {
+	return &revival.File{Size: u.stamp.Size, Is: f.hashesTo(u.sum), Content: func() (data []byte) {
+		if data = u.data; data == nil {
+			*err = in.stream(base, u.stamp, u.growing, func(content io.Reader) (err error) {
+				data, err = io.ReadAll(content)
+				return err
+			})
+		}
+		return data
+	}}
 }
 
 // askOfEdit compares a file with the past of its own document.
@@ -121,6 +126,9 @@ func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom
 // and for a new one those that had its name, or whose files any folder has lately replaced or removed.
 func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.ResourceID, synced func() set[sum]) *revival.Question {
 	others := slices.Clone(u.suspects)
+	if u.replaces != nil && f.missedNewsOf(u.replaces) {
+		others = append(others, u.replaces.Resource)
+	}
 	if u.was == nil {
 		others = slices.Concat(others, lately, slices.DeleteFunc(f.vault().Namesakes(f.scope, u.name), f.deletedHere))
 		if r := f.index.records[departed][key(u.sum[:])]; r != nil && !f.deletedHere(r.Resource) {

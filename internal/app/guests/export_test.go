@@ -23,7 +23,13 @@ func (s *Service) HoldTurn(ctx context.Context, at locate.Document) (release fun
 
 // SlowRound runs one round for the first share of a document, and calls meanwhile once it has read both histories.
 func (s *Service) SlowRound(ctx context.Context, at locate.Document, meanwhile func()) error {
-	r, once := s.newRound(ctx, s.linksOf(at)[0], new(sums)), sync.OnceFunc(meanwhile)
-	r.justChanged = func(item.ResourceID) bool { once(); return false }
+	once := sync.OnceFunc(meanwhile)
+	return s.KeepersRound(ctx, at, func(item.ResourceID) bool { once(); return false })
+}
+
+// KeepersRound is TendAsKeeper for a share whose turn the test holds.
+func (s *Service) KeepersRound(ctx context.Context, at locate.Document, justChanged func(item.ResourceID) bool) error {
+	r := s.newRound(ctx, s.linksOf(at)[0], new(sums))
+	r.justChanged = justChanged
 	return r.run(item.ID{})
 }

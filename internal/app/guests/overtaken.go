@@ -56,3 +56,16 @@ func (r *round) wasCarried(theirs vault.Revision) bool {
 	return theirs.Action == document.Mirrored ||
 		slices.ContainsFunc(r.ours, func(v vault.Revision) bool { return v.Action == document.Mirrored && v.Time.Equal(theirs.Time) })
 }
+
+// anotherIsTakingIn reports whether a round in the background should stop, and go on from another device's work once that has paused.
+// Otherwise each would repeat a long backlog on a branch of its own, and every write would compare all those.
+func (r *round) anotherIsTakingIn() bool {
+	if r.justChanged == nil || !r.justChanged(r.Resource) {
+		return false
+	}
+	known := setOf(r.ours)
+	return slices.ContainsFunc(r.settler().Heads(r.team, r.Resource), func(head item.ID) bool {
+		version, err := r.Vault.Stat(r.team, r.Resource, head)
+		return err == nil && !known[head] && version.Action == document.Mirrored
+	})
+}

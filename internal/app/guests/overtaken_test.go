@@ -154,3 +154,26 @@ func TestTextsThatTwoAdminsPassOnAtOnceComeToTheTeamsText(t *testing.T) {
 		})
 	}
 }
+
+func TestADeviceStopsTakingInABacklogThatAnotherIsTakingIn(t *testing.T) {
+	s, text := newHeldShare(t), bare
+	for range 6 {
+		text += "\nMore.\n"
+		s.gus.Write(s.his, text, client.Saved)
+	}
+	s.editor.AwaitText(s.his, text)
+	versions := func() int { return len(must(s.editor.Running.Guests.Vault.Log(s.ours.Scope, s.ours.Resource))(t)) }
+	err := s.editor.Running.Guests.KeepersRound(t.Context(), s.ours, func(item.ResourceID) bool {
+		if versions() == 2 {
+			s.carry(t, s.ours, s.logOfCopy(t)[2].Time, bare+"\nMore.\n\nMore.\n")
+		}
+		return versions() > 1
+	})
+	if err == nil || versions() != 3 {
+		t.Fatalf("the round ends with %v, and the story has %d versions", err, versions())
+	}
+	s.release()
+	if s.editor.AwaitText(original, text); versions() != 7 {
+		t.Errorf("six saves have come to %d versions", versions()-1)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"harborline/internal/app/catalog"
+	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -41,7 +42,7 @@ const (
 
 // IsTopic reports whether a note is about a leftover, or may lead to one.
 func IsTopic(about string) bool {
-	return slices.ContainsFunc([]string{topic, unmovedTopic, RivalsTopic}, func(prefix string) bool { return strings.HasPrefix(about, prefix) })
+	return slices.ContainsFunc([]string{topic, settle.UnmovedTopic, RivalsTopic}, func(prefix string) bool { return strings.HasPrefix(about, prefix) })
 }
 
 // Note says that a document stays. The public scope has no notes.

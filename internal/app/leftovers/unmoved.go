@@ -3,6 +3,7 @@ package leftovers
 import (
 	"slices"
 
+	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -12,17 +13,13 @@ import (
 // An admin's erasure destroys the end of a move that it had not seen, and a device whose link has just died takes
 // itself to be in touch. Finding the copy then takes a search of every scope, so only those who move documents make it.
 
-const (
-	// unmovedTopic, with a document's ID, says that its eraser knew of no move of it.
-	unmovedTopic = "erased-unmoved/"
-	// moverTopic says that a device has moved some document out of the scope.
-	moverTopic = "mover"
-)
+// moverTopic says that a device has moved some document out of the scope.
+const moverTopic = "mover"
 
 // NoteUnmoved comes before the erasure of a whole document.
 func NoteUnmoved(v *vault.Vault, doc vault.Doc) {
 	if now, err := v.Stat(doc.Scope, doc.Resource, item.ID{}); err == nil && now.Action != document.MovedAway {
-		_, _ = v.SetNote(doc.Scope, unmovedTopic+doc.Resource.String(), []byte{1}) // Nothing may hold up the erasure.
+		_, _ = v.SetNote(doc.Scope, settle.UnmovedTopic+doc.Resource.String(), []byte{1}) // Nothing may hold up the erasure.
 	}
 }
 
@@ -41,8 +38,8 @@ func ErasedUnmoved(v *vault.Vault, in vault.Scope, by identity.DeviceID) []item.
 	if notes, err := v.Notes(in, moverTopic); err == nil && !slices.ContainsFunc(notes, func(n vault.Note) bool { return n.Author == by }) {
 		return erased
 	}
-	for _, about := range v.Topics(in, unmovedTopic) {
-		resource, err := item.ParseResourceID(about[len(unmovedTopic):])
+	for _, about := range v.Topics(in, settle.UnmovedTopic) {
+		resource, err := item.ParseResourceID(about[len(settle.UnmovedTopic):])
 		if t := v.Trail(vault.Doc{Scope: in, Resource: resource}); err == nil && t.Fate == vault.FateErased && len(t.Docs) == 1 {
 			erased = append(erased, resource)
 		}

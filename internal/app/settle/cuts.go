@@ -109,7 +109,7 @@ func (s Settler) Harm(ctx context.Context, of vault.Doc, head, other item.ID) (h
 		} else if words == 0 {
 			continue
 		}
-		if named, err := j.undoesName(d, base, cutter); named || err != nil {
+		if exposes, err := j.exposure(d, base, cutter); exposes == merge.Name || err != nil {
 			return vault.UndoesName, err
 		}
 		harm = vault.UndoesWords
@@ -125,8 +125,8 @@ type claim struct {
 	// words counts those of it that the other side took out. It is harmless if there are known to be none.
 	words           int
 	harmless, apart bool
-	// exposes is set if one of those words is written like a name, in a file where it cannot be blanked.
-	exposes bool
+	// exposes is that of those words, in a file where they cannot be blanked.
+	exposes merge.Exposure
 }
 
 // claim gives a side the other's changes that clash with nothing, if it would undo them or partly is set.
@@ -139,23 +139,24 @@ func (j *joiner) claim(side, base, other *draft, partly bool) (c claim, err erro
 		}
 	}
 	if c.harmless = known && c.words == 0; c.words > 0 && err == nil {
-		c.exposes, err = j.exposesName(&c.draft, base, other)
+		c.exposes, err = j.lastingExposure(&c.draft, base, other)
 	}
 	return c, err
 }
 
-func (j *joiner) exposesName(d, base, cutter *draft) (bool, error) {
-	if content, err := j.text(d); unlessUnmergeable(err) != nil || err == nil && merge.Mergeable(content) {
-		return false, err
+// lastingExposure is [joiner.exposure], unless the words can be blanked.
+func (j *joiner) lastingExposure(d, base, cutter *draft) (merge.Exposure, error) {
+	if content, err := j.text(d); unlessUnmergeable(err) != nil || err == nil && merge.IsProse(d.Path) && merge.Mergeable(content) {
+		return merge.NoName, err
 	}
-	return j.undoesName(d, base, cutter)
+	return j.exposure(d, base, cutter)
 }
 
-// undoesName reports whether a draft has a name that cutter has taken out since base.
-func (j *joiner) undoesName(d, base, cutter *draft) (bool, error) {
+// exposure returns that of the words of a draft which cutter has taken out since base.
+func (j *joiner) exposure(d, base, cutter *draft) (merge.Exposure, error) {
 	cuts, errCuts := j.cuts(cutter, base, d)
 	text, _, err := j.wording(d)
-	return cuts.HasNameIn(text), cmp.Or(errCuts, err)
+	return cuts.ExposureIn(text), cmp.Or(errCuts, err)
 }
 
 // beats prefers the claim that brings nothing back, then the one that exposes no name, then the one that was not written apart, then the one that brings back less.
@@ -164,7 +165,7 @@ func (c claim) beats(other claim) bool {
 	case c.harmless || other.harmless:
 		return !other.harmless
 	case c.exposes != other.exposes:
-		return other.exposes
+		return c.exposes < other.exposes
 	case c.apart != other.apart:
 		return other.apart
 	}

@@ -1,10 +1,8 @@
 package settle
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"path"
 	"slices"
 
 	"harborline/internal/app/note"
@@ -26,7 +24,7 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	if err != nil || len(moved.LeftBehind) == 0 || moved.Action != document.MovedAway {
 		return err
 	}
-	there, found := s.Vault.Successor(moved)
+	there, found := s.successor(ctx, moved)
 	if !found {
 		return nil
 	}
@@ -58,32 +56,15 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 	return putOff
 }
 
-// carryName gives a moved document the name that an edit gave it, unless its mover chose another. The old one may be a source's.
-// It keeps the folder that the mover put it in. A public name is only ever chosen by a person.
-func (j *joiner) carryName(moved, there vault.Entry, edit *draft) (vault.Entry, error) {
-	base, err := j.base([]item.ID{moved.Version}, edit.Version, 0)
-	if err != nil {
-		return there, err
-	}
-	next, _ := j.Vault.MovedTo(moved) // It has led there.
-	old, name := cmp.Or(base.Path, moved.Path), edit.Path
-	if there.Path != old {
-		name = path.Join(path.Dir(there.Path), path.Base(name))
-	}
-	if name == there.Path || path.Base(there.Path) != path.Base(old) || vault.IsConflictName(name) ||
-		there.Deleted || next.Scope == j.scope || there.Scope.ID == there.Scope.Space.Public() {
-		return there, nil
-	}
-	return j.Vault.Amend(j.ctx, there.Scope, vault.Write{
-		Resource: there.Resource, Parents: []item.ID{there.Version}, Path: name, Mode: there.Mode, Time: there.Time, Action: document.Renamed,
-	})
-}
-
 // carryCuts blanks, where a document is now, what an edit that stays behind has taken out. That shows its readers no new word.
 func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
-	there, found := j.Vault.Successor(moved)
+	there, found := j.successor(j.ctx, moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
 		return nil
+	}
+	there, err := j.hideName(moved, there, edit)
+	if err != nil {
+		return err
 	}
 	owed, err := j.cutsOwed(moved, there, edit)
 	if owed == nil {
@@ -98,10 +79,13 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 
 // recallCuts undoes [joiner.carryCuts] for an edit that a person has declined, wherever nobody has reworded the blanks since.
 func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
-	there, found := j.Vault.Successor(moved)
+	there, found := j.successor(j.ctx, moved)
 	edit, err := j.load(declined)
 	if err != nil || !found || there.Deleted || !j.mayWrite(j.Device, there.Scope) {
 		return nil //nolint:nilerr // An edit that does not open has blanked nothing, and can still be declined.
+	}
+	if there, err = j.recallName(moved, there, edit); err != nil {
+		return err
 	}
 	now := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
 	base, err := j.base(now.tips(), declined, 0)

@@ -3,7 +3,9 @@ package settle
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/content/document"
@@ -16,11 +18,13 @@ import (
 // the old text waits for review. So does any, if that text has been erased. Every writer's device comes to the same result.
 func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 	for _, resource := range s.Vault.Replacements(old) {
-		now, err := s.Vault.Stat(old.Scope, resource, item.ID{})
-		if err != nil {
+		now, listed := s.listedAs(ctx, vault.Doc{Scope: old.Scope, Resource: resource}, nil)
+		if _, err := s.Vault.Stat(old.Scope, resource, item.ID{}); errors.Is(err, vault.ErrNoKey) {
 			return err
+		} else if !listed || !s.mayWrite(s.Device, now.Scope) {
+			continue
 		}
-		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(now, true)
+		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(resource, now, true)
 		if err == nil && undoes {
 			err = s.Vault.HoldForReview(ctx, now)
 		}
@@ -34,7 +38,7 @@ func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 // awaitsCheck reports whether [Settler.CheckReplacements] has yet to change a document. In doubt it has.
 func (s Settler) awaitsCheck(ctx context.Context, file vault.Entry) bool {
 	return slices.ContainsFunc(s.Vault.Forerunners(vault.Doc{Scope: file.Scope, Resource: file.Resource}), func(old item.ResourceID) bool {
-		undoes, err := s.joiner(ctx, file.Scope, old).checkReplacement(file, false)
+		undoes, err := s.joiner(ctx, file.Scope, old).checkReplacement(file.Resource, file, false)
 		return undoes || err != nil && !isLost(err)
 	})
 }
@@ -50,24 +54,41 @@ func (j *joiner) firstReplacement(last item.ResourceID) (first vault.Revision, o
 		if err != nil {
 			return first, false, err
 		}
-		deletions := map[item.ID]bool{}
-		for _, r := range log {
-			if deletions[r.Version] = r.Deleted; !r.Deleted && slices.ContainsFunc(r.Parents, func(id item.ID) bool { return deletions[id] }) {
-				return first, false, nil
-			}
+		if !lastRevival(log).IsZero() {
+			return first, false, nil
 		}
 		first = log[0]
 	}
 	return first, true, nil
 }
 
-// checkReplacement reports whether a replacement undoes a removal. With mend, it first gives it the cuts that merge.
-func (j *joiner) checkReplacement(now vault.Entry, mend bool) (undoes bool, _ error) {
-	first, open, err := j.firstReplacement(now.Resource)
+// lastRevival returns when someone last brought a document back after a deletion, or zero.
+func lastRevival(log []vault.Revision) (at time.Time) {
+	deletions := map[item.ID]bool{}
+	for _, r := range log {
+		if deletions[r.Version] = r.Deleted; !r.Deleted && slices.ContainsFunc(r.Parents, func(id item.ID) bool { return deletions[id] }) {
+			at = r.Written
+		}
+	}
+	return at
+}
+
+// checkReplacement reports whether a replacement, as it is now, undoes a removal. With mend, it first gives it the cuts that merge.
+func (j *joiner) checkReplacement(replacement item.ResourceID, now vault.Entry, mend bool) (undoes bool, _ error) {
+	first, open, err := j.firstReplacement(replacement)
 	if !open {
 		return false, err
 	}
+	hasMoved := now.Resource != replacement
+	if hasMoved {
+		if log, err := j.Vault.Log(now.Scope, now.Resource); err != nil || !lastRevival(log).IsZero() {
+			return false, err
+		}
+	}
 	if j.Node.Eraser.WasErased(j.scope.Space, j.scope.ID, j.resource) {
+		if notes, err := j.Vault.Notes(j.scope, UnmovedTopic+j.resource.String()); hasMoved && len(notes) == 0 {
+			return false, err // Release 0.6.0 spared no replacement that had moved away.
+		}
 		spared, err := j.Vault.IsSpared(vault.Doc{Scope: j.scope, Resource: j.resource}, now.Resource)
 		return !spared && j.Node.Eraser.ErasedWhole(j.scope.Space, j.scope.ID, j.resource) && j.Node.Eraser.ErasedIn(j.scope.Space, j.scope.ID)[j.resource], err
 	}
@@ -92,13 +113,13 @@ func (j *joiner) checkReplacement(now vault.Entry, mend bool) (undoes bool, _ er
 	return false, nil
 }
 
-// crossingOwnDeletion returns the last deletion by a replacement's author before that began,
+// crossingOwnDeletion returns the last deletion by a replacement's author before that began, or else the first after that, as a folder's is,
 // and the latest versions that neither follow it nor lead to any of that device's.
 func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossing []*draft, _ error) {
 	log, err := j.Vault.Log(j.scope, j.resource)
 	follows, covered := map[item.ID]bool{}, map[item.ID]bool{}
 	for _, r := range log {
-		if r.Deleted && r.Action != document.Declined && r.Author == first.Author && !r.Written.After(first.Written) {
+		if r.Deleted && r.Action != document.Declined && r.Author == first.Author && (own == item.ID{} || !r.Written.After(first.Written)) {
 			own, follows = r.Version, map[item.ID]bool{r.Version: true}
 		} else {
 			follows[r.Version] = slices.ContainsFunc(r.Parents, func(id item.ID) bool { return follows[id] })
@@ -132,7 +153,7 @@ func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft, mend b
 	joined := &draft{Entry: *now, standsFor: []item.ID{deletion}}
 	if words, known, err := j.bringsBack(joined, base, edit); err != nil || known && words == 0 {
 		return false, err
-	} else if kept, err := j.takeContent(joined, base, edit, false); err != nil || !kept || j.widensToGuests(j.scope, *now) {
+	} else if kept, err := j.takeContent(joined, base, edit, false); err != nil || !kept || now.Scope != j.scope && j.Widens(j.scope, now.Scope) || j.widensToGuests(j.scope, *now) {
 		return true, err
 	} else if same, err := j.same(joined, &draft{Entry: *now}); err != nil || same {
 		return false, err

@@ -128,14 +128,14 @@ func (j *joiner) carry(moved vault.Entry, edit *draft, asked bool) (Outcome, err
 
 // carryThen also takes one more step with the result, while the edit still waits.
 func (j *joiner) carryThen(moved vault.Entry, edit *draft, asked bool, then func(Outcome) error) (out Outcome, err error) {
-	there, found := j.Vault.Successor(moved)
+	there, found := j.successor(j.ctx, moved)
 	if !found || !j.mayWrite(j.Device, there.Scope) {
 		return out, ErrOutOfReach
 	} else if there.Locked {
 		return out, vault.ErrNoKey
 	}
 	if edit.Deleted {
-		return j.carryDeletion(moved, there, edit.Version)
+		return j.carryDeletion(moved, there, edit.Entry)
 	} else if erased, err := j.hasOnlyErasedText(moved, there); err != nil {
 		return out, err
 	} else if erased && !slices.Contains(j.crossed(), edit.Version) {
@@ -232,7 +232,9 @@ func (j *joiner) withEdit(current, base, edit *draft) (joined, loser *draft, _ e
 	theirs, err := j.claim(edit, base, current, true)
 	if err != nil {
 		return nil, nil, err
-	} else if !theirs.harmless {
+	} else if exposes, err := j.lastingExposure(joined, base, edit); err != nil {
+		return nil, nil, err
+	} else if !theirs.harmless && theirs.exposes >= exposes {
 		return joined, edit, j.blank(joined, base, edit)
 	}
 	joined.adopt(&theirs.draft)
@@ -255,14 +257,14 @@ func (j *joiner) fillBlanks(current, base, edit *draft) (*draft, error) {
 }
 
 // carryDeletion deletes a document where it is now. One that was only folded into another of its scope takes nothing with it.
-func (j *joiner) carryDeletion(moved, there vault.Entry, deletion item.ID) (out Outcome, err error) {
+func (j *joiner) carryDeletion(moved, there, deletion vault.Entry) (out Outcome, err error) {
 	next, _ := j.Vault.MovedTo(moved) // It has led there.
 	if out.Entry = there; !there.Deleted && next.Scope != j.scope {
-		if out.Entry, err = j.RemoveCopy(j.ctx, vault.Doc{Scope: there.Scope, Resource: there.Resource}); err != nil {
+		if out.Entry, err = j.RemoveCopy(j.ctx, deletion, []item.ID{moved.Version}, j.Vault.Trail(next).Last()); err != nil {
 			return out, err
 		}
 	}
-	_, err = j.dismiss(j.ctx, moved, deletion)
+	_, err = j.dismiss(j.ctx, moved, deletion.Version)
 	return out, err
 }
 

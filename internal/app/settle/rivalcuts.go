@@ -42,7 +42,7 @@ func (w *Watcher) keepRivalsCut(ctx context.Context, about subject, state watche
 		met = w.watchCopies(about, became)
 		if to, found := w.Vault.MovedTo(end); found && w.mayComeFrom(to, about.resource) {
 			w.watchCopies(about, w.Vault.Trail(to).Resources()...)
-			if there, found := w.Vault.Successor(end); found && !there.Deleted {
+			if there, found := w.successor(ctx, end); found && !there.Deleted {
 				copies[became] = there
 			}
 		}
@@ -119,7 +119,7 @@ func (j *joiner) carryRivalsCuts(moved, there, rival, theirs vault.Entry) error 
 		}
 		cuts.Drop(accepted)
 	}
-	if !cuts.HasNameIn(now) {
+	if cuts.ExposureIn(now) == merge.NoName {
 		return nil
 	}
 	return j.Vault.HoldForReview(j.ctx, there)
@@ -147,14 +147,8 @@ func (j *joiner) rivalsCuts(moved, rival, theirs vault.Entry) (merge.Cuts, error
 
 // atLastReview returns the version that a rival's copy had when someone last brought the other back from a deletion.
 func (j *joiner) atLastReview(there, theirs vault.Entry) (then vault.Entry, reviewed bool) {
-	var at time.Time
-	deletions := map[item.ID]bool{}
 	log, _ := j.Vault.Log(there.Scope, there.Resource) // In doubt, nobody has.
-	for _, r := range log {
-		if deletions[r.Version] = r.Deleted; !r.Deleted && slices.ContainsFunc(r.Parents, func(id item.ID) bool { return deletions[id] }) {
-			at = r.Written
-		}
-	}
+	at := lastRevival(log)
 	log, _ = j.Vault.Log(theirs.Scope, theirs.Resource)
 	for _, r := range slices.Backward(log) {
 		if r.Written.Before(at) && !r.Locked {

@@ -18,8 +18,8 @@ func (s Settler) JoinRivals(ctx context.Context, second, first vault.Entry) erro
 	if folded, err := s.foldRival(ctx, second, first); folded || err != nil && !isLost(err) {
 		return err
 	}
-	ours, _ := s.Vault.Successor(second) // Both are read before either changes. One that is out of sight is zero.
-	theirs, _ := s.Vault.Successor(first)
+	ours, _ := s.successor(ctx, second) // Both are read before either changes. One that is out of sight is zero.
+	theirs, _ := s.successor(ctx, first)
 	failures := []error{s.followRival(ctx, second, first), s.followRival(ctx, first, second)}
 	// A copy that was deleted once both could be seen may have gone only as the second of two.
 	isLate := func(now vault.Entry) bool { return second.Author != s.Device && now.Written.After(second.Written) }
@@ -66,11 +66,6 @@ func (s Settler) oldest(doc vault.Doc) item.ID {
 	return ancestry.Of(&s.Node.Reader, doc.Scope.Space, doc.Resource).Oldest()
 }
 
-// RemoveCopy deletes a document that a move has made. What was written there since is left behind for review.
-func (s Settler) RemoveCopy(ctx context.Context, doc vault.Doc) (vault.Entry, error) {
-	return s.Vault.RemoveSeen(ctx, doc.Scope, doc.Resource, []item.ID{s.oldest(doc)})
-}
-
 // followRival carries the changes that only the rival took along to the other's copy, on the terms of [Settler.Follow].
 func (s Settler) followRival(ctx context.Context, moved, rival vault.Entry) (err error) {
 	j, text := s.joiner(ctx, moved.Scope, moved.Resource), &draft{Entry: rival}
@@ -79,7 +74,7 @@ func (s Settler) followRival(ctx context.Context, moved, rival vault.Entry) (err
 			return err
 		}
 	}
-	there, found := s.Vault.Successor(moved)
+	there, found := s.successor(ctx, moved)
 	if !found || text.Deleted || j.history.Includes([]item.ID{moved.Version}, []item.ID{text.Version}) {
 		return nil
 	} else if s.Widens(moved.Scope, there.Scope) || s.widensToGuests(moved.Scope, there) || !s.isInTime(ctx, moved, text.Version) {
@@ -93,13 +88,13 @@ func (s Settler) followRival(ctx context.Context, moved, rival vault.Entry) (err
 // followRivalsCopy gives a move's copy what has been done to the rival's, whose current version is theirs.
 // For more readers, or in a clash, it takes only the cuts.
 func (s Settler) followRivalsCopy(ctx context.Context, moved, rival, theirs vault.Entry) error {
-	there, found := s.Vault.Successor(moved)
-	copied := vault.Doc{Scope: there.Scope, Resource: there.Resource}
+	there, found := s.successor(ctx, moved)
 	switch {
 	case !found || there.Deleted || theirs.Version == (item.ID{}) || theirs.Action == document.MovedAway || !s.mayWrite(s.Device, there.Scope):
 		return nil
 	case theirs.Deleted && theirs.Marks.Has(document.Final):
-		_, err := s.RemoveCopy(ctx, copied)
+		to, _ := s.Vault.MovedTo(moved) // It has led there.
+		_, err := s.removeCopy(ctx, s.Vault.Trail(to).Last())
 		return err
 	case theirs.Deleted || there.Scope.ID == there.Scope.Space.Public(): // Only a person publishes a text.
 		return nil

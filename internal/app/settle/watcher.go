@@ -205,7 +205,7 @@ func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wai
 
 // followMove carries this device's edits after a move, and anyone's deletions. A cut cannot wait for its author's device, so that has only a head start.
 func (w *Watcher) followMove(ctx context.Context, moved vault.Entry, state watched) (wait time.Duration, _ error) {
-	there, found := w.Vault.Successor(moved)
+	there, found := w.successor(ctx, moved)
 	if found && !w.current(there.Scope) {
 		return turn, nil
 	}

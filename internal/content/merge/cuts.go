@@ -179,10 +179,28 @@ func (c Cuts) has(w word) bool {
 	return slices.ContainsFunc(w.marks(), func(m mark) bool { return c[m] })
 }
 
-// HasNameIn reports whether a text has a word that was cut, and that has a capital in the middle of a sentence.
-func (c Cuts) HasNameIn(text string) bool {
-	tokens := words(text)
-	return slices.ContainsFunc(c.find(tokens), func(i int) bool { return formAt(tokens, i) == asName })
+// Exposure says how much a word is written like a name.
+type Exposure uint8
+
+// The exposures, from the least.
+const (
+	NoName Exposure = iota
+	// PerhapsName has a capital where a sentence may begin.
+	PerhapsName
+	// Name has one in the middle of a sentence.
+	Name
+)
+
+// ExposureIn returns the greatest among the words of a text that were cut.
+func (c Cuts) ExposureIn(text string) (worst Exposure) {
+	for _, w := range wordsAmong(words(text)) {
+		if w.form == asName && c.has(w) {
+			return Name
+		} else if w.form == opening && !w.slight() && c[w.markAs(unlessSlight)] {
+			worst = PerhapsName
+		}
+	}
+	return worst
 }
 
 // Blanked returns a text with a [Blank] in the place of what was cut.

@@ -26,10 +26,16 @@ const sparedTopic = "erased-before/"
 // replacing returns the nonce for a document at the path of a deleted one, or zero if it does not count as a replacement.
 func (s *scope) replacing(old view) (nonce [32]byte) {
 	if old.version != nil && !s.public && old.rank() == final && old.item.Author == s.v.me && len(old.doc.Heads) == 1 {
-		rand.Read(nonce[:])
-		copy(nonce[:], append([]byte(replacesMark), old.doc.Resource[:len(forerunner{})]...))
+		return SeedReplacing(old.doc.Resource)
 	}
 	return nonce
+}
+
+// SeedReplacing returns a [Write.Seed] for a document that takes the place of one which this device deletes.
+func SeedReplacing(old item.ResourceID) (seed [32]byte) {
+	rand.Read(seed[:])
+	copy(seed[:], append([]byte(replacesMark), old[:len(forerunner{})]...))
+	return seed
 }
 
 // forerunnerIn returns nil unless a nonce is a replacement's.
@@ -49,21 +55,21 @@ func (x *pathIndex) noteReplacement(sl *slot) {
 	x.replacements[*sl.replaces][sl.resource] = true
 }
 
-// Replacements returns the listed documents that have replaced one, directly or in turn.
-func (v *Vault) Replacements(of Doc) (listed []item.ResourceID) {
+// Replacements returns the documents that have replaced one, directly or in turn, even those that have ended since.
+func (v *Vault) Replacements(of Doc) (all []item.ResourceID) {
 	s, err := v.scope(of.Scope)
 	if err != nil || s.public {
 		return nil
 	}
 	s.withPaths(func(x *pathIndex) {
 		for todo := []item.ResourceID{of.Resource}; len(todo) > 0; todo = todo[1:] {
-			if sl := x.slots[todo[0]]; sl != nil && sl.live && sl.resource != of.Resource {
-				listed = append(listed, sl.resource)
+			if sl := x.slots[todo[0]]; sl != nil && sl.resource != of.Resource {
+				all = append(all, sl.resource)
 			}
 			todo = slices.AppendSeq(todo, maps.Keys(x.replacements[forerunner(todo[0][:])]))
 		}
 	})
-	return listed
+	return all
 }
 
 // Forerunners returns the documents that one has replaced, directly or in turn, the latest first. It ends before one that has been erased.

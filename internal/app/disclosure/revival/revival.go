@@ -324,7 +324,9 @@ func (s Scope) Equals(file *File, resource item.ResourceID, version item.ID) boo
 
 // IsLike reports whether a version is known to have most of another's words.
 func (s Scope) IsLike(ctx context.Context, version, other vault.Entry) bool {
-	mine, _ := s.textOf(ctx, version.Resource, version.Version) // What cannot be read has no words.
+	there := s
+	there.In = version.Scope
+	mine, _ := there.textOf(ctx, version.Resource, version.Version) // What cannot be read has no words.
 	theirs, _ := s.textOf(ctx, other.Resource, other.Version)
 	return len(theirs.words) > 0 && mine.hasMostOf(theirs)
 }
