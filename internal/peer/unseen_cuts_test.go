@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -264,4 +266,29 @@ func TestACutHoldsHoweverItsBaseWasErased(t *testing.T) {
 			n.awaitJoined(n.ana, "news:story.md", strings.Replace(c.left, "robinquill", "[...]", 1))
 		})
 	}
+}
+
+// Release 0.6.0 ended a move with no note, and carried no cuts.
+func TestAnOldEditThatAMoveLeftBehindBlanksNothingOnceItsAuthorHasWrittenOn(t *testing.T) {
+	const first, final = "The port paid Petrov twice.\n", "The port paid Petrov twice.\n\nThe port denies it.\n"
+	n, ctx := newColleagues(t), t.Context()
+	n.withGroups("ready")
+	n.ana.Share(testnet.Device(t, "Dan", n.host), "news/ready", client.Read)
+	base := n.begin(first)
+	n.cat.Stop()
+	whileOffline(n.ben, func() { n.ben.Write("news:story.md", "The port paid him twice.\n", client.Local) })
+	n.ana.Stop()
+	n.ana.Config.NoSettling = true
+	v := n.ana.Start().Running.Documents.Vault
+	at := must(n.ana.Running.Documents.Finder.Find(testnet.Doc("news:story.md")))(t)
+	copied, seen, err := v.Copy(ctx, at.Scope, at.Resource, item.ID{}, must(n.ana.Running.Names.Scope("news/ready"))(t), "story.md")
+	must(0, err)(t)
+	n.fork(n.ana, base, "The harbour paid Petrov twice.\n")
+	must(v.Supersede(ctx, at.Scope, at.Resource, seen, copied.Resource))(t)
+	n.ana.Write("news/ready:story.md", final, client.Saved)
+	n.ana.Stop()
+	n.ana.Config.NoSettling = false
+	must(0, n.ana.Start().Running.Documents.Settler().Follow(ctx, at.Scope, at.Resource, func(vault.Entry) bool { return true }))(t)
+	n.ben.Start()
+	n.ana.AwaitText("news/ready:story.md", strings.Replace(final, "Petrov", "[...]", 1))
 }

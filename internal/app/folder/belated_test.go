@@ -34,3 +34,15 @@ func TestAFileThatWasRenamedWhileThePeerWasOffWritesNoOldTextAgain(t *testing.T)
 		t.Errorf("the tip's history is %+v", log)
 	}
 }
+
+func TestADeletionStandsThoughAnEditArrivesBeforeItIsSeen(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": draft, "notes.md": denial})
+	ann.Stop()
+	ann.remove("story.md")
+	his := bob.Write("news:story.md", draft+oneMoreLine, client.Saved)
+	ann.Start()
+	settle(files{"notes.md": denial}, bob, ann)
+	if waiting := must(bob.SetAside(t.Context(), "news")); len(waiting) != 1 || waiting[0].Version != his.Version {
+		t.Errorf("%+v wait for review", waiting)
+	}
+}

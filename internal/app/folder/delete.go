@@ -98,8 +98,7 @@ func (f *folder) hiddenFiles() hidden {
 	return found
 }
 
-// pushDeletion deletes a document only if the file was its current version.
-// Otherwise the file comes back, with the changes that the user has not seen, or they follow it to another folder.
+// pushDeletion deletes a missing file's document, unless the file may be on its way to another folder.
 func (f *folder) pushDeletion(r *record) error {
 	doc := f.catalog.docs[r.Resource]
 	if doc != nil && !r.Doubted && r.Cut == (sum{}) && f.level >= authority.Write {
@@ -108,8 +107,8 @@ func (f *folder) pushDeletion(r *record) error {
 			f.intendToEnd(r, doc.version)
 		case mayBeDrag:
 			f.intendToEnd(r, r.Version)
-		case seen:
-			if err := f.end(r, doc.version); err != nil {
+		default:
+			if err := f.end(r, doc); err != nil {
 				return err
 			}
 		}
@@ -122,8 +121,17 @@ func (f *folder) pushDeletion(r *record) error {
 	return nil
 }
 
-// end deletes a document, and takes its public copy down.
-func (f *folder) end(r *record, seen item.ID) error {
+// end deletes a document, and takes its public copy down. What its file lacked waits for review.
+// But a colleague's cut stays listed while it holds up a file that may be this one under another name.
+func (f *folder) end(r *record, doc *listed) error {
+	seen := doc.version
+	if !f.hasSeen(r, doc) {
+		if f.index.anyHold(func(h *record) bool { return h.Hold.Back != nil && h.Hold.Back.Resource == r.Resource }) {
+			return nil
+		} else if _, err := f.vault().Stat(f.scope, r.Resource, r.Version); err == nil { // Otherwise that is gone, and the rest stays in the history.
+			seen = r.Version
+		}
+	}
 	if err := f.disk.step(OpSend, r.Name); err != nil {
 		return err
 	}

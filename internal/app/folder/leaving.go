@@ -72,8 +72,8 @@ func (f *folder) endLeaving() error {
 				f.withdrawn[r.Name] = time.Now()
 			}
 		} else if complete && !f.isOnItsWay(r, answers, others) {
-			if over = append(over, r); f.hasSeen(r, doc) && !service.IsLeaving(r.Resource) {
-				if err := f.end(r, doc.version); err != nil {
+			if over = append(over, r); !service.IsLeaving(r.Resource) {
+				if err := f.end(r, doc); err != nil {
 					return err
 				}
 			}

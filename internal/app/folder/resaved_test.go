@@ -41,4 +41,5 @@ func TestAFileThatWasEditedAndRenamedIsHeldIfTheCutComesFirst(t *testing.T) {
 	ann.Write("news:story.md", unsourced, client.Saved)
 	bob.Start()
 	bob.awaitHolds(holds{"final.md": client.HoldUndoing})
+	bob.awaitFile("story.md", unsourced)
 }

@@ -13,9 +13,6 @@ import (
 // An admin's erasure destroys the end of a move that it had not seen, and a device whose link has just died takes
 // itself to be in touch. Finding the copy then takes a search of every scope, so only those who move documents make it.
 
-// moverTopic says that a device has moved some document out of the scope.
-const moverTopic = "mover"
-
 // NoteUnmoved comes before the erasure of a whole document.
 func NoteUnmoved(v *vault.Vault, doc vault.Doc) {
 	if now, err := v.Stat(doc.Scope, doc.Resource, item.ID{}); err == nil && now.Action != document.MovedAway {
@@ -28,14 +25,14 @@ func NoteMover(v *vault.Vault, from vault.Scope) error {
 	if from.ID == from.Space.Public() { // It has no notes.
 		return nil
 	}
-	_, err := v.SetNote(from, moverTopic, []byte{1})
+	_, err := v.SetNote(from, settle.MoverTopic, []byte{1})
 	return err
 }
 
 // ErasedUnmoved returns the erased documents that a device may have moved, unknown to their erasers.
 func ErasedUnmoved(v *vault.Vault, in vault.Scope, by identity.DeviceID) []item.ResourceID {
 	erased := v.ErasedApart(in)
-	if notes, err := v.Notes(in, moverTopic); err == nil && !slices.ContainsFunc(notes, func(n vault.Note) bool { return n.Author == by }) {
+	if notes, err := v.Notes(in, settle.MoverTopic); err == nil && !slices.ContainsFunc(notes, func(n vault.Note) bool { return n.Author == by }) {
 		return erased
 	}
 	for _, about := range v.Topics(in, settle.UnmovedTopic) {

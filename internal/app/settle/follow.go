@@ -135,6 +135,8 @@ func (j *joiner) blanking(cuts merge.Cuts) (blanked, before *draft, _ error) {
 func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, error) {
 	if there.Locked {
 		return nil, vault.ErrNoKey
+	} else if j.wasWaived(moved, there, edit) {
+		return nil, nil
 	}
 	current := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
 	base, err := j.base(current.tips(), edit.Version, 0)
@@ -151,6 +153,18 @@ func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, er
 		return nil, err
 	}
 	return cuts, nil
+}
+
+// wasWaived reports whether a move was made by release 0.6.0, which carried no cuts, and the edit's author has since written on the moved text as it was.
+func (j *joiner) wasWaived(moved, there vault.Entry, edit *draft) bool {
+	notes, err := j.Vault.Notes(j.scope, MoverTopic)
+	if err != nil || slices.ContainsFunc(notes, func(n vault.Note) bool { return !n.Time.After(moved.Written) }) {
+		return false
+	}
+	log, _ := j.Vault.Log(there.Scope, there.Resource) // In doubt, the cuts are owed.
+	return slices.ContainsFunc(log, func(r vault.Revision) bool {
+		return r.Author == edit.Author && r.Action == document.Saved && !r.Locked && r.Written.After(edit.Written)
+	})
 }
 
 // undoesCutOf reports whether a moved document still has what an edit at its old place took out. In doubt it has.

@@ -11,8 +11,13 @@ import (
 
 // A story goes on through moves and replacements, in any order. A removal that it had not seen must reach it at the end of them all.
 
-// UnmovedTopic, with a document's ID, says that its eraser knew of no move of it.
-const UnmovedTopic = "erased-unmoved/"
+// Release 0.6.0 wrote neither of these notes.
+const (
+	// UnmovedTopic, with a document's ID, says that its eraser knew of no move of it.
+	UnmovedTopic = "erased-unmoved/"
+	// MoverTopic says that a device has moved some document out of the scope.
+	MoverTopic = "mover"
+)
 
 // successor is [vault.Vault.Successor], but goes on to the heir of a copy that has been deleted.
 func (s Settler) successor(ctx context.Context, moved vault.Entry) (vault.Entry, bool) {
