@@ -195,7 +195,8 @@ func (r *round) takeIn(settled map[item.ID]bool) error {
 			continue
 		} else if v.Locked {
 			return vault.ErrNoKey
-		} else if took && r.anotherIsTakingIn() {
+		}
+		if took && r.anotherIsTakingIn() {
 			return errNotCurrent
 		}
 		if took = true; v.Deleted { // A guest cannot delete the team's document.
