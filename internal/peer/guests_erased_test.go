@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -67,6 +68,42 @@ func TestAnErasureLeavesNoConflictCopyOfWhatItCovers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGuestLosesAnErasedTextThatARenameHadCrossed(t *testing.T) {
+	t.Run("the story falls back to a draft", func(t *testing.T) { eraseAcrossARename(t, 1) })
+	t.Run("it has no other text", func(t *testing.T) { eraseAcrossARename(t, 0) })
+}
+
+// eraseAcrossARename has the editor erase the latest text offline. The reporter has renamed it, and erased all but some of the oldest.
+func eraseAcrossARename(t *testing.T, kept int) {
+	t.Helper()
+	t.Parallel()
+	const named = sharedText + "\nInes is the source.\n"
+	s, ctx := shareStory(t, client.Read), t.Context()
+	at := located(t, s.editor, storyDoc)
+	earlier := s.editor.Running.Guests.Node.Reader.History(at.Scope.Space, at.Resource)
+	second := s.reporter.Write(storyDoc, named, client.Saved)
+	s.gus.AwaitText(s.copy, named)
+	his := must(s.gus.Stat(ctx, testnet.Doc(s.copy)))(t)
+	s.editor.Stop()
+	must(s.reporter.Move(ctx, testnet.Doc(storyDoc), testnet.Doc("paper:port.md"), client.WriteOptions{}))(t)
+	for _, v := range earlier[kept:] {
+		must(s.reporter.Erase(ctx, eraseOf("paper:port.md", v.ID.String())))(t)
+	}
+	for _, p := range append([]*testnet.Peer{s.reporter, s.gus}, s.hosts...) {
+		p.Stop()
+	}
+	must(s.editor.Start().Running.Guests.Vault.EraseVersions(ctx, at.Scope, at.Resource, []item.ID{must(item.ParseID(second.Version))(t)}))(t)
+	for _, p := range append(slices.Clone(s.hosts), s.gus) {
+		p.Start()
+	}
+	until(t, "the guest to lose the text", func() bool {
+		return !slices.ContainsFunc([]string{"", his.Version}, func(version string) bool {
+			code := client.CodeOf(errorOf(s.gus.ReadAll(ctx, client.Doc{Scope: his.Scope, Resource: his.Resource}, version)))
+			return code != client.CodeNotFound
+		})
+	})
 }
 
 func TestAFileFromAWriterWhoHadNotHeardOfAShareIsHeld(t *testing.T) {

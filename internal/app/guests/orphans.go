@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/locate"
+	"harborline/internal/content/document"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -58,13 +59,19 @@ func (r *round) orphans(settled map[item.ID]bool) (orphans []item.ID, _ error) {
 		} else if !settled[v.Version] || v.Deleted || v.Locked || unsure && !slices.Contains(r.named, v.Version) {
 			continue
 		}
-		if _, found, err := r.twin(v, func(vault.Revision) bool { return true }); err != nil {
+		if _, found, err := r.twin(v, func(ours vault.Revision) bool { return v.Action != document.Mirrored || !r.crossedErasure(ours) }); err != nil {
 			return nil, err
 		} else if !found {
 			orphans = append(orphans, v.Version)
 		}
 	}
 	return orphans, nil
+}
+
+// crossedErasure reports whether a version of the original may have taken its text from an erased one.
+func (r *round) crossedErasure(ours vault.Revision) bool {
+	crossed, _ := r.Vault.AllCrossed(r.original(), []item.ID{ours.Version}) // In doubt, nothing is erased.
+	return crossed
 }
 
 func (r *round) eraseOrphans(settled map[item.ID]bool) error {

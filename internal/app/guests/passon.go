@@ -27,7 +27,9 @@ func (r *round) passOn(agreed item.ID, settled map[item.ID]bool) error {
 		return nil
 	}
 	original, err := r.successorOf(heads)
-	if err == nil && original == nil {
+	if errors.Is(err, vault.ErrSetAside) && !errors.Is(err, vault.ErrDisputed) {
+		return r.leaveNoText(heads)
+	} else if err == nil && original == nil {
 		if err = r.join(r.team, r.Resource, r.settler().Heads(r.team, r.Resource)); err == nil {
 			original, err = r.successorOf(heads)
 		}

@@ -23,6 +23,14 @@ func (r *round) takeBack(held vault.Entry, heads []vault.Revision) error {
 	return err
 }
 
+// leaveNoText deletes the copy while all of the original waits for review.
+func (r *round) leaveNoText(heads []vault.Revision) (err error) {
+	if slices.ContainsFunc(heads, func(head vault.Revision) bool { return !head.Deleted }) {
+		_, err = r.Vault.TidyAway(r.ctx, r.group, r.copyID(), idsOf(heads))
+	}
+	return err
+}
+
 // shortText reports false for a version that is too long to compare, or cannot be read.
 func (r *round) shortText(of vault.Doc, version item.ID) ([]byte, bool) {
 	content, err := r.Vault.Open(of.Scope, of.Resource, version)
