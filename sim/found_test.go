@@ -7,3 +7,7 @@ import "testing"
 func TestAnAdminAndTheHostsDoNotTrimAndCopyASalvageWithoutEnd(t *testing.T) { playThinning(t, 731) }
 
 func TestACutThatComesBackToItsSignerIsStillPending(t *testing.T) { playSchedule(t, 9030, 0, long) }
+
+func TestASlowDeviceFillsInASalvageFromAnotherThatItHolds(t *testing.T) {
+	playPreviewed(t, 1492, deviceDownlinks)
+}

@@ -11,9 +11,7 @@ import (
 )
 
 // openSchedules are among those that CI plays, and show a fault that is not fixed. Each has the words of its failure.
-var openSchedules = map[string]string{
-	"1492 with previews": "not converged within",
-}
+var openSchedules = map[string]string{}
 
 var playOpen = flag.Bool("open", false, "also play the schedules that are expected to fail")
 

@@ -6,4 +6,8 @@
 
 **Cause.** Several versions of a document of 700 kB were erased apart. Three devices then made five salvages of 668 to 742 kB in turn, over 30 s, and the slow device fetched each whole. It also twice waited 10 s or more with its link nearly idle, which has not been traced.
 
-**Not fixed.** `TestKnownIssueSomeSchedulesOfCIFail` expects the schedule to fail.
+A salvage is sent without its blobs, and the receiver copies its own. But it looked only at the first item that carried each blob, and a device that is catching up can hold that one without its content.
+
+**Fix.** It prefers a copy whose content it holds. Several peers still sign such salvages, and each takes room until an admin's device trims it.
+
+**Test.** `TestASlowDeviceFillsInASalvageFromAnotherThatItHolds`.

@@ -293,10 +293,14 @@ func (rd *Reader) locateBlob(space authority.SpaceID, resource item.ResourceID, 
 		return location{}, 0, false, fmt.Errorf("item %w", ErrNotFound)
 	}
 	e := d.find(id)
-	if e == nil || e.erased || e.stub {
+	if gone := e == nil || e.erased || e.stub; gone || e.bare() && d.haunted() {
 		copies := d.copiesOf(item.Origin{Item: id, Index: uint16(index)})
-		if i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }); len(copies) > 0 {
-			e, index = copies[max(i, 0)].carrier, copies[max(i, 0)].index
+		i := slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased && !p.carrier.bare() })
+		if i < 0 && gone && len(copies) > 0 {
+			i = max(0, slices.IndexFunc(copies, func(p blobAt) bool { return !p.carrier.erased }))
+		}
+		if i >= 0 {
+			e, index = copies[i].carrier, copies[i].index
 		}
 	}
 	if e == nil && d.haunted() || e != nil && e.erased && e.bare() {
