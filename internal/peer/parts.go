@@ -260,7 +260,7 @@ func (p *Peer) wireParts(kept tables) {
 	*p.Publishing = publishing.Service{
 		Home: p.home, Unreleased: kept.unreleased, Node: p.node, Store: p.store, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Reach: p.reach, Names: p.Names, Finder: p.finder, Progress: p.Progress,
-		Disclosure: p.disclosure, Door: p.Door, Review: p.originals.Review,
+		Disclosure: p.disclosure, Door: p.Door, Moving: kept.moves, Review: p.originals.Review,
 		Holder: func(space authority.SpaceID) *publishing.Service { return p.holder(space).Publishing },
 	}
 	*p.Documents = documents.Service{

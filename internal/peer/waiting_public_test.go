@@ -80,6 +80,62 @@ func TestAWithdrawalEndsAPublicationThatWaits(t *testing.T) {
 	}
 }
 
+func TestAPublicationThatWaitsIsFoundWhereItsStoryWasMovedOffline(t *testing.T) {
+	const story, moved = "paper:story.md", "paper/probe:story.md"
+	for name, c := range map[string]struct {
+		then   func(paper)
+		public string
+	}{
+		"withdrawn": {then: func(n paper) {
+			must(n.reporter.Withdraw(n.Context(), client.WithdrawRequest{Doc: testnet.Doc(moved), Wait: client.Local}))(n.T)
+		}},
+		"deleted":        {then: func(n paper) { must(n.reporter.Remove(n.Context(), testnet.Doc(moved), local))(n.T) }},
+		"published anew": {func(n paper) { n.publishUnseen(moved, "A clerk told us.") }, "A clerk told us."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, link := twoPublishers(t), ""
+			n.editor.Write("paper/probe:here.md", "Here.", client.Replicated)
+			n.reporter.AwaitText("paper/probe:here.md", "Here.")
+			n.whileAlone(func() {
+				link = n.publishUnseen(story, "Ines told us.").Link
+				must(n.reporter.Move(t.Context(), testnet.Doc(story), testnet.Doc(moved), local))(t)
+				if c.then(n); c.public == "" && len(must(n.reporter.Publications(t.Context(), ""))(t)) > 0 {
+					t.Error("it still waits")
+				}
+			})
+			n.reporterReturns()
+			n.serves(link, c.public)
+		})
+	}
+}
+
+func TestAnOfflineMoveHidesNoWithdrawalFromAPublication(t *testing.T) {
+	const story, moved = "paper:story.md", "paper/probe:story.md"
+	n, link := twoPublishers(t), ""
+	for _, doc := range []string{"paper/probe:here.md", story} {
+		n.editor.Write(doc, "Ines told us.", client.Replicated)
+		n.reporter.AwaitText(doc, "Ines told us.")
+	}
+	n.whileAlone(func() {
+		must(n.reporter.Move(t.Context(), testnet.Doc(story), testnet.Doc(moved), local))(t)
+		link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(moved), Wait: client.Local}))(t).Link
+	})
+	must(n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(story), Wait: client.Replicated}))(t)
+	must(n.editor.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc(story), Wait: client.Replicated}))(t)
+	n.reporterReturns()
+	until(t, "the reporter to be told", n.isToldItIsNotPublic)
+	n.serves(link, "")
+}
+
+func TestWithdrawingWhatWaitsIsNotConfirmedOffline(t *testing.T) {
+	n := twoPublishers(t)
+	n.whileAlone(func() {
+		n.publishUnseen("paper:story.md", "Ines told us.")
+		_, err := n.reporter.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc("paper:story.md"), Timeout: client.Duration(time.Second)})
+		wantCode(t, err, client.CodeTimeout)
+	})
+}
+
 func TestAStoryWhoseChosenNameIsLostDoesNotGoUpUnderItsOwn(t *testing.T) {
 	story := testnet.Doc("paper:Ines.md")
 	for name, lose := range map[string]func(paper){

@@ -33,8 +33,20 @@ type Deferred struct {
 	Size int64    `json:"size,omitempty"`
 	// Recalls is [publication.Terms.Recalls].
 	Recalls uint64 `json:"recalls,omitempty"`
+	// Earlier are the places that the story was on its way from, where colleagues could still withdraw it.
+	Earlier []Place `json:"earlier,omitempty"`
 	// Store names the incarnation of this device's store. In another the home may be a backup, from before the request was withdrawn.
 	Store string `json:"store"`
+}
+
+// Place is where a story was, with the [publication.Terms.Recalls] that were known of there.
+type Place struct {
+	Doc     vault.Doc `json:"doc"`
+	Recalls uint64    `json:"recalls,omitempty"`
+}
+
+func (s *Service) isRecalled(p Place) bool {
+	return s.Publications().Recalled(publication.Link{Original: p.Doc, Terms: publication.Terms{Recalls: p.Recalls}})
 }
 
 func (s *Service) storeName() string { return fmt.Sprintf("%x", s.Store.Incarnation()) }
@@ -46,7 +58,7 @@ func (s *Service) isFromBackup(u Unreleased) bool {
 // deferredOf returns a story's deferred publication, or nil.
 func (s *Service) deferredOf(original vault.Doc) *Deferred {
 	for _, u := range s.expected() {
-		if u.isWaiting() && s.Vault.Trail(u.Original).Last() == original {
+		if u.isWaiting() && s.isOf(u, original) {
 			return u.Deferred
 		}
 	}
@@ -65,6 +77,9 @@ func (s *Service) seedFor(original vault.Doc) [32]byte {
 func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, seen []item.ID, req schema.PublishRequest, out *schema.Published) *Unreleased {
 	req.As, req.Version = place.Path, out.From
 	deferred := &Deferred{Request: req, Over: place.Parents, Seed: place.Seed, Size: out.Size, Recalls: s.Publications().LatestRecall(original), Store: s.storeName()}
+	for _, doc := range s.Moving.Behind(original) {
+		deferred.Earlier = append(deferred.Earlier, Place{doc, s.Publications().LatestRecall(doc)})
+	}
 	u := &Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: deferred}
 	s.open.Store(public.Resource, u)
 	out.Publication = s.describeDeferred(public.Resource, *u)
@@ -100,7 +115,7 @@ func isRefusal(err error) bool {
 func (s *Service) resume(ctx context.Context, u Unreleased, wait schema.WriteOptions) (out schema.Published, _ error) {
 	req := u.Deferred.Request
 	asked := publication.Link{Original: u.Original, Terms: publication.Terms{Recalls: u.Deferred.Recalls}}
-	if !s.knowsAll(u.Original.Scope, u.Public) {
+	if !s.knowsAll(u.Original.Scope, u.Public) || len(s.places(u.Original)) > 1 {
 		return out, trails.ErrTooEarly
 	} else if s.isFromBackup(u) {
 		return out, door.ErrChanged(req.As)
@@ -133,7 +148,7 @@ type resumption struct {
 func (s *Service) isOvertaken(r resumption, resource item.ResourceID, place vault.Write) bool {
 	_, exists := s.Node.Reader.Document(r.Public.Space, resource)
 	return s.expected()[resource].Deferred != r.Deferred || place.New && exists || !slices.Equal(place.Parents, r.Deferred.Over) ||
-		s.Publications().RecalledAlong(r.asked, s.Vault.Trail(r.asked.Original))
+		s.Publications().RecalledAlong(r.asked, s.Vault.Trail(r.asked.Original)) || slices.ContainsFunc(r.Deferred.Earlier, s.isRecalled)
 }
 
 // noteDown dates the end of what was expected, unless a later publication has taken its place.
@@ -162,7 +177,7 @@ func (s *Service) findToWithdraw(doc schema.Doc) (locate.Document, error) {
 	in, _ := s.Names.Scope(doc.Scope) // Find reports a failure.
 	for resource, u := range s.waitingIn(in) {
 		if len(u.Deferred.Over) == 0 && (doc.Resource == resource.String() || doc.Resource == "" && doc.Path == u.Deferred.Request.As) {
-			return locate.Document(s.Vault.Trail(u.Original).Last()), nil
+			return locate.Document(s.storyOf(u)), nil
 		}
 	}
 	return s.Finder.Find(doc)
@@ -177,8 +192,8 @@ func (s *Service) cancelDeferred(ctx context.Context, doc vault.Doc) (*Deferred,
 	}
 	defer unlock()
 	for resource, u := range s.waitingIn(public) {
-		story := s.Vault.Trail(u.Original).Last()
-		if resource != doc.Resource && story != doc {
+		story := s.storyOf(u)
+		if resource != doc.Resource && !s.isOf(u, doc) {
 			continue
 		} else if register := s.Publications(); !slices.ContainsFunc(register.Copies(story), publication.Copy.Up) { // Otherwise their withdrawal tells the space.
 			err = register.Recall(story)

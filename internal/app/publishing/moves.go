@@ -2,6 +2,7 @@ package publishing
 
 import (
 	"context"
+	"slices"
 
 	"harborline/internal/app/publication"
 	"harborline/internal/content/vault"
@@ -39,4 +40,26 @@ func (s *Service) MovedForFolder(from, to vault.Doc) bool {
 	takedown, err := holder.Moved(holder.Life.Ctx, from, to)
 	s.Life.LogFailure("passing on a public copy", err)
 	return takedown != nil
+}
+
+// places returns where a story is now. That is more than one place while a move of this device's is open, and the last is the one that stays.
+func (s *Service) places(story vault.Doc) []vault.Doc {
+	for {
+		open := s.Moving.Onward(story) // It is asked first, so that the trail shows a move that ends meanwhile.
+		last := s.Vault.Trail(story).Last()
+		if last == story {
+			return open
+		}
+		story = last
+	}
+}
+
+// storyOf returns the document that a publication is of, as its user sees it.
+func (s *Service) storyOf(u Unreleased) vault.Doc {
+	places := s.places(u.Original)
+	return places[len(places)-1]
+}
+
+func (s *Service) isOf(u Unreleased, story vault.Doc) bool {
+	return slices.Contains(s.places(u.Original), story)
 }

@@ -20,7 +20,7 @@ func (s *Service) expected() map[item.ResourceID]Unreleased {
 	maps.Copy(all, s.Unreleased.Get())
 	for resource, value := range s.open.Range {
 		open := *value.(*Unreleased)
-		maps.DeleteFunc(all, func(_ item.ResourceID, u Unreleased) bool { return s.Vault.Trail(u.Original).Last() == open.Original })
+		maps.DeleteFunc(all, func(_ item.ResourceID, u Unreleased) bool { return s.isOf(u, open.Original) })
 		all[resource.(item.ResourceID)] = open
 	}
 	return all
@@ -54,7 +54,7 @@ func (s *Service) awaitDeferred(ctx context.Context, resource item.ResourceID, u
 	} else if !isOpen() {
 		return schema.Errorf(schema.CodeNotFound, "%q was not published: it was withdrawn or published anew while this waited", input.Clip(out.Path)).
 			WithHint("`harborline publish list` shows what is public, and what waits")
-	} else if err := s.expectNoMore(s.Vault.Trail(u.Original).Last()); err != nil {
+	} else if err := s.expectNoMore(s.storyOf(*u)); err != nil {
 		return err
 	}
 	return s.Unreleased.Put(resource, *u)

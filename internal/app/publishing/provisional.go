@@ -21,15 +21,27 @@ import (
 
 // clear takes a story through the door. If the hosts cannot be heard from, it says so, and the text must stay private for now.
 func (s *Service) clear(ctx context.Context, exit door.Exit) (_ door.Cleared, heard bool, _ error) {
-	patience := hearingWait
-	if s.Node.Freshness(exit.To.Space, exit.To.ID).State == freshness.Offline {
-		patience = time.Millisecond
-	}
-	if text, err := s.clearNow(door.Begin(ctx, patience), exit); !door.IsUnheard(err) {
-		return text, true, err
+	if len(s.Moving.Behind(exit.From)) == 0 { // Until its move has ended, a copy lacks what was done at the old place.
+		if text, err := s.clearNow(s.beginHearing(ctx, exit.To), exit); !door.IsUnheard(err) {
+			return text, true, err
+		}
 	}
 	held, err := s.Door.Prepare(ctx, exit)
 	return door.Cleared{Examined: held}, false, err
+}
+
+func (s *Service) beginHearing(ctx context.Context, public vault.Scope) context.Context {
+	if s.Node.Freshness(public.Space, public.ID).State == freshness.Offline {
+		return door.Begin(ctx, time.Millisecond)
+	}
+	return door.Begin(ctx, hearingWait)
+}
+
+// hears reports whether this device comes to have all that most hosts have of a scope's publications.
+func (s *Service) hears(ctx context.Context, in vault.Scope) bool {
+	public := publication.ScopeOf(in.Space)
+	ctx = s.beginHearing(ctx, public)
+	return s.Door.Hear(ctx, public) == nil && s.Door.Hear(ctx, in) == nil
 }
 
 // clearNow also hears of withdrawals.

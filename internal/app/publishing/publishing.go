@@ -20,6 +20,7 @@ import (
 	"harborline/internal/app/lifetime"
 	"harborline/internal/app/links"
 	"harborline/internal/app/locate"
+	"harborline/internal/app/moves"
 	"harborline/internal/app/naming"
 	"harborline/internal/app/progress"
 	"harborline/internal/app/publication"
@@ -51,6 +52,7 @@ type Service struct {
 	Progress   *progress.Tracker
 	Disclosure *disclosure.Checker
 	Door       *door.Door
+	Moving     *moves.Open
 	// Review has [Service.WithdrawDue] called for a space.
 	Review func(authority.SpaceID)
 	// Unreleased is by the ID of the public document.
@@ -303,7 +305,7 @@ func (s *Service) placeCopies(from locate.Document, public vault.Scope, name str
 		return nil, err
 	}
 	for _, u := range s.waitingIn(public) {
-		if u.Deferred.Request.As == name && s.Vault.Trail(u.Original).Last() != from.Doc() {
+		if u.Deferred.Request.As == name && !s.isOf(u, from.Doc()) {
 			return nil, schema.Errorf(schema.CodeExists, "another document waits to be published as %q", input.Clip(name)).WithHint("choose a name with --as NAME, or withdraw that one")
 		}
 	}
@@ -368,7 +370,7 @@ func (s *Service) PublicCopy(doc schema.Doc) (schema.Publication, error) {
 		}
 	}
 	for resource, u := range s.waitingIn(publication.ScopeOf(at.Scope.Space)) {
-		if s.Vault.Trail(u.Original).Last() == at.Doc() {
+		if s.isOf(u, at.Doc()) {
 			return s.describeDeferred(resource, u), nil
 		}
 	}

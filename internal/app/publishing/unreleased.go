@@ -31,7 +31,7 @@ type Unreleased struct {
 // expectNoMore forgets a public document, or the copies of a private one.
 func (s *Service) expectNoMore(doc vault.Doc) (failed error) {
 	isMeant := func(resource item.ResourceID, u Unreleased) bool {
-		return resource == doc.Resource || s.Vault.Trail(u.Original).Last() == doc
+		return resource == doc.Resource || s.isOf(u, doc)
 	}
 	for resource, u := range s.open.Range {
 		if isMeant(resource.(item.ResourceID), *u.(*Unreleased)) {

@@ -34,6 +34,7 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 	if err != nil {
 		return schema.Written{}, err
 	}
+	heard := waiting != nil && s.hears(ctx, at.Scope)
 	copies, err := s.Publications().AllCopies(at.Doc())
 	if err != nil {
 		return schema.Written{}, err
@@ -47,8 +48,8 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		status, _ := s.Node.SpaceStatus(c.Public.Scope.Space)
 		return c.Remote() || c.Up() && !c.Proven || !c.Up() && !slices.Contains(status.PendingPublic, c.Public.Resource)
 	})
-	if len(copies) == 0 && waiting != nil { // No host has heard of it.
-		return schema.Written{Path: waiting.Request.As, State: schema.Replicated, Takedown: &schema.Takedown{Path: waiting.Request.As, Withdrawn: true, Confirmed: true}}, nil
+	if len(copies) == 0 && waiting != nil {
+		return neverWritten(waiting.Request.As, at.Scope.Space, heard), nil
 	} else if len(copies) == 0 {
 		return schema.Written{}, errNoPublicCopy(req.Doc)
 	}
@@ -69,6 +70,15 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		err = nil
 	}
 	return written, err
+}
+
+// neverWritten describes the withdrawal of a publication that no host has had. Another admin may have made one too, unless the hosts have been heard.
+func neverWritten(name string, space authority.SpaceID, heard bool) schema.Written {
+	out := schema.Written{Path: name, State: schema.Local, Takedown: &schema.Takedown{Scope: space.Public().String(), Path: name, Withdrawn: true, Confirmed: heard}}
+	if heard {
+		out.State = schema.Replicated
+	}
+	return out
 }
 
 // AfterTakeDown returns what to report of an error in a request that began by taking down a document's public copies, one of which was up.
