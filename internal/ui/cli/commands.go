@@ -59,7 +59,7 @@ type commands struct {
 	Mv       mvCmd       `cmd:"" group:"Documents" help:"Rename a document or a folder, or move it to another scope."`
 	Restore  restoreCmd  `cmd:"" group:"Documents" help:"Make an earlier version current again."`
 	Pin      pinCmd      `cmd:"" group:"Documents" help:"Keep a document available offline on a device with little room."`
-	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that arrived after their author lost access."`
+	SetAside setAsideCmd `cmd:"" group:"Documents" help:"Review versions that crossed a removal, a deletion or a move."`
 	Unsaved  unsavedCmd  `cmd:"" group:"Documents" help:"List or copy out the work that was unsaved when you lost access."`
 	Folder   folderCmd   `cmd:"" group:"Documents" help:"Keep a directory in step with a space or group."`
 	Watch    watchCmd    `cmd:"" group:"Documents" help:"Print a line for each event."`

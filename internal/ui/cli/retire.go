@@ -11,7 +11,7 @@ import (
 
 type deviceRetireCmd struct {
 	Device         string   `arg:"" help:"Its name or ID, as \"harborline device list\" shows."`
-	Keep           []string `placeholder:"GRANT" help:"Keep these of its grants, and its hosts, and end the rest. Also \"all\" or \"none\"."`
+	Keep           []string `placeholder:"GRANT" help:"Keep these of its grants, and end the rest. Its hosts stay unless you drop them. Also \"all\" or \"none\"."`
 	Drop           []string `placeholder:"GRANT" help:"End these of its grants. Without --keep, the rest stay."`
 	EndUnseenHosts bool     `help:"Do not wait to hear of hosts that the device gave to a space that has none here. They end."`
 	RecoveryFile   string   `placeholder:"FILE" help:"Needed unless this device linked that one. With -, type the secret."`
