@@ -99,7 +99,7 @@ func TestAGroupsStoryThatIsPublishedOfflineIsKeptFromTheRestOfTheSpace(t *testin
 					t.Errorf("the space's readers will get %+v", copies)
 				}
 				if want == "" {
-					must(n.reporter.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc(probeStory)}))(t)
+					must(n.reporter.Withdraw(t.Context(), client.WithdrawRequest{Doc: testnet.Doc(probeStory), Wait: client.Local}))(t)
 				}
 			})
 			n.reporterReturns()

@@ -145,7 +145,7 @@ func TestAnEditOfTheInterimTextBuildsOnTheJoin(t *testing.T) {
 	if first, second := edit(), edit(); first != nil || client.CodeOf(second) != client.CodeConflict {
 		t.Fatalf("the edit gives %v, and a second on the same base %v", first, second)
 	}
-	c.rae.AwaitText("news:story.md", withoutEither+lastWords)
+	c.wantEverywhere(withoutEither + lastWords)
 }
 
 func TestAReadersCopyHasTheInterimText(t *testing.T) {

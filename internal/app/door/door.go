@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
 	"harborline/internal/app/audience"
 	"harborline/internal/app/latecuts"
@@ -95,10 +96,15 @@ func (d *Door) Prepare(ctx context.Context, exit Exit) (Examined, error) {
 	return cleared.Examined, err
 }
 
+var crossedCopy = schema.Warning{Kind: schema.WarnHidden, Field: "a copy", Value: "it may have what a colleague took out of the document that it was copied from"}
+
 // ask takes a settled text through the audience guard, and applies the third rule.
 func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error) {
 	if exit.Expected != (item.ID{}) && exit.Expected != text.Current.Version {
 		return Cleared{}, ErrChanged(text.Current.Path)
+	}
+	if (exit.Publishing || exit.ToGuest) && d.LateCuts.Crossed(ctx, exit.From) {
+		text.Doubts = append(slices.Clip(text.Doubts), crossedCopy)
 	}
 	asked := text
 	if len(exit.Seen) > 0 {

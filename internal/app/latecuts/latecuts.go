@@ -47,8 +47,6 @@ type Sent struct {
 	Seen    []item.ID `json:"seen"`
 	Public  bool      `json:"public,omitempty"`
 	At      time.Time `json:"at"`
-	// SameReaders is set for a copy that nobody new can read. Its maker is told of no cut.
-	SameReaders bool `json:"same_readers,omitempty"`
 	// Mended is set once late work has been taken out of its copies.
 	Mended bool `json:"mended,omitempty"`
 	// Cut is when this device learned of a cut.
@@ -155,7 +153,7 @@ func (w *Watcher) look(ctx context.Context, originals []item.ResourceID) error {
 					changed = append(changed, text)
 				}
 			}
-			if text.Cut.IsZero() && !text.SameReaders && w.wasCut(ctx, text) {
+			if text.Cut.IsZero() && w.wasCut(ctx, text) {
 				text.Cut = time.Now()
 				changed = append(changed, text)
 			}
@@ -197,10 +195,14 @@ func (w *Watcher) follow(original vault.Doc) (trail vault.Trail) {
 	return trail
 }
 
-// wasCut reports whether a version that was made before a text went, and had not been seen, takes something out of it.
+// wasCut reports whether a version that was made before a text went, and had not been seen, takes something out of it,
+// or a colleague has erased the text.
 func (w *Watcher) wasCut(ctx context.Context, text Sent) (cut bool) {
 	node := w.Catalog.Node
-	for _, doc := range w.follow(text.Original).Docs {
+	trail := w.follow(text.Original)
+	erased := trail.Fate == vault.FateErased || w.Catalog.Vault.ErasedAlong(trail, text.Version)
+	for _, doc := range trail.Docs {
+		cut = cut || erased && node.Eraser.ErasedByAnother(doc.Scope.Space, doc.Resource)
 		now, _ := node.Reader.Document(doc.Scope.Space, doc.Resource)
 		if cut || slices.Equal(now.Heads, text.Seen) {
 			continue
@@ -223,8 +225,10 @@ func (w *Watcher) wasCut(ctx context.Context, text Sent) (cut bool) {
 func (w *Watcher) cuts(ctx context.Context, text Sent, doc vault.Doc, r replicate.Revision) bool {
 	version, err := w.Catalog.Vault.Stat(doc.Scope, doc.Resource, r.ID) // Its key's arrival is an event.
 	passedOn := version.Action == document.Mirrored || version.Action == document.Accepted
+	// An edit that has waited is dated when it was taken in, so it may be of any age.
+	later := version.Action != document.Accepted && await.Earliest(version.Time, version.Written).After(text.At.Add(clockSlack))
 	switch {
-	case err != nil, r.Author == w.Catalog.Device.ID() && !passedOn, await.Earliest(version.Time, version.Written).After(text.At.Add(clockSlack)):
+	case err != nil, r.Author == w.Catalog.Device.ID() && !passedOn, later:
 		return false
 	case version.Action == document.MovedAway: // Out of sight, anything may have been cut.
 		_, inSight := w.Catalog.Vault.Successor(version)

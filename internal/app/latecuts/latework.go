@@ -3,24 +3,21 @@ package latecuts
 import (
 	"context"
 
-	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 )
 
 // mendCopies takes the late work out of each document that this device has begun with a text since it was sent.
 func (w *Watcher) mendCopies(ctx context.Context, text Sent) error {
-	node, v := w.Catalog.Node, w.Catalog.Vault
-	sent, err := v.Stat(text.Original.Scope, text.Original.Resource, text.Version)
-	if err != nil {
+	if _, err := w.Catalog.Vault.Stat(text.Original.Scope, text.Original.Resource, text.Version); err != nil {
 		return err
 	}
 	for _, in := range w.scopes() {
-		for _, doc := range node.Reader.Documents(in.Space, in.ID) {
-			first, err := v.Stat(in, doc.Resource, ancestry.Of(&node.Reader, in.Space, doc.Resource).Oldest())
-			if err != nil || first.Author != w.Settler.Device || first.Written.Before(text.At) || !w.Settler.SameBytes(ctx, sent, first) {
+		for _, doc := range w.Catalog.Node.Reader.Documents(in.Space, in.ID) {
+			copied := vault.Doc{Scope: in, Resource: doc.Resource}
+			if !w.isCopy(ctx, copied, text) {
 				continue
-			} else if err := w.Settler.MendCopy(ctx, text.Original, text.Version, vault.Doc{Scope: in, Resource: doc.Resource}); err != nil {
+			} else if err := w.Settler.MendCopy(ctx, text.Original, text.Version, copied); err != nil {
 				return err
 			}
 		}

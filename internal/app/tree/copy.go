@@ -188,9 +188,8 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 			if err := c.asked.add(o.to, o.to, text, err); err != nil {
 				return err
 			}
-			way, going := c.sides[o.Scope].Door, text.Sent(false)
-			going.SameReaders = !way.Widens(door.Exit{From: going.Original, To: c.target.scope})
-			sent[way] = append(sent[way], going)
+			way := c.sides[o.Scope].Door
+			sent[way] = append(sent[way], text.Sent(false))
 		} else if text, err := c.pass(ctx, o, schema.Consent{Confirmed: true, KeepMetadata: c.opts.KeepMetadata}); err != nil { // It is only compared.
 			return err
 		} else if c.made[o.to] = *taken[o.to]; !c.target.has(*taken[o.to], text) {

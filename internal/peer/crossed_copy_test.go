@@ -1,0 +1,79 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/app/latecuts"
+	"harborline/internal/sync/item"
+	"harborline/tools/testnet"
+)
+
+const withName, withoutName = "Ines told us.\n\nThe board met.\n", "A clerk told us.\n\nThe board met.\n"
+
+func awaitWordOfACut(p *testnet.Peer) {
+	p.AwaitStatus("word of the cut", func(s client.Status) bool {
+		return slices.ContainsFunc(s.Spaces[0].Problems, func(line string) bool { return strings.Contains(line, "a colleague has taken out") })
+	})
+}
+
+func TestACutThatAWorkingCopyMissedKeepsItPrivate(t *testing.T) {
+	story, final := testnet.Doc("paper:story.md"), testnet.Doc("paper:final.md")
+	n, link := twoPublishers(t), ""
+	n.editor.Write(story.String(), withName, client.Replicated)
+	n.reporter.AwaitText(story.String(), withName)
+	n.reporter.Stop()
+	n.editor.Write(story.String(), withoutName, client.Replicated)
+	n.whileAlone(func() {
+		must(n.reporter.Copy(t.Context(), client.Selection{Doc: story}, final, local))(t)
+		link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: final, Wait: client.Local}))(t).Link
+	})
+	awaitWordOfACut(n.reporter.Start())
+	n.awaitNeverPublic()
+	n.serves(link, "")
+}
+
+func TestACopysMakerIsToldOfAColleaguesErasure(t *testing.T) {
+	story := testnet.Doc("paper:story.md")
+	for _, what := range []string{"the story", "its version"} {
+		t.Run(what, func(t *testing.T) {
+			n := twoPublishers(t)
+			n.editor.Write(story.String(), withoutName, client.Replicated)
+			erasure := eraseOf(story.String(), n.editor.Write(story.String(), withName, client.Replicated).Version)
+			if n.reporter.AwaitText(story.String(), withName); what == "the story" {
+				erasure.Version = ""
+			}
+			must(n.reporter.Copy(t.Context(), client.Selection{Doc: story}, testnet.Doc("paper:final.md"), local))(t)
+			must(n.editor.Erase(t.Context(), erasure))(t)
+			awaitWordOfACut(n.reporter)
+		})
+	}
+}
+
+func TestAPublisherIsToldOfACutThatFollowsAMoveMuchLater(t *testing.T) {
+	const story, moved = "paper:story.md", "paper/probe:story.md"
+	n := twoPublishers(t)
+	for _, doc := range []string{"paper/probe:here.md", story} {
+		n.editor.Write(doc, withName, client.Replicated)
+		n.reporter.AwaitText(doc, withName)
+	}
+	whileOffline(n.reporter, func() { n.reporter.Write(story, withoutName, client.Local) })
+	must(n.editor.Move(t.Context(), testnet.Doc(story), testnet.Doc(moved), agreed))(t)
+	n.editor.Write(moved, withName+"\nIt said nothing.\n", client.Replicated)
+	must(n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(moved), Wait: client.Replicated}))(t)
+	must(0, n.editor.Running.Door.LateCuts.Table.Edit(func(all map[item.ResourceID][]latecuts.Sent) error {
+		for original, texts := range all {
+			text := texts[0]
+			text.At = text.At.Add(-time.Hour)
+			all[original] = []latecuts.Sent{text}
+		}
+		return nil
+	}))(t)
+	n.editor.Stop()
+	n.reporter.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
+	n.editor.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
+	awaitWordOfACut(n.editor)
+}

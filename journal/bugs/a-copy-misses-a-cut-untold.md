@@ -1,0 +1,11 @@
+# A copy misses a cut, and nobody is told
+
+**Found by** a model tester.
+
+**How it showed.** Its maker was not told of a cut that crossed a copy or a publication if it was an erasure, if it had to follow a move, or if the copy was made beside the story and then published.
+
+**Cause.** Only new versions counted, a cut that followed a move was dated when it arrived, and only copies for more readers were watched.
+
+**Fix.** Every copy is watched. A colleague's erasure counts, and an edit that has waited has no date. The door asks before such a copy is published or shared, so one that was published offline stays private. It cannot recognise a copy whose original has been erased, so there the maker is only told.
+
+**Test.** `TestACutThatAWorkingCopyMissedKeepsItPrivate`, `TestACopysMakerIsToldOfAColleaguesErasure`, `TestAPublisherIsToldOfACutThatFollowsAMoveMuchLater`.
