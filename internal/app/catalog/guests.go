@@ -120,8 +120,8 @@ func (c *Catalog) foldGuestGroups(space authority.SpaceID, scopes []schema.Scope
 
 func (c *Catalog) guestCopy(scope vault.Scope, group *GuestGroup) schema.GuestCopy {
 	held := schema.GuestCopy{Group: scope.ID.String(), Resource: settle.GuestCopyOf(scope).String()}
-	if original, err := c.Vault.Stat(group.Team, group.Original, item.ID{}); err == nil {
-		held.Original, held.Path = group.Original.String(), original.Path
+	if path, err := c.Vault.PathOf(vault.Doc{Scope: group.Team, Resource: group.Original}); err == nil {
+		held.Original, held.Path = group.Original.String(), path
 	}
 	return held
 }

@@ -46,10 +46,14 @@ func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, erro
 }
 
 // doubles reports whether a merge repeats a paragraph that both sides have from the same version. A base that was joined from several may lack that.
+// In doubt it does.
 func (j *joiner) doubles(result, a, b *draft) (bool, error) {
-	bases := j.history.Bases(a.tips(), b.tips())
+	if may, err := j.mayShareHiddenSave(a.tips(), b.tips()); may || err != nil {
+		return may, err
+	}
+	bases, err := j.withTakenInTwice(j.history.Bases(a.tips(), b.tips()), a.tips(), b.tips())
 	if len(bases) < 2 || !merge.IsProse(result.Path) {
-		return false, nil
+		return false, err
 	}
 	for _, id := range bases {
 		var texts [][]byte

@@ -266,14 +266,15 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 		base.Path = other.Path
 		return base, cmp.Or(errBase, errOther)
 	}
-	bases := codec.SortIDs(j.history.Bases(j.withRepeats(done), j.withRepeats([]item.ID{next})))
-	// A wrong base could undo a change. None at all gives a conflict copy.
-	none, twin := noBase(), j.takenInTwice(done, []item.ID{next}, bases)
+	bases, err := j.withTakenInTwice(j.history.Bases(j.withRepeats(done), j.withRepeats([]item.ID{next})), done, []item.ID{next})
+	if err != nil {
+		return nil, err
+	}
+	bases = codec.SortIDs(bases)
+	none := noBase() // A wrong base could undo a change. None at all gives a conflict copy.
 	switch lost, _ := j.lostBase(done, []item.ID{next}); {
 	case lost, slices.Contains(j.crossed(), next):
 		return none, nil
-	case twin != nil:
-		return twin, nil
 	case len(bases) == 0:
 		first, _ := j.history.Find(j.history.Oldest())
 		if bases = []item.ID{first.ID}; first.AfterGap {
@@ -290,30 +291,6 @@ func (j *joiner) base(done []item.ID, next item.ID, depth int) (*draft, error) {
 		return none, nil
 	}
 	return base, err
-}
-
-// takenInTwice returns the latest save by a guest that each of two sides has taken in for itself since their bases, or nil. Both were made from its text.
-func (j *joiner) takenInTwice(a, b, bases []item.ID) *draft {
-	takenIn := func(side, other []item.ID) (saves []*draft) {
-		j.history.Walk(side, other, func(r replicate.Revision) ancestry.Next {
-			if d, err := j.load(r.ID); err == nil && d.Action == document.Mirrored && j.history.Includes([]item.ID{r.ID}, bases) {
-				saves = append(saves, d)
-			}
-			return ancestry.Follow
-		})
-		return saves
-	}
-	ofB := sync.OnceValue(func() []*draft { return takenIn(b, a) })
-	for _, ours := range takenIn(a, b) {
-		for _, theirs := range ofB() {
-			if !ours.Time.Equal(theirs.Time) { // A save keeps its date.
-				continue
-			} else if same, _ := j.same(ours, theirs); same {
-				return ours
-			}
-		}
-	}
-	return nil
 }
 
 func noBase() *draft { return &draft{Entry: vault.Entry{Deleted: true}} }

@@ -88,6 +88,22 @@ func (s *scope) contenders(shown *view, open []*version) []*version {
 	return append([]*version{shown.version}, rest[:min(len(rest), maxContenders-1)]...)
 }
 
+func (w *view) needsComparison() bool {
+	return len(w.contenders) > 1 && (!w.forPath || slices.ContainsFunc(w.contenders, func(ver *version) bool { return ver.Path != w.Path }))
+}
+
+// PathOf returns the path that [Vault.Stat] would. It compares no words unless it must, since that can take long.
+func (v *Vault) PathOf(of Doc) (string, error) {
+	doc, _ := v.node.Latest.Document(of.Scope.Space, of.Resource) // Stat reports every failure.
+	if s, err := v.scope(of.Scope); err == nil && len(doc.Heads) > 1 {
+		if shown, err := s.choose(doc, true); err == nil && shown.certain() && !shown.setAside && !shown.isCopy() {
+			return shown.Path, nil
+		}
+	}
+	current, err := v.Stat(of.Scope, of.Resource, item.ID{})
+	return current.Path, err
+}
+
 // fetchContenders comes before a read of the current text, which may wait for content as a listing may not.
 func (s *scope) fetchContenders(resource item.ResourceID) {
 	if doc, _ := s.v.node.Latest.Document(s.Space, resource); doc.Partial && len(doc.Heads) > 1 {

@@ -129,6 +129,8 @@ type view struct {
 	doc replicate.Document
 	// setAside means that every version is, and this is the latest of them.
 	setAside bool
+	// forPath means that only its path is wanted, so that heads with one path are not compared by their words.
+	forPath bool
 	// locked means that a newer version waits for its key.
 	locked bool
 	// edited are the heads that are not deletions.
@@ -185,8 +187,11 @@ func (s *scope) show(doc replicate.Document) (view, error) {
 }
 
 // showOwn is show, as far as the document's own versions say.
-func (s *scope) showOwn(doc replicate.Document) (view, error) {
-	shown := view{doc: doc, setAside: len(doc.Heads) == 0}
+func (s *scope) showOwn(doc replicate.Document) (view, error) { return s.choose(doc, false) }
+
+// choose is showOwn, with [view.forPath].
+func (s *scope) choose(doc replicate.Document, forPath bool) (view, error) {
+	shown := view{doc: doc, setAside: len(doc.Heads) == 0, forPath: forPath}
 	failure := ErrNotFound
 	var hidden withheldHeads
 	try := func(id item.ID) *version {
@@ -292,7 +297,7 @@ func (s *scope) pick(shown *view, heads []*version, deletions []item.ID) {
 	}
 	if shown.version == nil || len(heads) < 2 {
 		return
-	} else if shown.contenders = s.contenders(shown, open); len(shown.contenders) > 1 {
+	} else if shown.contenders = s.contenders(shown, open); shown.needsComparison() {
 		shown.version, shown.harm = s.safest(shown.doc, shown.contenders, false)
 	}
 	if !shown.Deleted {

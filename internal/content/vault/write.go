@@ -319,8 +319,8 @@ func (e *edit) describe(w Write) (err error) {
 		rand.Read(e.nonce[:])
 	}
 	now := time.Unix(0, e.s.v.config.Now().UnixNano())
-	typed := len(w.Edits) > 0 // That has no file's date.
-	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.public || e.s.v.config.HideFileTimes && !typed {
+	ofOwnFile := len(w.Edits) == 0 && w.Action != document.Mirrored // Other admins know a guest's save by its date.
+	if e.meta.Mode = cmp.Or(e.meta.Mode, 0o644); w.Time.IsZero() || e.s.public || e.s.v.config.HideFileTimes && ofOwnFile {
 		e.meta.Time = now
 	}
 	e.meta.Provenance = document.Provenance{Action: w.Action, Origin: w.Origin, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
