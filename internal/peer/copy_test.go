@@ -110,3 +110,24 @@ func TestACopyIntoASourcesSpaceIsCleanedAndOneOutOfItAsks(t *testing.T) {
 	_, err := n.editor.Copy(ctx, client.Selection{Doc: client.Doc{Scope: tips}, Query: "memo"}, testnet.Doc("paper:back"), local)
 	wantCode(t, err, client.CodeHeld)
 }
+
+func TestCopyingResultsAgainCopiesNoCopyAndNothingErased(t *testing.T) {
+	ctx, from := t.Context(), client.Selection{Query: "dredger"}
+	for _, folder := range []string{"found/", ""} {
+		p, to := testnet.Device(t, "Ann"), client.Doc{Scope: "desk", Path: folder}
+		for _, name := range []string{"leak", "desk"} {
+			must(p.CreateSpace(ctx, client.SpaceRequest{Name: name, NoHosts: true}))(t)
+		}
+		p.Write("leak:a.txt", "The dredger.", client.Local)
+		p.Write("leak:in.mbox", "From a@example.org Mon Jan  1 10:00:00 2001\nMessage-ID: <1@example.org>\n\nThe dredger.\n", client.Local)
+		for range 3 {
+			if got := pathsOf(must(p.Copy(ctx, from, to, confirmed))(t)); !slices.Equal(got, []string{folder + "a.txt", folder + "in message 1.mbox"}) {
+				t.Fatalf("it copied %q", got)
+			}
+		}
+		must(p.Erase(ctx, client.EraseRequest{Doc: testnet.Doc("desk:" + folder + "a.txt")}))(t)
+		if again, err := p.Copy(ctx, from, to, confirmed); len(again.LeftOut) != 1 {
+			t.Errorf("an erased copy came back unasked: %+v, %v", again, err)
+		}
+	}
+}

@@ -98,7 +98,7 @@ func (c copying) withMade(ctx context.Context, out schema.Imported) (schema.Impo
 
 // chooseSettled lists what a selection names, as it is once the door has settled those documents.
 func (c copying) chooseSettled(ctx context.Context, from schema.Selection, to string) ([]original, error) {
-	originals, err := c.choose(ctx, from, to, c.opts)
+	originals, err := c.choose(ctx, from, to)
 	changed := false
 	for i := 0; i < len(originals) && err == nil; i++ {
 		var side Side
@@ -107,20 +107,20 @@ func (c copying) chooseSettled(ctx context.Context, from schema.Selection, to st
 		}
 	}
 	if err == nil && changed {
-		return c.choose(ctx, from, to, c.opts)
+		return c.choose(ctx, from, to)
 	}
 	return originals, err
 }
 
 // choose lists what a selection names.
-func (s Service) choose(ctx context.Context, from schema.Selection, to string, opts schema.WriteOptions) (originals []original, _ error) {
+func (c copying) choose(ctx context.Context, from schema.Selection, to string) (originals []original, _ error) {
 	prefix := strings.TrimPrefix(strings.TrimSuffix(to, "/")+"/", "/")
 	if from.Query != "" && from.Path == "" {
-		return s.find(ctx, schema.SearchRequest{Query: from.Query, Scope: from.Scope, Limit: schema.MaxHits, Wait: schema.Duration(opts.Timeout)}, prefix)
+		return c.find(ctx, schema.SearchRequest{Query: from.Query, Scope: from.Scope, Limit: schema.MaxHits, Wait: schema.Duration(c.opts.Timeout)}, prefix)
 	} else if from.Query != "" || from.Scope == "" {
 		return nil, schema.Errorf(schema.CodeInvalid, "name either a place to copy or a query").WithHint("folder:NAME keeps a query to a folder")
 	}
-	side, err := s.In(from.Scope)
+	side, err := c.In(from.Scope)
 	if err != nil {
 		return nil, err
 	} else if from.Path != "" && !strings.HasSuffix(from.Path, "/") {
@@ -135,10 +135,11 @@ func (s Service) choose(ctx context.Context, from schema.Selection, to string, o
 }
 
 // find returns every hit of a search. They keep their paths. Their scope's name is not added, since that can be a source's.
-func (s Service) find(ctx context.Context, req schema.SearchRequest, prefix string) (originals []original, _ error) {
+// One that is in the target folder already, or is the copy of another hit, is left where it is.
+func (c copying) find(ctx context.Context, req schema.SearchRequest, prefix string) (originals []original, _ error) {
 	var hits []schema.Hit
 	for more := true; more; more = req.After != "" {
-		found, err := s.Search(ctx, req)
+		found, err := c.Search(ctx, req)
 		switch hits, req.After = append(hits, found.Hits...), found.Next; {
 		case err != nil:
 			return nil, err
@@ -151,6 +152,7 @@ func (s Service) find(ctx context.Context, req schema.SearchRequest, prefix stri
 			return nil, errChanged()
 		}
 	}
+	copies := map[string]bool{}
 	for _, hit := range hits {
 		name := hit.Path
 		if hit.Message != nil {
@@ -158,8 +160,11 @@ func (s Service) find(ctx context.Context, req schema.SearchRequest, prefix stri
 		}
 		hit.Snippet = nil
 		originals = append(originals, original{hit, prefix + name})
+		copies[prefix+name] = true
 	}
-	return originals, nil
+	return slices.DeleteFunc(originals, func(o original) bool {
+		return o.Scope == describe.ID(c.target.scope.ID) && (copies[o.Path] || prefix != "" && strings.HasPrefix(o.Path, prefix))
+	}), nil
 }
 
 func errChanged() error {

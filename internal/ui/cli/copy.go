@@ -42,7 +42,7 @@ func (f copyFlags) copy(ctx context.Context, e *env, c *client.Client, from clie
 		return during(e, "Copying", func() (client.Imported, error) { return c.Copy(ctx, from, to, opts) })
 	})
 	if len(copied.LeftOut) > 0 {
-		err = client.Errorf(client.CodeInvalid, "%s left out, and the rest copied", count(len(copied.LeftOut), "document")).WithHint("--bring-back copies those too")
+		err = client.Errorf(client.CodeInvalid, "%s left out, and any others copied", count(len(copied.LeftOut), "document")).WithHint("--bring-back copies those too")
 	} else if !stands(err) {
 		return err
 	}
