@@ -49,7 +49,7 @@ func newNeighbours(w *world) (spaces neighbours) {
 			}
 		}))
 	}
-	w.run(135 * time.Second) // The first members joined a small space, and have yet to spread over its hosts.
+	w.run(15 * time.Second)
 	for i, p := range community {
 		p.uplink.rate, p.downlink.rate = mbit(payloadShare*uplink), mbit(payloadShare*uplink)
 		if i < 2*hosts {

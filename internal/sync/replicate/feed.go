@@ -214,7 +214,7 @@ func (rt *routes) missedInFailover(e *entry) bool {
 
 // notePulse follows a live version's arrival on a device.
 func (rt *routes) notePulse() {
-	rt.lullAt = rt.pulse.Beat(rt.space.n.now)
+	rt.lullAt, rt.beatAt = rt.pulse.Beat(rt.space.n.now), rt.space.n.now
 	rt.space.wakeAt(rt.lullAt)
 }
 

@@ -29,8 +29,8 @@ type routes struct {
 	failedOverAt time.Time
 	// fedAt is when a carrier was last seen to send content.
 	fedAt time.Time
-	// lullAt is when the pulse of live versions will have stopped, or zero.
-	lullAt time.Time
+	// lullAt is when the pulse of live versions will have stopped, or zero, and beatAt is when the last one came.
+	lullAt, beatAt time.Time
 	// testOthersAt is when the primary should have answered the test that follows, or zero.
 	testOthersAt time.Time
 	pulse        tree.Pulse
@@ -361,10 +361,11 @@ func (rt *routes) choosePrimary(best *channel, good, all []*channel, hope bool) 
 	}
 }
 
-// returnAfter is how long a preferred host must be well before this device goes back to it. A crowd
-// goes one by one, since each may need a carrier, and its new host serves it until then.
+// returnAfter is how long a preferred host must be well before this device goes back to it. While writes are coming,
+// a crowd goes one by one, since each may need a carrier, and its new host serves it until then.
 func (rt *routes) returnAfter() time.Duration {
-	if rt.primary.feed.feeding.using == nobody && (!rt.sharesHosts() || rt.primary.narrow()) {
+	quiet := rt.space.n.now.Sub(rt.beatAt) >= returnAfter
+	if quiet || rt.primary.feed.feeding.using == nobody && (!rt.sharesHosts() || rt.primary.narrow()) {
 		return returnAfter
 	}
 	return returnAfter + returnSpread*time.Duration(rt.space.n.self[0])/256
