@@ -104,10 +104,28 @@ func (wa *watch) checkListing(p *peer, scope authority.ScopeID) {
 		if it.Scope != scope || shown[it.ID] || wa.erasedOn(p, wr) || wa.erasedAhead(p, wr) || !wa.onMajority(g, it.ID) {
 			continue
 		}
-		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) {
+		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) && !wa.setAsideWithItsBase(p, wr) {
 			w.t.Fatalf("at %v: %s calls its listing up to date without %.6s", w.now.Sub(epoch), p, it.ID)
 		}
 	}
+}
+
+// setAsideWithItsBase reports whether a device holds a write, and has set it aside with a removed writer's version on which it builds.
+// Whether that verdict is right is checked at the end of the schedule.
+func (wa *watch) setAsideWithItsBase(p *peer, wr *write) bool {
+	g, aside := p.graphs[wa.id], map[item.ID]bool{}
+	for _, r := range p.node.Reader.History(wa.id, wr.entry.Resource) {
+		aside[r.ID] = r.Support != replicate.Supported
+	}
+	for todo := []item.ID{wr.entry.Version}; len(todo) > 0; todo = todo[1:] {
+		if it := wa.w.items[todo[0]]; aside[todo[0]] {
+			if !g.Entitled(it.Author, it.Scope, authority.Write, it.Grants, g.Heads()) {
+				return true
+			}
+			aside[it.ID], todo = false, append(todo, it.Parents...)
+		}
+	}
+	return false
 }
 
 // erasedAhead reports whether a device that takes its listing from a host holds an order to erase a write, and a host has acted on that.
