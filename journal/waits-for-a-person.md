@@ -34,6 +34,7 @@ Each wait ends by itself if the missing peer returns. Otherwise it takes `host r
 | Two of five are gone and a third reboots, or one is gone and two reboot | Those that rebooted confirmed a removal with the absent ones |
 | A parts from B, B crashes for good, and C returns | B is cut off, and will prove A after a later rollback |
 | A lone host reboots, and an admin's device stays off | That device made a removal, and the host was rolled back |
+| A first host starts, or the device that named it restarts, before the two have met, and an admin's device stays off | The host had the space already, took that device's removal, and lost its disk |
 | A lone host is stopped for over 15 s, and no owner's device has run since | It was abandoned, or ran elsewhere |
 
 The first two are choices: a pact would narrow them, and pause other spaces.

@@ -49,7 +49,7 @@ func newNeighbours(w *world) (spaces neighbours) {
 			}
 		}))
 	}
-	w.run(15 * time.Second)
+	w.run(15 * time.Second) // The first members joined a small space, and have only this long to spread over its hosts.
 	for i, p := range community {
 		p.uplink.rate, p.downlink.rate = mbit(payloadShare*uplink), mbit(payloadShare*uplink)
 		if i < 2*hosts {

@@ -15,7 +15,10 @@
 The first run was too starved to finish its checks, so its column was worked out from the recorded histories.
 
 **No saved write was gone from every disk. But some never arrive by themselves.** A repair took 14 s at the median in the second run, so the workload can destroy most of a space's hosts before they are replaced.
-The space then stops, as it must. If the learner was destroyed too, the hosts waited a minute for it, in which four more could go. A learner that the network finds down now gets only as long as a host (`TestALearnerThatIsDownHasNoLongerThanAHost`), but these runs have not been repeated. The run on separate machines probably met the same, but nothing here proves that.
+The space then stops, as it must. If the learner was destroyed too, the hosts waited a minute for it, in which four more could go. A learner that the network finds down now gets only as long as a host (`TestALearnerThatIsDownHasNoLongerThanAHost`). The run on separate machines probably met the same, but nothing here proves that.
+
+With that change, a run of the second one's size and seed passed every check. A repair took 9.3 s at the median and 12.7 s at most, of which 5 s are the set wait.
+Where all hosts are lost, an owner must name new ones. The writes that only devices have then reach those by themselves: `TestAWriteThatOnlyOneDeviceHasReachesTheNextHosts`.
 
 A reading of the hand-over found no way in which a dismissed host drops a last copy. It erases only once two live holders and most hosts have confirmed each latest version, and it starts again if one that confirmed is removed.
 
