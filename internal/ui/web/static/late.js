@@ -30,7 +30,7 @@ export function lateCutCard({ space, record, held, by, grants, also = [], names 
     submit: () => call('late/review', { space, record, accept: true }),
   });
   return h('section.card.review',
-    h('', h('h2', named(personName(names, by)), held ? ' tried to change who has access after being removed' : ' removed others after being removed'),
+    h('', h('h2', named(personName(names, by)), held ? ' tried to change who has access, from a device that had lost access' : ' removed others, from a device that had lost access'),
       held
         ? h('p', 'It has had no effect in ', at, ', and may have been done in spite. It would end:')
         : h('p', 'It took effect in ', at, ', and may have been done in spite. Nothing has been deleted. Restoring gives back, in your name:'),
