@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/replicate"
+	"harborline/internal/sync/store"
 )
 
 // loseRecord restarts a peer with every copy of a record damaged.
@@ -101,5 +103,35 @@ func TestNewWritesAreSentAfterARecordThatAKeyCitesIsGivenUp(t *testing.T) {
 	w.within(10*time.Second, "a new write arrives", n.write(n.owner, n.root, "story").savedAndReaches(n.ada))
 	if w.run(time.Minute); n.status(n.owner).State != replicate.Synced || n.status(n.owner).Unsaved != 1 {
 		t.Errorf("she is %v, with %d unsaved", n.status(n.owner).State, n.status(n.owner).Unsaved)
+	}
+}
+
+func TestNoOneSectorTakesARemovalThatWasNotSent(t *testing.T) {
+	for _, find := range []func(data, record []byte) int{bytes.Index, bytes.LastIndex} {
+		for _, forward := range []bool{true, false} {
+			w, n := newNewsroom(t, 3)
+			w.net.split(n.owner)
+			w.run(time.Minute) // The connections end.
+			w.must(n.remove(n.owner, n.cam, n.root))
+			removal := n.latestRecord(n.owner).Bytes()
+			n.owner.switchOff()
+			for name, data := range n.owner.disk.Files() {
+				at := find(data, removal)
+				if at < 0 {
+					continue
+				}
+				// The sector has one byte of this copy, and reaches as far as it can toward the other.
+				start := at + 1 - store.DiskSector
+				if forward {
+					start = at + len(removal) - 1
+				}
+				for i := range store.DiskSector {
+					n.owner.disk.Rot(name, start+i)
+				}
+			}
+			n.owner.start()
+			w.net.heal()
+			w.within(2*time.Minute, "the removal arrives", func() bool { return n.ada.graphs[n.id].Membership(n.cam.id) == authority.Former })
+		}
 	}
 }

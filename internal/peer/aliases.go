@@ -22,6 +22,7 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
+	"harborline/internal/sync/store"
 	"harborline/schema"
 )
 
@@ -125,7 +126,11 @@ func (as *Aliases) startAll() (err error) {
 			return
 		}
 		for _, kept := range as.table.Get() {
-			as.everyday.life.LogFailure("starting an alias", as.run(kept))
+			failure := as.run(kept)
+			if errors.Is(failure, store.ErrBadSector) { // Start mends that.
+				err = failure
+			}
+			as.everyday.life.LogFailure("starting an alias", failure)
 			if kept.Terms.Equal(alias.Terms{}) && len(as.everyday.mesh.Directory()) > 0 { // The everyday key has yet to dial.
 				as.everyday.life.LogFailure("keeping an alias apart", as.keep(as.withTerms(kept)))
 			}

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -40,6 +41,21 @@ import (
 
 // Start runs the peer that lives in config.Home, until [Peer.Close]. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Peer, error) {
+	p, err := start(ctx, config)
+	if !errors.Is(err, store.ErrBadSector) || config.opened != nil {
+		return p, err
+	}
+	mended, mendErr := home.MendLogs(config.Home, cmp.Or[store.FS](config.FS, store.OS))
+	if mended == 0 {
+		return nil, errors.Join(err, mendErr)
+	}
+	if p, err = start(ctx, config); err == nil {
+		p.log.Warn("the disk could not read some sectors, which now count as damaged; it may be failing", "sectors", mended)
+	}
+	return p, err
+}
+
+func start(ctx context.Context, config Config) (*Peer, error) {
 	config.ReviewEvery = cmp.Or(config.ReviewEvery, defaultReviewEvery)
 	if config.interfaceIPs == nil {
 		config.interfaceIPs = interfaceIPs

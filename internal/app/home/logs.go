@@ -1,5 +1,14 @@
 package home
 
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"harborline/internal/sync/store"
+	"harborline/internal/sync/store/sealedlog"
+)
+
 // Logs names the directories whose logs cannot be fetched again, each from when it has been made. It is kept outside them,
 // so that one which is missing differs from one that never was. Releases up to 0.5.0 named none.
 type Logs struct{ table Table[string, bool] }
@@ -18,3 +27,25 @@ func (l Logs) Expect(dir string) error { return l.table.Put(dir, true) }
 
 // Forget undoes that.
 func (l Logs) Forget(dir string) error { return l.table.Delete(dir) }
+
+// MendLogs is [store.Mend] for all the logs of the home in dir, whose peer must be stopped. It needs no passphrase.
+func MendLogs(dir string, disk store.FS) (mended int, _ error) {
+	h := &Home{dir: dir}
+	if err := h.Lock(); err != nil {
+		return 0, err
+	}
+	defer h.Close()
+	var logs []string
+	for _, top := range []string{StoreDir, AliasesDir, FoldersDir, HandoutsDir} {
+		err := fs.WalkDir(os.DirFS(dir), top, func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.Type().IsRegular() && sealedlog.IsLog(h.Path(name)) {
+				logs = append(logs, h.Path(name))
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
+	}
+	return store.Mend(disk, logs...)
+}

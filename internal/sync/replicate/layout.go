@@ -101,6 +101,8 @@ const (
 	tagRunKey
 	// tagPutOff has the grants to keep, and then the notice, of a retirement whose signing was put off.
 	tagPutOff
+	// tagSpacer has the Ref of a record's first entry, and a body of zeros that keeps the next copy out of that one's sectors. It is passed over.
+	tagSpacer
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

@@ -38,12 +38,30 @@ func (ld *loader) noteStored(r *authority.Record, ref store.Ref) {
 // topUp stores the copies that a record lacks.
 func (ld *loader) topUp(e *recordEntry) (err error) {
 	s := ld.space
+	add := func(tag metaTag, body []byte) (store.Ref, error) {
+		return s.n.disk.append(binary.BigEndian.AppendUint64(meta(tag, s.id, 8), uint64(e.first)), body)
+	}
 	for i := range e.intact {
-		if e.intact[i] == 0 && err == nil {
-			e.intact[i], err = s.n.disk.append(binary.BigEndian.AppendUint64(meta(tagRecordCopy, s.id, 8), uint64(e.first)), e.record.Bytes())
+		if e.intact[i] != 0 {
+			continue
+		}
+		if ld.keepsApart(e.record) {
+			if _, err := add(tagSpacer, make([]byte, store.DiskSector)); err != nil {
+				return err
+			}
+		}
+		if e.intact[i], err = add(tagRecordCopy, e.record.Bytes()); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// keepsApart reports whether a record's copies must share no sector of the disk. No other peer need have
+// one that was signed here, and a host answers for a cut while its maker is away. The rest are fetched again.
+func (ld *loader) keepsApart(r *authority.Record) bool {
+	n := ld.space.n
+	return r.Signer() == n.self || n.cfg.Community && r.IsCut()
 }
 
 // dropCopy follows the finding that one is damaged.

@@ -110,7 +110,7 @@ func (n *Node) replay() error {
 			s.evidence.runKeys.restore(&r, ref)
 		case tagDatedReceipt:
 			s.evidence.restore(&r, ref)
-		case tagNewcomers, tagOverride:
+		case tagNewcomers, tagOverride, tagSpacer:
 			r.Rest()
 		case tagUnshared:
 			s.standing.unshared = r.Bool()

@@ -7,6 +7,11 @@ const (
 	// MaxBody is the size of the largest body of an entry.
 	MaxBody = 64 << 20
 
+	// DiskSector is how much of a file a disk loses at once.
+	DiskSector = 4096
+	// maxBadSectors is the most that [Mend] gives up. More are a disk that is failing, or out of reach.
+	maxBadSectors = 64
+
 	// segmentSize is where a segment is sealed. It bounds what Open scans and
 	// what one compaction copies.
 	segmentSize = 32 << 20

@@ -13,6 +13,9 @@ import (
 // calls to set it and clear it again. Every read opens its segment.
 const openQuickly = unix.O_NONBLOCK
 
+// ErrBadSector is what the system gives for a part of the disk that it cannot read.
+const ErrBadSector = unix.EIO
+
 func (f *osFile) Lock() error {
 	err := f.call("flock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
 	if errors.Is(err, unix.EWOULDBLOCK) {

@@ -7,6 +7,9 @@ import (
 
 const openQuickly = 0
 
+// ErrBadSector is what the system gives for a part of the disk that it cannot read.
+const ErrBadSector = syscall.EIO
+
 // Lock has nothing to do: a browser lets one worker at a time open the files.
 func (*osFile) Lock() error { return nil }
 

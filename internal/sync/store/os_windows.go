@@ -10,6 +10,9 @@ import (
 
 const openQuickly = 0
 
+// ErrBadSector is what the system gives for a part of the disk that it cannot read.
+const ErrBadSector = windows.ERROR_CRC
+
 func (*osFile) Reserve(_, _ int64)   {}
 func (*osFile) WriteBack(_, _ int64) {}
 

@@ -148,7 +148,11 @@ func (s *Store) checkOpen() error {
 
 // with runs use on a file that is open only meanwhile.
 func (s *Store) with(open func(string) (File, error), name string, use func(File) error) error {
-	f, err := open(s.path(name))
+	return with(open, s.path(name), use)
+}
+
+func with(open func(string) (File, error), path string, use func(File) error) error {
+	f, err := open(path)
 	if err != nil {
 		return err
 	}
