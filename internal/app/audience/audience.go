@@ -21,6 +21,7 @@ import (
 
 	"harborline/internal/app/handouts"
 	"harborline/internal/authority"
+	"harborline/internal/base/memshare"
 	"harborline/internal/content/metadata"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -191,7 +192,13 @@ func (Guard) Findings(ctx context.Context, content io.Reader) ([]schema.Warning,
 
 func (p *Passed) examine(ctx context.Context, clean bool) error {
 	var start bytes.Buffer
-	if _, err := start.ReadFrom(io.LimitReader(p.Content, maxExamined+1)); err != nil {
+	n, err := start.ReadFrom(io.LimitReader(p.Content, smallFile))
+	if err == nil && n == smallFile {
+		if err = memshare.Take(ctx, memshare.Whole, maxExamined); err == nil {
+			_, err = start.ReadFrom(io.LimitReader(p.Content, maxExamined+1-n))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	file := start.Bytes()
@@ -202,7 +209,6 @@ func (p *Passed) examine(ctx context.Context, clean bool) error {
 	}
 	var unseen []metadata.Finding
 	if p.Anyone && bytes.Contains(file[:min(len(file), 1024)], []byte("%PDF-")) { // Readers allow that much before it.
-		var err error
 		if unseen, err = metadata.UnseenInPDF(ctx, bytes.NewReader(file)); err != nil {
 			return err
 		}

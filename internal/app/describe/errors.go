@@ -11,6 +11,7 @@ import (
 	"harborline/internal/app/settle"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/memshare"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/replicate"
@@ -39,6 +40,7 @@ func Error(err error) *schema.Error {
 		{vault.ErrStub, schema.CodeNotFound, "ask someone who has the history"},
 		{vault.ErrNotFound, schema.CodeNotFound, "`harborline ls SCOPE` lists the documents, and `harborline status` shows whether more are on their way"},
 		{await.ErrBusy, schema.CodeUnavailable, "nothing was changed; let that write finish, or stop it, and try again"},
+		{memshare.ErrBusy, schema.CodeUnavailable, "let other uploads and downloads finish, or stop them, and try again"},
 		{vault.ErrExists, schema.CodeExists, ""},
 		{vault.ErrNoKey, schema.CodeNoKey, "it comes as soon as another reader of the scope is online; try again then"},
 		{document.ErrBadPath, schema.CodeInvalid, "use a relative path with / between its parts"},

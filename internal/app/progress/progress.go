@@ -13,6 +13,7 @@ import (
 	"harborline/internal/app/naming"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
+	"harborline/internal/base/memshare"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -59,6 +60,7 @@ func Patient(ctx context.Context, timeout time.Duration) context.Context {
 // AwaitAll waits for some versions with one deadline, and gives each one's state to reached.
 // It returns the first trouble other than the deadline.
 func (t *Tracker) AwaitAll(ctx context.Context, space authority.SpaceID, w wait, versions []item.ID, reached func(int, schema.State)) (trouble error) {
+	memshare.Release(ctx) // The content is in the store, and other peers may take long.
 	bounded, cancel := t.Life.Bound(ctx, cmp.Or(w.opts.Timeout, schema.DefaultTimeout))
 	defer cancel()
 	for i, version := range versions {

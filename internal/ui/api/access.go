@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"harborline/client"
+	"harborline/internal/base/memshare"
 	"harborline/internal/peer"
 )
 
@@ -71,6 +72,11 @@ func accessRoutes() []route {
 			handle: func(c *call) error {
 				if err := client.CheckRecordsSize(c.r.ContentLength); err != nil {
 					return err
+				}
+				if size := c.r.ContentLength; size < 0 || size > largeContent {
+					if err := c.take(memshare.Whole, allWhole); err != nil {
+						return err
+					}
 				}
 				return c.reply(c.peer.Access.ImportRecords(c.ctx, c.r.Body))
 			},

@@ -14,6 +14,9 @@ import (
 
 // sendContent fails only if not even the first byte can be read. After that the body stops short, and asking for the rest gives the cause.
 func (c *call) sendContent(content *locate.Content) error {
+	if err := c.takeBuffers(content.Size); err != nil {
+		return err
+	}
 	w := &heldAnswer{ResponseWriter: c.w, header: http.Header{}, status: http.StatusOK}
 	header := w.header
 	// A browser behind the web app must never render a colleague's bytes as a page.

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"harborline/client"
+	"harborline/internal/base/memshare"
 )
 
 // decodeStrictly refuses unknown fields, so that a misspelt option is not silently ignored.
@@ -48,11 +49,23 @@ func readFrameLine(r *bufio.Reader, v any) error {
 	}
 }
 
-// commitBuffers hold the new chunks of commits, which a write encrypts and does not keep.
+// commitBuffers hold the new chunks of small commits, which a write encrypts and does not keep.
 var commitBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// readCommit reads a commit's pieces. It puts the data of the new chunks in buffer, which it may grow.
-func readCommit(body io.Reader, buffer *[]byte) ([]client.Piece, error) {
+// roomForChunks returns memory for a commit's new chunks. If they are small it is buffer, which it may grow.
+func (c *call) roomForChunks(buffer *[]byte, size int) ([]byte, error) {
+	if size <= largeContent {
+		*buffer = slices.Grow((*buffer)[:0], size)
+		return (*buffer)[:size], nil
+	}
+	if err := c.take(memshare.Whole, int64(size)); err != nil {
+		return nil, err
+	}
+	return make([]byte, size), nil
+}
+
+// readCommit reads a commit's pieces. It puts the data of the new chunks in what room returns.
+func readCommit(body io.Reader, room func(size int) ([]byte, error)) ([]client.Piece, error) {
 	r := bufio.NewReaderSize(body, 512) // chunks bypass so small a buffer
 	var header client.CommitHeader
 	if err := readFrameLine(r, &header); errors.Is(err, io.EOF) {
@@ -71,8 +84,10 @@ func readCommit(body io.Reader, buffer *[]byte) ([]client.Piece, error) {
 		}
 		total += piece.Size
 	}
-	*buffer = slices.Grow((*buffer)[:0], total)
-	data := (*buffer)[:total]
+	data, err := room(total)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := io.ReadFull(r, data); err != nil {
 		return nil, badBody(io.ErrUnexpectedEOF)
 	}

@@ -23,7 +23,7 @@ func TestBadCommitsAreRefused(t *testing.T) {
 		"overflowing sum": {`{"pieces":[{"size":1},{"size":9223372036854775807}]}` + "\n", client.CodeTooLarge},
 		"endless line":    {strings.Repeat(" ", maxFrameLine+1), client.CodeTooLarge},
 	} {
-		if _, err := readCommit(strings.NewReader(c.body), new([]byte)); client.CodeOf(err) != c.want {
+		if _, err := readCommit(strings.NewReader(c.body), room); client.CodeOf(err) != c.want {
 			t.Errorf("%s: got %v, want %s", name, err, c.want)
 		}
 	}
@@ -32,7 +32,7 @@ func TestBadCommitsAreRefused(t *testing.T) {
 func FuzzReadCommit(f *testing.F) {
 	f.Add([]byte(`{"pieces":[{"size":2},{"from":1,"count":-1},{"size":1}]}` + "\nabc"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		pieces, err := readCommit(bytes.NewReader(body), new([]byte))
+		pieces, err := readCommit(bytes.NewReader(body), room)
 		if err != nil {
 			return
 		}
@@ -63,3 +63,5 @@ func FuzzReadFiles(f *testing.F) {
 		}
 	})
 }
+
+func room(size int) ([]byte, error) { return make([]byte, size), nil }

@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"harborline/client"
+	"harborline/internal/base/memshare"
 	"harborline/internal/peer"
 	"harborline/internal/ui/apijson"
 )
@@ -135,9 +136,13 @@ func pageParams(key string) []param {
 	}
 }
 
+// page reads which part of a list is wanted, and waits for the memory to make it.
 func (c *call) page() (after string, limit int, err error) {
 	if parse(c, &err, "limit", "500", &limit, strconv.Atoi); err == nil && (limit < 0 || limit > client.MaxPage) {
 		err = client.Errorf(client.CodeInvalid, "a page has 1 to %d entries", client.MaxPage)
+	}
+	if err == nil {
+		err = c.take(memshare.Buffers, streamBuffers)
 	}
 	return c.query.Get("after"), limit, err
 }
@@ -185,8 +190,13 @@ var routesByPath = sync.OnceValue(func() map[string][]route {
 // Handler returns the API of p. It trusts every request: whoever mounts it
 // anywhere but on the home's socket must authenticate first.
 func Handler(p *peer.Peer) http.Handler {
+	return handler(p, memshare.NewPool(allBuffers, allWhole, memoryPatience))
+}
+
+func handler(p *peer.Peer, memory *memshare.Pool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{peer: peer.Combined{Peer: p}, ctx: r.Context(), w: w, r: r}
+		c := &call{peer: peer.Combined{Peer: p}, ctx: memory.Begin(r.Context()), w: w, r: r}
+		defer memshare.Release(c.ctx)
 		if err := c.dispatch(); err != nil {
 			c.fail(err)
 		}
@@ -201,6 +211,9 @@ func (c *call) dispatch() error {
 			WithHint("GET /v1/openapi.json lists the operations")
 	}
 	if err := c.parseQuery(candidates[i].params); err != nil {
+		return err
+	}
+	if err := c.admit(); err != nil {
 		return err
 	}
 	scope := cmp.Or(c.query.Get(scopeParam.name), c.query.Get(spaceParam.name), c.query.Get(targetParam.name))

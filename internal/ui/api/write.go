@@ -75,7 +75,7 @@ func writeRoutes() []route {
 			func(c *call, opts client.WriteOptions) (client.Written, error) {
 				buffer := commitBuffers.Get().(*[]byte)
 				defer commitBuffers.Put(buffer)
-				pieces, err := readCommit(c.r.Body, buffer)
+				pieces, err := readCommit(c.r.Body, func(size int) ([]byte, error) { return c.roomForChunks(buffer, size) })
 				if err != nil {
 					return client.Written{}, err
 				}

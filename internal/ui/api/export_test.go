@@ -1,0 +1,4 @@
+package api
+
+// HandlerWithin is [Handler] with other bounds on memory.
+var HandlerWithin = handler

@@ -1,0 +1,86 @@
+package api_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/base/memshare"
+	"harborline/internal/ui/api"
+)
+
+func commitOf(size int) []byte {
+	return append(fmt.Appendf(nil, `{"pieces":[{"size":%d}]}`+"\n", size), noise(size)...)
+}
+
+func TestEachLargeRequestTakesItsShareOfMemory(t *testing.T) {
+	ana, doc := desk(t)
+	put(t, ana, doc, bytes.NewReader(noise(1<<20)))
+	space, err := authority.ParseSpaceID(doc.Scope)
+	if err != nil {
+		t.Fatal(err)
+	}
+	in, pool := "?scope="+doc.Scope, memshare.NewPool(1, 1, 200*time.Millisecond)
+	for name, c := range map[string]struct {
+		use         memshare.Use
+		method, url string
+		body        []byte
+	}{
+		"upload":   {memshare.Buffers, http.MethodPut, "/v1/content" + in + "&path=a&wait=local", noise(1 << 20)},
+		"download": {memshare.Buffers, http.MethodGet, "/v1/content" + in + "&path=draft", nil},
+		"list":     {memshare.Buffers, http.MethodGet, "/v1/documents" + in, nil},
+		"JSON":     {memshare.Buffers, http.MethodPost, "/v1/search", []byte(`{"query":"a"}` + strings.Repeat(" ", 1<<20))},
+		"commit":   {memshare.Whole, http.MethodPost, "/v1/commit" + in + "&path=b&wait=local", commitOf(1_000_000)},
+		"records":  {memshare.Whole, http.MethodPost, "/v1/records", bytes.Repeat([]byte("\n"), 1<<20)},
+		"examined": {memshare.Whole, http.MethodPut, "/v1/content?path=c&wait=local&confirmed=true&scope=" + space.Public().String(), bytes.Repeat([]byte("a "), 2<<20)},
+	} {
+		send := func(method, url string, body []byte) *httptest.ResponseRecorder {
+			w := httptest.NewRecorder()
+			api.HandlerWithin(ana.Running, pool).ServeHTTP(w, httptest.NewRequest(method, url, bytes.NewReader(body)))
+			return w
+		}
+		other := pool.Begin(t.Context())
+		if err := memshare.Take(other, c.use, 1); err != nil {
+			t.Fatalf("an earlier request has kept its share: %v", err)
+		}
+		if w := send(c.method, c.url, c.body); w.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s with no memory free: %d", name, w.Code)
+		}
+		if w := send(http.MethodPut, "/v1/content"+in+"&path=small&wait=local", []byte(name)); w.Code != http.StatusOK {
+			t.Errorf("a small write meanwhile: %s", w.Body)
+		}
+		memshare.Release(other)
+		if w := send(c.method, c.url, c.body); w.Code != http.StatusOK {
+			t.Errorf("%s afterwards: %s", name, w.Body)
+		}
+	}
+}
+
+func TestAWriteThatWaitsForOtherPeersHoldsNoMemory(t *testing.T) {
+	ana, doc := desk(t)
+	pool := memshare.NewPool(1, 1, 30*time.Second)
+	r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/commit?path=draft&wait=saved&timeout=10m&scope="+doc.Scope, bytes.NewReader(commitOf(1_000_000)))
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		api.HandlerWithin(ana.Running, pool).ServeHTTP(httptest.NewRecorder(), r)
+	}()
+	t.Cleanup(func() { <-answered })
+	ana.AwaitStatus("the version to be stored", func(client.Status) bool { _, err := ana.Stat(t.Context(), doc); return err == nil })
+	other := pool.Begin(t.Context())
+	if err := errors.Join(memshare.Take(other, memshare.Buffers, 1), memshare.Take(other, memshare.Whole, 1)); err != nil {
+		t.Error(err)
+	}
+	select {
+	case <-answered:
+		t.Error("the write did not wait")
+	default:
+	}
+}
