@@ -1,6 +1,8 @@
 package peer_test
 
 import (
+	"context"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -78,4 +80,59 @@ func TestAFailedReadHidesNoPublicCopyFromAnErasureOrAMove(t *testing.T) {
 			t.Errorf("if read %d fails, a move is silent about the public copy", read)
 		}
 	}
+}
+
+// Each read of each question fails in its turn.
+func TestAFailedReadChangesNoAnswer(t *testing.T) {
+	n, ctx, untilFailure := newPaper(t), t.Context(), new(atomic.Int64)
+	story := testnet.Doc("paper:story.md")
+	n.editor.Write("paper:story.md", "A draft.", client.Replicated)
+	n.editor.Write("paper:story.md", "It names the source.", client.Replicated)
+	n.publish("paper:story.md")
+	n.editor.Stop()
+	n.editor.Config.FS = unreadableDisk{store.OS, func() bool { return untilFailure.Add(-1) == 0 }}
+	n.editor.Start().AwaitText("paper:story.md", "It names the source.")
+
+	for name, isRight := range map[string]func() (bool, error){
+		"log": func() (bool, error) {
+			log, err := n.editor.Log(ctx, story)
+			return len(log) == 2 && log[0].Current && !log[0].Locked && !log[1].Locked, err
+		},
+		"public copy": func() (bool, error) {
+			public, err := n.editor.PublicCopy(ctx, story)
+			return public.Link != "" && public.Size > 0, err
+		},
+	} {
+		until(t, name+" to be right", func() bool { right, _ := isRight(); return right })
+		for read := range int64(20) {
+			untilFailure.Store(read + 1)
+			if right, err := isRight(); !right && client.CodeOf(err) != client.CodeUnavailable {
+				t.Errorf("%s is wrong if read %d fails, with the error %v", name, read, err)
+			}
+		}
+		untilFailure.Store(0)
+	}
+}
+
+func TestNoVersionIsWrittenByARequestInWhichAReadHasFailed(t *testing.T) {
+	n, fails := newPaper(t), new(atomic.Bool)
+	n.editor.Write("paper:story.md", "A draft.", client.Replicated)
+	n.editor.Stop()
+	n.editor.Config.FS = unreadableDisk{store.OS, fails.Load}
+	n.editor.Start().AwaitText("paper:story.md", "A draft.")
+	put := func(ctx context.Context) error {
+		_, err := n.editor.Running.Documents.Put(ctx, testnet.Doc("paper:other.md"), strings.NewReader("More."), local)
+		return err
+	}
+
+	request, _ := n.editor.Running.WatchReads(t.Context())
+	fails.Store(true)
+	_, err := n.editor.Log(t.Context(), testnet.Doc("paper:story.md"))
+	wantCode(t, err, client.CodeUnavailable)
+	fails.Store(false)
+	wantCode(t, put(request), client.CodeUnavailable)
+	until(t, "a new request to be written", func() bool {
+		request, _ := n.editor.Running.WatchReads(t.Context())
+		return put(request) == nil
+	})
 }

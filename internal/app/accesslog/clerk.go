@@ -112,7 +112,11 @@ func (c *Clerk) Flush() {
 
 func (c *Clerk) write(scope vault.Scope, times []note.Time) error {
 	var last note.Times
-	for _, page := range pagesFrom(c.Vault, scope, c.latest[scope].number) {
+	var pages []catalog.Authored[note.Times]
+	if err := c.Vault.WithEveryRead(func() { pages = pagesFrom(c.Vault, scope, c.latest[scope].number) }); err != nil { // A page that was not read would be overwritten.
+		return err
+	}
+	for _, page := range pages {
 		if page.Author == c.Device {
 			last = page.Note
 		}

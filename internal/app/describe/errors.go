@@ -64,6 +64,7 @@ func Error(err error) *schema.Error {
 		{syscall.ENOSPC, schema.CodeFull, freeSpace},
 		{store.ErrCorrupt, schema.CodeDamaged, repair},
 		{store.ErrClosed, schema.CodeUnavailable, stopping},
+		{vault.ErrOverlooked, schema.CodeUnavailable, "the system may be short of memory or of open files; try again"},
 		{io.ErrUnexpectedEOF, schema.CodeInvalid, "the upload ended early, and was not stored; send it again"},
 		{context.Canceled, schema.CodeUnavailable, "the request was interrupted, or the peer is stopping"},
 		{context.DeadlineExceeded, schema.CodeUnavailable, "check the network, and try again"},

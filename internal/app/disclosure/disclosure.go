@@ -197,8 +197,10 @@ func (c *Checker) PassBack(ctx context.Context, old vault.Entry, consent schema.
 
 // PassOnward takes an edit through the guard if its document has moved away, since to accept it is to write there.
 func (c *Checker) PassOnward(ctx context.Context, edit vault.Entry, consent schema.Consent) error {
-	moved, _ := c.Vault.Stat(edit.Scope, edit.Resource, item.ID{}) // with no current version it has not moved
-	if moved.Action != document.MovedAway || edit.Deleted {
+	moved, err := c.Vault.Stat(edit.Scope, edit.Resource, item.ID{}) // with no current version it has not moved
+	if vault.Unknown(err) {
+		return err
+	} else if moved.Action != document.MovedAway || edit.Deleted {
 		return nil
 	}
 	there, found := c.Vault.Successor(moved)

@@ -120,7 +120,10 @@ func (s *Service) SetAside(scope string) ([]schema.Version, error) {
 func (s *Service) toReview(in vault.Scope, doc replicate.Document, names schema.Names) ([]schema.Version, error) {
 	var shown vault.Entry
 	if len(doc.Heads) > 1 {
-		shown, _ = s.Vault.Stat(in, doc.Resource, item.ID{}) // one that does not open has left nothing behind
+		var err error
+		if shown, err = s.Vault.Stat(in, doc.Resource, item.ID{}); vault.Unknown(err) { // One with no current version has left nothing behind.
+			return nil, err
+		}
 	}
 	if len(doc.Unseen) > 0 {
 		shown.LeftBehind = s.Vault.LeftBehind(in, doc.Resource)

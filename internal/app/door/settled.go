@@ -81,7 +81,11 @@ func (d *Door) settleAll(ctx context.Context, doc vault.Doc, version item.ID) (S
 		return Settled{}, err
 	}
 	unsure := false
-	for _, former := range d.formerPlaces(doc) { // Their hosts may be gone for good, so silence is only a doubt.
+	places, err := d.formerPlaces(doc)
+	if err != nil {
+		return Settled{}, err
+	}
+	for _, former := range places { // Their hosts may be gone for good, so silence is only a doubt.
 		unsure = unsure || d.Hear(ctx, former.Scope) != nil || d.takeInGuests(ctx, former) != nil
 	}
 	if err := cmp.Or(d.takeInGuests(ctx, doc), d.join(ctx, doc)); err != nil {
@@ -192,7 +196,11 @@ func (d *Door) choose(ctx context.Context, doc vault.Doc, version item.ID) (text
 			text.Doubts = append(text.Doubts, sideBySide)
 		}
 	}
-	for _, former := range d.formerPlaces(doc) {
+	places, err := d.formerPlaces(doc)
+	if err != nil {
+		return Settled{}, err
+	}
+	for _, former := range places {
 		text.leftBehind = append(text.leftBehind, d.Vault.LeftBehind(former.Scope, former.Resource)...)
 	}
 	if len(text.leftBehind) > 0 {
@@ -216,21 +224,30 @@ func (d *Door) touchedSince(current vault.Entry, seen []item.ID) (touched bool) 
 }
 
 // formerPlaces returns the documents that one was before its moves, as far as this device holds them.
-func (d *Door) formerPlaces(doc vault.Doc) (places []vault.Doc) {
-	for at, found := d.movedFrom(doc); found && at != doc && !slices.Contains(places, at); at, found = d.movedFrom(at) {
-		places = append(places, at)
-	}
-	return places
-}
-
-func (d *Door) movedFrom(doc vault.Doc) (vault.Doc, bool) {
-	first, _ := d.Vault.Stat(doc.Scope, doc.Resource, ancestry.Of(&d.Node.Reader, doc.Scope.Space, doc.Resource).Oldest()) // one that is withheld names no origin
-	if origin, _ := d.Vault.Origin(first); origin != (item.ResourceID{}) {
-		for _, space := range d.Node.Spaces() {
-			if there, held := d.Node.Latest.Document(space, origin); held {
-				return vault.Doc{Scope: vault.Scope{Space: space, ID: there.Scope}, Resource: origin}, true
-			}
+func (d *Door) formerPlaces(doc vault.Doc) (places []vault.Doc, err error) {
+	for at := doc; ; places = append(places, at) {
+		if at, err = d.movedFrom(at); err != nil || at == (vault.Doc{}) || at == doc || slices.Contains(places, at) {
+			return places, err
 		}
 	}
-	return vault.Doc{}, false
+}
+
+// movedFrom returns zero if there is no such place here.
+func (d *Door) movedFrom(doc vault.Doc) (vault.Doc, error) {
+	first, err := d.Vault.Stat(doc.Scope, doc.Resource, ancestry.Of(&d.Node.Reader, doc.Scope.Space, doc.Resource).Oldest()) // one that is withheld names no origin
+	if vault.Unknown(err) {
+		return vault.Doc{}, err
+	}
+	origin, err := d.Vault.Origin(first)
+	if vault.Unknown(err) {
+		return vault.Doc{}, err
+	} else if origin == (item.ResourceID{}) {
+		return vault.Doc{}, nil
+	}
+	for _, space := range d.Node.Spaces() {
+		if there, held := d.Node.Latest.Document(space, origin); held {
+			return vault.Doc{Scope: vault.Scope{Space: space, ID: there.Scope}, Resource: origin}, nil
+		}
+	}
+	return vault.Doc{}, nil
 }

@@ -127,6 +127,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			return
 		}
 		for _, l := range k.takeDue() {
+			ctx := vault.WatchReads(ctx, k.service.Vault)
 			trail, copies := k.service.Vault.Trail(l.original()), k.service.Vault.CopiesOf(l.original())
 			k.mu.Lock()
 			k.watch(l, slices.Concat(trail.Resources(), copies)...) // The end of a conflict copy may release a held file.
@@ -139,7 +140,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			if err == nil || errors.Is(err, errTyping) {
 				err = errors.Join(err, k.service.answerRequests(ctx, l))
 			}
-			if err == nil || ctx.Err() != nil {
+			if err = errors.Join(err, vault.Overlooked(ctx)); err == nil || ctx.Err() != nil {
 				continue
 			}
 			if !errors.Is(err, errNotCurrent) && !errors.Is(err, errTyping) && !errors.Is(err, vault.ErrNoKey) {

@@ -131,7 +131,7 @@ func (s Service) Run(ctx context.Context) {
 	for await.Sleep(ctx, lookEvery) == nil {
 		open := s.Open.list()
 		for _, m := range open {
-			s.Life.LogFailure("finishing a move", s.advance(ctx, m.From.Resource, false))
+			s.Life.LogFailure("finishing a move", s.advance(vault.WatchReads(ctx, s.Settler.Vault), m.From.Resource, false))
 		}
 		err := s.store(ctx)
 		if s.Life.LogFailure("storing moves", err); err == nil && len(open) == 0 {

@@ -14,7 +14,11 @@ import (
 
 // Recall writes one.
 func (r Register) Recall(doc Doc) error {
-	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), binary.BigEndian.AppendUint64(nil, r.LatestRecall(doc)+1))
+	var latest uint64
+	if err := r.Vault.WithEveryRead(func() { latest = r.LatestRecall(doc) }); err != nil { // A number that is too low would recall nothing.
+		return err
+	}
+	_, err := r.Vault.SetNote(doc.Scope, recallTopic+doc.Resource.String(), binary.BigEndian.AppendUint64(nil, latest+1))
 	return err
 }
 

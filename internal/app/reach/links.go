@@ -38,7 +38,8 @@ func (s *Service) LinkTo(space authority.SpaceID) links.Link {
 	}
 	link.Member = &links.Member{Person: s.Device.Person(), Device: s.Device.ID()}
 	if addresses := s.Self.OwnAddresses(); !slices.ContainsFunc(link.Hosts, s.SeemsUp()) && links.AllDialable(addresses) {
-		if forSource, _ := s.Catalog.ForSource(space); !forSource {
+		forSource := false
+		if s.Catalog.Vault.WithEveryRead(func() { forSource, _ = s.Catalog.ForSource(space) }) == nil && !forSource {
 			link.Member.Addresses = addresses
 		}
 	}

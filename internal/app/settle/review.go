@@ -96,7 +96,10 @@ func (s Settler) Decline(ctx context.Context, in vault.Scope, resource item.Reso
 	if err := s.spareWorkOn(ctx, in, resource, version); err != nil {
 		return vault.Entry{}, err
 	}
-	current, _ := s.Vault.Stat(in, resource, item.ID{}) // There is none if all are set aside.
+	current, err := s.Vault.Stat(in, resource, item.ID{}) // There is none if all are set aside.
+	if vault.Unknown(err) {
+		return vault.Entry{}, err
+	}
 	if current.Action == document.MovedAway {
 		if err := s.joiner(ctx, in, resource).recallCuts(current, version); err != nil && !isLost(err) {
 			return vault.Entry{}, err

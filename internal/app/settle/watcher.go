@@ -131,9 +131,13 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 		}
 		return
 	}
+	ctx = vault.WatchReads(ctx, w.Vault)
 	wait, err := w.settle(ctx, about, state)
 	if wait <= 0 && err == nil {
 		wait, err = w.keepRivalsCut(ctx, about, state)
+	}
+	if unread := vault.Overlooked(ctx); unread != nil {
+		err = unread
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, document.ErrInvalid) {
 		if wait = retryAfter; !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, errUnsure) {
@@ -225,7 +229,10 @@ func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched)
 	if log == nil || !w.mayWrite(w.Device, about.scope) {
 		return 0, nil
 	}
-	now, _ := w.Vault.Stat(about.scope, about.resource, item.ID{}) // There is none if all are set aside.
+	now, err := w.Vault.Stat(about.scope, about.resource, item.ID{}) // There is none if all are set aside.
+	if vault.Unknown(err) {
+		return 0, err
+	}
 	moved := now.Action == document.MovedAway
 	if !moved && slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Disputed }) {
 		return 0, nil

@@ -64,7 +64,7 @@ func (w *Watcher) Handle(e vault.Event) {
 	}
 }
 
-// Run works until ctx ends. A job that a full disk has stopped is called again.
+// Run works until ctx ends. A job that has met a full disk or a failed read is called again.
 func (w *Watcher) Run(ctx context.Context, v *vault.Vault, job Job, failed func(error)) {
 	for {
 		select {
@@ -73,9 +73,10 @@ func (w *Watcher) Run(ctx context.Context, v *vault.Vault, job Job, failed func(
 		case <-w.wake:
 		}
 		for space := range w.takeDue(v) {
+			ctx := vault.WatchReads(ctx, v)
 			trails, err := job(ctx, space)
 			// What has only now come to be watched may have changed since it was read.
-			if w.watch(space, trails) || errors.Is(err, ErrTooEarly) || errors.Is(err, replicate.ErrNoRoom) {
+			if w.watch(space, trails) || errors.Is(err, ErrTooEarly) || errors.Is(err, replicate.ErrNoRoom) || vault.Overlooked(ctx) != nil {
 				w.Review(space)
 			} else if err != nil && ctx.Err() == nil {
 				failed(err)

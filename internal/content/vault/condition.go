@@ -35,10 +35,15 @@ func (e *edit) checkAll(w Write) error {
 			return err
 		}
 	}
-	if w.Check == nil {
+	if w.Check != nil {
+		if err := e.check(w.Resource, w.Check); err != nil {
+			return err
+		}
+	}
+	if e.s.public && e.meta.Deleted {
 		return nil
 	}
-	return e.check(w.Resource, w.Check)
+	return Overlooked(e.ctx)
 }
 
 // check runs a check in the document's turn.

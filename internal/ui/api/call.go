@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -25,6 +26,16 @@ type call struct {
 	asOf  dating
 	// fresh is what the answer is marked with.
 	fresh client.Freshness
+	// overlooked fails if a read of the store has failed since the request began.
+	overlooked func() error
+}
+
+// unsure refuses the answer to a question about a space, if that may have taken a failed read for "there is none".
+func (c *call) unsure() error {
+	if c.asOf == nil {
+		return nil
+	}
+	return c.overlooked()
 }
 
 func (c *call) parseQuery(params []param) (err error) {
@@ -54,7 +65,7 @@ func (c *call) parseQuery(params []param) (err error) {
 
 // reply sends the result of an operation, or passes its error on.
 func (c *call) reply(out any, err error) error {
-	if err == nil {
+	if err = cmp.Or(err, c.unsure()); err == nil {
 		c.send(http.StatusOK, out)
 	}
 	return err

@@ -14,7 +14,9 @@ import (
 
 // sendContent fails only if not even the first byte can be read. After that the body stops short, and asking for the rest gives the cause.
 func (c *call) sendContent(content *locate.Content) error {
-	if err := c.takeBuffers(content.Size); err != nil {
+	if err := c.unsure(); err != nil {
+		return err
+	} else if err := c.takeBuffers(content.Size); err != nil {
 		return err
 	}
 	w := &heldAnswer{ResponseWriter: c.w, header: http.Header{}, status: http.StatusOK}

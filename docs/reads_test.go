@@ -1,0 +1,53 @@
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// droppedRead matches a read of the vault whose error is thrown away.
+var droppedRead = regexp.MustCompile(`\b_ :?= (.*([vV]ault(\(\))?|\bv)\.(Notes|Stat|Log|LogBefore|Lookup|LookupAny|List[A-Za-z]*|Origin|ForReading|Open|Layout|Chunks|CrossedEnds|AllCrossed)\(|(catalog\.)?ReadNotes\[)`)
+
+// droppedReads is how many each package may have. The numbers only go down.
+var droppedReads = map[string]int{
+	"app/accesslog":   1,
+	"app/catalog":     6,
+	"app/comments":    2,
+	"app/documents":   4,
+	"app/erasing":     5,
+	"app/folder":      6,
+	"app/guests":      6,
+	"app/inbox":       1,
+	"app/leftovers":   7,
+	"app/moves":       6,
+	"app/neighbours":  1,
+	"app/publication": 9,
+	"app/publishing":  7,
+	"app/search":      1,
+	"app/settle":      12,
+	"content/vault":   1,
+}
+
+func TestNoNewCodeDropsTheErrorOfARead(t *testing.T) {
+	tree, found := os.DirFS("../internal"), map[string]int{}
+	err := fs.WalkDir(tree, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(tree, name)
+		found[path.Dir(name)] += len(droppedRead.FindAll(source, -1))
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dir, count := range found {
+		if count > droppedReads[dir] {
+			t.Errorf("internal/%s drops the errors of %d reads of the vault, and may drop %d; return the error if vault.Unknown(err), as code.md says", dir, count, droppedReads[dir])
+		}
+	}
+}
