@@ -15,7 +15,9 @@ The guard, the merge and the history's comparison use the same parser as search.
 ## Mail
 
 go-message refuses a message for one malformed header, drops all of a header's parameters for one malformed name, and converts the bytes of text parts. Leaks are full of such mail.
-`filetext` now cuts headers and parts itself, and leaves base64, quoted-printable, encoded words and character sets to Go's libraries. enmime, a more lenient library, was not tried.
+enmime now cuts headers and parts, Go's own libraries undo base64 and quoted-printable, and what they cannot read is counted. It keeps no order among headers of different names.
+
+A lenient parser of our own was built, and dropped. It read eleven more of the test's 26 odd messages wholly, but by guesses that we would have had to keep up.
 
 ## PDFs in reordered scripts
 

@@ -4,6 +4,6 @@
 
 **Cause.** The fix for altered attachments passed on the library's error, and dropped the body that came with it.
 
-**Fix.** An encoding's name is read without its punctuation. A body in an unknown one is searched as it is, and counted.
+**Fix.** A body in an unknown encoding is searched as it is, and counted.
 
-**Tests.** `TestMailIsReadHoweverItWasWrittenAndStored`.
+**Tests.** `TestMailIsReadOrCountedHoweverItWasWrittenAndStored`.

@@ -4,6 +4,6 @@
 
 **Cause.** Mail was known by one pattern over its first 4 KB, and parsed strictly. What failed was searched as plain text or left out, with no gap. A zone's name meant UTC.
 
-**Fix.** Headers, parameters, parts and dates are read leniently. What stays undecoded [is counted](../wholly-read.md), in any text.
+**Fix.** A more lenient library cuts messages, and more forms of date are read. What stays undecoded [is counted](../wholly-read.md), in any text.
 
-**Tests.** `TestMailIsReadHoweverItWasWrittenAndStored`, `TestEncodedTextIsReadOrCounted` and `TestMailHasItsDateOrIsCounted`.
+**Tests.** `TestMailIsReadOrCountedHoweverItWasWrittenAndStored`, `TestEncodedTextIsReadOrCounted` and `TestMailHasItsDateOrIsCounted`.

@@ -3,6 +3,7 @@ package filetext
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"regexp"
 	"strings"
 )
@@ -61,7 +62,7 @@ func (e *extraction) searchEncoded(text string) {
 	if cardStart.MatchString(text[:min(len(text), headSize)]) {
 		text = cardQuoted.ReplaceAllStringFunc(text, func(line string) string {
 			found := cardQuoted.FindStringSubmatch(line)
-			value, err := fromQuotedPrintable([]byte(found[2]))
+			value, err := io.ReadAll(fromQuotedPrintable([]byte(found[2])))
 			value, doubt := fromCharset(cmp.Or(cardCharset.FindStringSubmatch(found[1])[1], "utf-8"), value)
 			e.doubt("", cmp.Or(err, doubt))
 			return string(value)

@@ -8,8 +8,8 @@ const (
 	MaxFile = 128 << 20
 	// headSize is how much of a file shows its type.
 	headSize = 1024
-	// maxHeaders is how far a file that starts with headers is searched for a mail program's, and maxMultiparts bounds a message's parts within parts.
-	maxHeaders, maxMultiparts = 256 << 10, 32
+	// maxHeaders is how far a file that starts with headers is searched for a mail program's, and maxMailParts bounds a message's parts.
+	maxHeaders, maxMailParts = 256 << 10, 2000
 	// maxText bounds the words that come of one file.
 	maxText = 8 << 20
 	// maxUnpacked bounds what is decompressed from one file in all, and maxNesting files within files.

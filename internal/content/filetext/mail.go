@@ -23,17 +23,18 @@ func (e *extraction) readMailbox(file []byte) error {
 func (e *extraction) readMessage(file []byte) error {
 	letter, err := openMessage(file)
 	if err != nil {
-		return e.readText(file) // It only begins as a message does.
+		e.doubt("", gapError(Damaged))
+		return e.readText(file)
 	}
 	if e.mail == nil && len(e.within) == 0 {
 		e.mail, err = letter.envelope()
 		defer e.doubt("its date", err) // Any other gap matters more.
 	}
-	for _, field := range letter.fields {
-		if !plumbingHeader.MatchString(field[0]) {
-			value, doubt := letter.decode(field[1])
-			e.note("", e.write(field[0]+": "+value+"\n"))
-			e.doubt(field[0], doubt)
+	for name, raw := range letter.fields() {
+		if !plumbingHeader.MatchString(name) {
+			value, doubt := decodeHeader(raw)
+			e.note("", e.write(name+": "+value+"\n"))
+			e.doubt(name, doubt)
 		}
 	}
 	return e.eachOfMessage(letter, func(m member) bool {
@@ -56,9 +57,9 @@ func (e *extraction) readMessage(file []byte) error {
 }
 
 // envelope leaves undecoded what it must, and leaves out a date that is none. The doubt is about the date.
-func (n entity) envelope() (_ *Envelope, doubt error) {
-	from, _ := n.decode(n.get("From"))
-	subject, _ := n.decode(n.get("Subject"))
-	date, doubt := dateOf(n.get("Date"))
+func (l message) envelope() (_ *Envelope, doubt error) {
+	from, _ := decodeHeader(l.Header.Get("From"))
+	subject, _ := decodeHeader(l.Header.Get("Subject"))
+	date, doubt := dateOf(l.Header.Get("Date"))
 	return &Envelope{clip(from, maxPartName), clip(subject, maxPartName), date}, doubt
 }

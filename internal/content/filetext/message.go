@@ -1,169 +1,141 @@
 package filetext
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"io"
-	"net/textproto"
+	"iter"
+	"maps"
+	"mime/quotedprintable"
 	"regexp"
 	"slices"
 	"strings"
-	"testing/iotest"
 	"unicode/utf8"
+
+	"github.com/jhillyerd/enmime/v2"
 )
 
-var errNoHeaders = errors.New("it has no headers")
+var (
+	errNoHeaders = errors.New("it has no headers")
+	// mailParser leaves each part's content as it is, since it would otherwise convert the bytes of a text.
+	mailParser   = enmime.NewParser(enmime.RawContent(true), enmime.SkipMalformedParts(true), enmime.MultipartWOBoundaryAsSinglePart(true), enmime.MaxMIMEParts(maxMailParts))
+	endOfHeaders = regexp.MustCompile(`\n\r?\n`)
+	encodedWord  = regexp.MustCompile(`=\?[\w*-]+\?[BbQq]\?`)
+)
 
-// entity is a message, or a part of one. Mail libraries refuse one that is malformed, or convert the bytes of its text parts.
-type entity struct {
-	// fields are the names and undecoded values of its headers.
-	fields [][2]string
-	body   []byte
-	// charset is the first that the message names. Headers that are not in UTF-8 are taken to have it.
-	charset string
-	// cut is set for a part whose end is missing.
-	cut error
+// message has been cut into its parts.
+type message struct {
+	*enmime.Part
+	source []byte
 }
 
-var namedCharset = regexp.MustCompile(`(?im)^(?:Content-Type:.*|[ \t]+)charset\s*=\s*"?([\w-]+)`)
-
-func openMessage(file []byte) (entity, error) {
-	var charset string
-	if !utf8.Valid(file) {
-		if named := namedCharset.FindSubmatch(file[:min(len(file), maxHeaders)]); named != nil {
-			charset = string(named[1])
-		}
+// lead returns what comes between the headers and the first part, which the library drops.
+func (l message) lead() []byte {
+	before, _, found := bytes.Cut(l.source, []byte("\n--"+l.Boundary))
+	if end := endOfHeaders.FindIndex(before); found && end != nil && l.Boundary != "" {
+		return before[end[1]:]
 	}
-	letter := entityOf(withoutPreamble(file), charset)
-	if len(letter.fields) == 0 {
-		return letter, errNoHeaders
-	}
-	return letter, nil
+	return nil
 }
 
-// entityOf takes a stray line between two headers to continue the first. Those after the last header begin the body.
-func entityOf(source []byte, charset string) entity {
-	var starts []int
-	end, at := 0, 0
-	for line := range bytes.Lines(source) {
-		if fieldStart.Match(line) {
-			starts, end = append(starts, at), at+len(line)
-		}
-		if starts == nil || isEmpty(line) {
-			break
-		} else if isFolded(line) && end == at {
-			end += len(line)
-		}
-		at += len(line)
+func openMessage(file []byte) (message, error) {
+	file = withoutPreamble(file)
+	root, err := mailParser.ReadParts(bytes.NewReader(file))
+	if err == nil && len(root.Header) == 0 {
+		err = errNoHeaders
 	}
-	n := entity{body: bytes.TrimPrefix(bytes.TrimPrefix(source[end:], []byte("\r")), []byte("\n")), charset: charset}
-	for i, next := range append(starts, end)[1:] {
-		name, value, _ := strings.Cut(string(source[starts[i]:next]), ":")
-		n.fields = append(n.fields, [2]string{textproto.CanonicalMIMEHeaderKey(name), textproto.TrimString(fold.ReplaceAllString(value, " "))})
-	}
-	return n
+	return message{root, file}, err
 }
 
-var fold = regexp.MustCompile(`\s*\n\s*`)
-
-// get takes a header's name in its canonical form.
-func (n entity) get(name string) string {
-	for _, field := range n.fields {
-		if field[0] == name {
-			return field[1]
+// fields yields the names and undecoded values of its headers.
+func (l message) fields() iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for _, name := range slices.Sorted(maps.Keys(l.Header)) {
+			for _, value := range l.Header[name] {
+				if !yield(name, value) {
+					return
+				}
+			}
 		}
 	}
-	return ""
+}
+
+// decodeHeader returns a header's value in UTF-8, with a doubt if any of it stays undecoded.
+func decodeHeader(value string) (text string, doubt error) {
+	text = enmime.DecodeRFC2047(value)
+	if encodedWord.MatchString(text) || strings.ContainsFunc(text, func(r rune) bool { return r == utf8.RuneError || r == 0x1b || 0x80 <= r && r < 0xa0 }) {
+		doubt = gapError(Encoding)
+	}
+	return AsUTF8([]byte(text)), doubt
 }
 
 // eachOfMessage visits the bodies and attachments of a message, with the bytes that were sent. Damage to one stops no other.
-func (e *extraction) eachOfMessage(letter entity, visit visitor) (failure error) {
-	var walk func(n entity, usual string, depth int) (goOn bool)
-	walk = func(n entity, usual string, depth int) bool {
-		kind, parameters, _ := n.parameters("Content-Type")
-		if !strings.HasPrefix(kind, "multipart/") {
-			return visit(e.memberOf(n, cmp.Or(kind, usual)))
-		} else if depth == maxMultiparts {
-			failure = gapError(TooLarge)
-			return true
+func (e *extraction) eachOfMessage(l message, visit visitor) (failure error) {
+	e.asideText(l.lead())
+	for _, part := range l.DepthMatchAll(func(*enmime.Part) bool { return true }) {
+		uncut := strings.HasPrefix(part.ContentType, "multipart/") && part.FirstChild == nil
+		if uncut || mayLackWords(part) {
+			failure = gapError(Damaged)
 		}
-		parts, closed := e.partsOf(n.body, parameters["boundary"])
-		if !closed {
-			failure = cmp.Or(failure, io.ErrUnexpectedEOF)
+		if e.asideText(part.Epilogue); part.FirstChild == nil && !visit(memberOf(part)) {
+			break
 		}
-		if usual = "text/plain"; parts == nil {
-			return visit(e.memberOf(n, usual))
-		} else if kind == "multipart/digest" {
-			usual = "message/rfc822"
-		}
-		for i, source := range parts {
-			part := entityOf(source, n.charset)
-			if !closed && i == len(parts)-1 {
-				part.cut = io.ErrUnexpectedEOF
-			}
-			if !walk(part, usual, depth+1) {
-				return false
-			}
-		}
-		return true
 	}
-	walk(letter, "text/plain", 0)
 	return failure
 }
 
-// partsOf cuts a body at its boundary. What comes before the first part and after the last is kept aside.
-func (e *extraction) partsOf(body []byte, boundary string) (parts [][]byte, closed bool) {
-	start, at, dashed := 0, 0, []byte("--"+boundary)
-	for line := range bytes.Lines(body) {
-		rest, found := bytes.CutPrefix(line, dashed)
-		if rest = bytes.TrimSpace(rest); found && boundary != "" && (len(rest) == 0 || string(rest) == "--") {
-			if start == 0 {
-				e.asideText(body[:at])
-			} else {
-				parts = append(parts, withoutLineEnd(body[start:at], bytes.HasSuffix(body[:start], []byte("\r\n"))))
-			}
-			if start = at + len(line); len(rest) > 0 {
-				e.asideText(body[start:])
-				return parts, true
-			}
-		}
-		at += len(line)
-	}
-	if start > 0 {
-		parts = append(parts, body[start:])
-	}
-	return parts, false
+// mayLackWords reports whether the library has dropped something of a part. It joins a stray line to a header, and only a message's own are read.
+func mayLackWords(part *enmime.Part) bool {
+	return slices.ContainsFunc(part.Errors, func(problem *enmime.Error) bool {
+		return problem.Severe || problem.Name == enmime.ErrorMissingBoundary || problem.Name == enmime.ErrorMalformedHeader && part.Parent != nil
+	})
 }
 
-// withoutLineEnd takes off the one that belongs to the next boundary.
-func withoutLineEnd(part []byte, hasReturn bool) []byte {
-	if part = bytes.TrimSuffix(part, []byte("\n")); hasReturn {
-		return bytes.TrimSuffix(part, []byte("\r"))
+func memberOf(part *enmime.Part) member {
+	kind := part.ContentType
+	if kind == "" && part.Parent != nil && part.Parent.ContentType == "multipart/digest" {
+		kind = "message/rfc822"
+	} else if kind == "" || strings.HasPrefix(kind, "multipart/") {
+		kind = "text/plain"
 	}
-	return part
-}
-
-func (e *extraction) memberOf(n entity, kind string) member {
-	_, ofType, typeDoubt := n.parameters("Content-Type")
-	disposition, ofFile, fileDoubt := n.parameters("Content-Disposition")
-	description, descriptionDoubt := n.decode(n.get("Content-Description"))
-	decode, encodingDoubt := e.transferDecoder(n.get("Content-Transfer-Encoding"))
+	name, nameDoubt := decodeHeader(part.FileName)
+	description, descriptionDoubt := decodeHeader(part.Header.Get("Content-Description"))
+	if naming := part.Header.Get("Content-Disposition") + " " + part.Header.Get("Content-Type"); name == "" && strings.Contains(strings.ToLower(naming), "name") {
+		description, nameDoubt = description+" "+AsUTF8([]byte(naming)), gapError(Encoding)
+	}
+	decode, encodingDoubt := transferDecoder(part.Header.Get("Content-Transfer-Encoding"))
 	m := member{
-		name: cmp.Or(ofFile["filename"], ofType["name"]), contentType: kind, attached: disposition != "inline",
-		doubt: cmp.Or(typeDoubt, fileDoubt, descriptionDoubt, encodingDoubt), aside: description + " " + n.get("Content-Location"),
-		open: func() (io.Reader, error) {
-			content, err := decode(n.body)
-			if err = cmp.Or(err, n.cut); err != nil {
-				return io.MultiReader(bytes.NewReader(content), iotest.ErrReader(err)), nil
-			}
-			return bytes.NewReader(content), nil
-		},
+		name: name, contentType: kind, attached: part.Disposition != "inline",
+		doubt: cmp.Or(nameDoubt, descriptionDoubt, encodingDoubt), aside: description + " " + part.Header.Get("Content-Location"),
+		open: func() (io.Reader, error) { return decode(part.Content), nil },
 	}
 	if strings.HasPrefix(kind, "text/") {
-		m.charset, m.attached = ofType["charset"], disposition == "attachment"
+		if m.attached = part.Disposition == "attachment"; part.Header.Get("Content-Type") != "" { // Otherwise the library supplies ASCII.
+			m.charset = part.Charset
+		}
 	}
 	return m
+}
+
+// transferDecoder returns what undoes a Content-Transfer-Encoding. A body in an unknown one is left as it is, with a doubt.
+func transferDecoder(name string) (decode func([]byte) io.Reader, doubt error) {
+	switch strings.ToLower(name) {
+	case "base64":
+		return func(body []byte) io.Reader { return base64.NewDecoder(base64.StdEncoding, bytes.NewReader(body)) }, nil
+	case "quoted-printable":
+		return fromQuotedPrintable, nil
+	case "", "7bit", "8bit", "binary":
+	default:
+		doubt = gapError(Encoding)
+	}
+	return func(body []byte) io.Reader { return bytes.NewReader(body) }, doubt
+}
+
+func fromQuotedPrintable(body []byte) io.Reader {
+	return quotedprintable.NewReader(bufio.NewReaderSize(bytes.NewReader(body), len(body)+1)) // for lines of any length
 }
 
 // readable returns a member's content in UTF-8, if it is text and its message names a known character set.

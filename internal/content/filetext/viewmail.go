@@ -19,9 +19,9 @@ func (v *viewing) showMessage(file []byte) error {
 		return v.readText(file)
 	}
 	v.Layout = AsMail
-	for _, field := range letter.fields {
-		value, doubt := letter.decode(field[1])
-		v.Headers = append(v.Headers, [2]string{field[0], value})
+	for name, raw := range letter.fields() {
+		value, doubt := decodeHeader(raw)
+		v.Headers = append(v.Headers, [2]string{name, value})
 		v.doubt("", doubt)
 		v.finds(value)
 	}
