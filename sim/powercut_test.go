@@ -13,3 +13,12 @@ func TestKnownIssueAHostThatLosesPowerWhileAnotherIsGoneWaitsForAPerson(t *testi
 		t.Error("it counts again, so this is no known issue any more")
 	}
 }
+
+func TestKnownIssueALoneHostThatRebootsWaitsForEveryAdmin(t *testing.T) {
+	w, n := newBureau(t, 1)
+	n.linkLaptop()
+	n.laptop.stop()
+	if n.hosts[0].restart(); w.until(6*time.Minute, n.counts(n.hosts[0])) {
+		t.Error("it counts again, so this is no known issue any more")
+	}
+}

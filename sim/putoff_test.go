@@ -85,3 +85,25 @@ func TestARetirementThatWasPutOffEndsHostsThatCameAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueFirstHostsEndIfAnotherOwnersDeviceGetsTheNoticeFirst(t *testing.T) {
+	w, n := newBureau(t, 0)
+	n.linkLaptop()
+	phone := n.laptop
+	n.linkLaptop()
+	w.net.split(n.owner, phone)
+	w.must(n.grant(n.laptop, n.spare[0], n.root, authority.Hold))
+	w.run(time.Minute)
+	n.laptop.crash()
+	n.putOffRetirement()
+	w.run(time.Minute)
+	w.net.heal()
+	w.run(2 * time.Minute)
+	for _, p := range []*peer{n.owner, phone, n.ada} {
+		if g := p.graphs[n.id]; !g.Reviewed(n.laptop.device.Chain()) {
+			t.Errorf("on %s the retirement is not final", p)
+		} else if len(g.Hosts()) > 0 {
+			t.Errorf("on %s the host stays, so this is no known issue any more", p)
+		}
+	}
+}

@@ -120,7 +120,7 @@ func (po *putOff) each(do func(retirement) error) (err error) {
 func (po *putOff) follow() {
 	s := po.space
 	err := po.each(func(r retirement) error {
-		if len(s.graph.Roster().Hosts) == 0 && po.revokeUnkept(r) {
+		if len(s.graph.Roster().Hosts) == 0 && !r.hostsAreVoid(s.graph) && po.revokeUnkept(r) {
 			return nil
 		}
 		return po.sign(r)
@@ -128,6 +128,13 @@ func (po *putOff) follow() {
 	if err != nil {
 		s.n.cfg.Log.Error("cannot finish a retirement", "error", err)
 	}
+}
+
+// hostsAreVoid reports whether another owner's vote has ended the hosts already, so that there is nothing to wait for.
+func (r retirement) hostsAreVoid(g *authority.Graph) bool {
+	return slices.ContainsFunc(g.Void(), func(id authority.RecordID) bool {
+		return g.Record(id).Appoints() && g.Record(id).Signer() == r.notice.Device()
+	})
 }
 
 // sort divides the grants that are at stake. Appointments stay, as they do in a space whose hosts had accepted them.
