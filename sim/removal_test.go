@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
@@ -114,7 +115,7 @@ func TestBackdatedEditIsSetAsideUntilAccepted(t *testing.T) {
 	if i := slices.IndexFunc(history, func(r replicate.Revision) bool { return r.Support != replicate.Supported }); i < 0 || history[i].ID != late.entry.Version {
 		t.Fatalf("the backdated edit is not the one set aside: %+v", history)
 	}
-	_, err := n.owner.vault.Amend(t.Context(), late.entry.Scope, vault.Write{Resource: late.entry.Resource, Parents: []item.ID{late.entry.Version}})
+	_, err := n.owner.vault.Amend(t.Context(), late.entry.Scope, vault.Write{Resource: late.entry.Resource, Parents: []item.ID{late.entry.Version}, Action: document.Accepted})
 	w.must(err)
 	n.owner.settle()
 	n.converge(5 * time.Second)

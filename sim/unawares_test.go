@@ -94,6 +94,23 @@ func TestAnEditJustAfterHearingOfARemovalLeavesTheVerdictToTheHosts(t *testing.T
 	}
 }
 
+func TestARenameApprovesNoLateEditThatHadNoVerdict(t *testing.T) {
+	for _, hosts := range []int{3, 0} {
+		w, n := newBureau(t, hosts)
+		w.net.split(n.ada)
+		w.run(time.Minute)
+		n.cut(n.ada)
+		hers := n.write(n.ada, n.root, "first")
+		w.net.heal()
+		w.within(time.Minute, "he has it for review", func() bool { return n.ben.has(n.id, hers.entry.Version) && hers.lateOn(n.ben) })
+		_, err := n.rename(n.ben, hers, "renamed")
+		w.must(err)
+		if w.run(5 * time.Second); !hers.lateOn(n.cam) || !hers.lateOn(n.ben) {
+			t.Errorf("with %d hosts it counts", hosts)
+		}
+	}
+}
+
 func TestWhatWasBuiltOnAnEditInTimeStaysTheDocument(t *testing.T) {
 	n, _, his := builtOnApart(t, false)
 	if n.checkRestartChangesNothing(); !his.currentOn(n.owner) || !his.currentOn(n.ben) {

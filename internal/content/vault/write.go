@@ -406,7 +406,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 		}
 		body.Merged = len(e.parents) > 1 && (e.meta.Action == document.Joined || e.meta.Action == document.Conflicted)
 		if !body.Merged && len(e.parents) > 0 {
-			body.Reserves = e.s.v.node.Reserves(e.s.Space, e.parents, e.decides())
+			body.Reserves, body.OnSetAside = e.s.v.node.Reserves(e.s.Space, e.parents, e.decides())
 		}
 		key, err := e.key(body.Heads)
 		if err == nil {

@@ -17,7 +17,7 @@ const (
 	// mergedBit and stubBit are set in the byte of the kind.
 	mergedBit, stubBit = 0x80, 0x40
 	// reservesBit is set there in an item whose needs are followed by [Body.Reserves].
-	reservesBit = 0x20
+	reservesBit, onSetAsideBit = 0x20, 0x10
 )
 
 // KindByte encodes Kind, Merged and Stub.
@@ -62,6 +62,9 @@ func encode(author identity.DeviceID, body *Body) []byte {
 	if len(body.Reserves) > 0 {
 		kind |= reservesBit
 	}
+	if body.OnSetAside {
+		kind |= onSetAsideBit
+	}
 	b = append(b, format, kind)
 	b = flat.AppendKey(b, body.Space)
 	b = flat.AppendKey(b, body.Scope)
@@ -101,7 +104,8 @@ func Parse(raw []byte) (*Item, error) {
 	}
 	it := &Item{Raw: raw}
 	kind := r.Uint8()
-	it.SetKindByte(kind &^ reservesBit)
+	it.SetKindByte(kind &^ (reservesBit | onSetAsideBit))
+	it.OnSetAside = kind&onSetAsideBit != 0
 	it.Space, it.Scope, it.Author, it.Rank = r.Key(), r.Key(), r.Key(), r.Uint64()
 	it.Heads = flat.Keys[authority.RecordID](&r)
 	it.Grants = flat.Keys[authority.RecordID](&r)

@@ -9,7 +9,7 @@ import (
 type Finding struct {
 	// Disputed is set if that word cannot be ordered against the author's removal. Otherwise it is dated after the removal.
 	Disputed bool
-	// Holder is that peer, and Date tells its words apart. Date is zero for a word with no date.
+	// Holder is that peer, and Date tells its words apart. Date is zero for a word with no date, and both if no peer has given one.
 	Holder identity.DeviceID
 	Date   [32]byte
 }

@@ -120,6 +120,8 @@ type Body struct {
 	Needs []ID
 	// Reserves are removed writers whose work a Version builds on and does not approve, though it may cite their removal.
 	Reserves []identity.DeviceID
+	// OnSetAside says that its author already had some of that work set aside.
+	OnSetAside bool
 	// Blobs are the blobs that a Version or Part adds, in the order of its payload.
 	Blobs []Blob
 	// Sealed is opaque to hosts.
@@ -197,8 +199,8 @@ func (b *Body) check() error {
 		problem = "only versions, keys and salvage have parents"
 	case b.Merged && (b.Kind != Version || len(b.Parents) < 2):
 		problem = "only a version with several parents is a merge"
-	case len(b.Reserves) > 0 && (b.Kind != Version || public):
-		problem = "only a private version has reservations"
+	case len(b.Reserves) > 0 && (b.Kind != Version || public), b.OnSetAside && len(b.Reserves) == 0:
+		problem = "reservations are missing or out of place"
 	case len(b.Needs) > 0 && b.Kind.OfKeys():
 		problem = "keys and notes need no other items"
 	case len(b.Sealed) > 0 && (b.Kind == Vouch || b.Kind.Answers() && len(b.Sealed) != answerDateSize):

@@ -192,6 +192,7 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 
 // welcome follows an item's entry into the index.
 func (s *space) welcome(e *entry, from *channel, live bool) {
+	e.noteBuiltOnSetAside()
 	for _, d := range e.giveSupport() {
 		d.announceChange()
 	}

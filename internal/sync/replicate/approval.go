@@ -194,6 +194,9 @@ func (sc *scope) heedVerdicts() {
 	if !sc.held || sc.staleSupport {
 		return
 	}
+	if sc.rule(item.Finding{}, sc.s.entries(sc.verdicts.owed)) {
+		sc.verdicts.owed = nil
+	}
 	fresh := sc.s.entries(sc.verdicts.fresh)
 	if sc.verdicts.fresh = nil; slices.ContainsFunc(fresh, func(e *entry) bool { return e.supported && e.ruledOut() }) {
 		sc.recountAndTell(sc.inTime())

@@ -18,30 +18,45 @@ import (
 //
 // A device that has been let back in does not name itself, since it may write the same words anew.
 
-// Reserves returns [item.Body.Reserves] for a new version.
-func (n *Node) Reserves(space authority.SpaceID, parents []item.ID, decides bool) []identity.DeviceID {
+// Reserves returns [item.Body.Reserves] and [item.Body.OnSetAside] for a new version.
+func (n *Node) Reserves(space authority.SpaceID, parents []item.ID, decides bool) (writers []identity.DeviceID, onSetAside bool) {
 	n.lock()
 	defer n.unlock()
 	s := n.spaces[space]
 	if s == nil {
-		return nil
+		return nil, false
 	}
 	next := entry{links: s.entries(parents)}
 	if len(next.links) == 0 || next.links[0].doc == nil {
-		return nil
+		return nil, false
 	}
-	var writers []identity.DeviceID
 	for _, e := range next.links[0].doc.onTrust() {
 		writers = append(writers, e.signer.device)
 	}
 	for e := range next.unsupportedPast() {
 		if decides {
 			writers = slices.DeleteFunc(writers, func(writer identity.DeviceID) bool { return writer == e.signer.device })
-		} else if !e.signer.live {
-			writers = append(writers, e.signer.device)
+		} else if !e.signer.live && !e.own() {
+			writers, onSetAside = append(writers, e.signer.device), true
 		}
 	}
-	return codec.SortIDs(slices.DeleteFunc(writers, func(writer identity.DeviceID) bool { return writer == n.self }))
+	return codec.SortIDs(slices.DeleteFunc(writers, func(writer identity.DeviceID) bool { return writer == n.self })), onSetAside
+}
+
+// noteBuiltOnSetAside comes before a new version gives its support. A late edit that nobody saved has no verdict, and now needs one.
+func (e *entry) noteBuiltOnSetAside() {
+	sc, s := e.scope, e.scope.s
+	if e.kind != item.Version || !e.signer.live || e.parentsSupported() || !s.judges() {
+		return
+	} else if it, err := s.n.readStoredItem(e.id, e.ref, e.rawSize); err != nil || !it.OnSetAside {
+		return
+	}
+	for late := range e.unsupportedPast() {
+		if !late.signer.live && !late.dormant && !late.ruledOut() {
+			sc.verdicts.owed, s.recounts.ruled = append(sc.verdicts.owed, late.id), true
+			s.wakeIn(0)
+		}
+	}
 }
 
 // onTrust returns the versions of rule 1, or enough of them to have each such writer.

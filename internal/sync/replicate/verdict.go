@@ -36,6 +36,8 @@ type verdicts struct {
 	on map[item.ID][]verdict
 	// fresh are the versions that may have had support when a verdict came, and have yet to be looked at.
 	fresh []item.ID
+	// owed are the versions that this judge has yet to call late.
+	owed []item.ID
 	// shown has the versions that were part of their documents here, and have no support now.
 	shown map[item.ID]bool
 	// dueBy is when the hosts will have ruled on those, if they are going to.
