@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/identity"
 )
 
 func TestAGrantsNoticeThatAnEarlierReleaseSwallowed(t *testing.T) {
 	hearAgain := func(d *desk) {
-		if err := d.ben.Running.HearAgainOf(d.ana.Running); err != nil {
+		seed := identity.NewSeed()
+		phone := must(identity.Accept(seed, must(d.ana.Running.Guests.Device.Confine(identity.NewRequest(seed), [][]byte{nil}))(d.T)))(d.T)
+		if err := d.ben.Running.HearAgainOf(d.ana.Running, phone.Chain()); err != nil {
 			d.Fatal(err)
 		}
 	}
@@ -29,6 +32,12 @@ func TestAGrantsNoticeThatAnEarlierReleaseSwallowed(t *testing.T) {
 			hearAgain(d)
 			consent(d)
 			d.ben.AwaitText("desk:story", "first")
+		},
+		"is not one that it could read, and so may have declined": func(d *desk) {
+			must(0, d.ben.Running.HearAgainOf(d.ana.Running, d.ana.Running.Guests.Device.Chain()))(d.T)
+			if notices := d.ben.Running.Joining.Notices(); len(notices) > 0 {
+				d.Errorf("%+v is back", notices)
+			}
 		},
 		"does not undo a cancelled join": func(d *desk) {
 			hearAgain(d)

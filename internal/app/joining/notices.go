@@ -78,7 +78,7 @@ func (s *Service) ReceiveGrantNotice(received mesh.Notice) error {
 		s.Log.Warn("dropped a malformed notice")
 		return nil //nolint:nilerr // it would be no better the next time
 	}
-	if received.Again && s.hasAnswered(payload.Link) {
+	if received.Again && (!received.From.IsConfined() || s.hasAnswered(payload.Link)) { // Every release could read any other device's.
 		return nil
 	}
 	notice := PendingNotice{From: received.From.Person(), Again: received.Again, grantNotice: payload}
