@@ -72,13 +72,13 @@ func (as *Aliases) Recover(ctx context.Context, req schema.RecoveryRequest) (sch
 	return out, nil
 }
 
-// hasLostSpace reports whether an alias has been put out of its space.
+// hasLostSpace reports whether an alias has been put out of its space, or the person has given that up.
 func (p *Peer) hasLostSpace(ctx context.Context) bool {
 	space := p.cover.space
 	if membership := p.catalog.Membership(space); membership != authority.Stranger {
 		return membership == authority.Former && !p.catalog.PersonHasAccess(space)
 	}
-	return p.Joining.IsLost(ctx, space)
+	return p.Arrival.IsCancelled(space) || p.Joining.IsLost(ctx, space)
 }
 
 // needsOwnKey reports whether this device runs an alias with a key that is retired, that it
@@ -233,7 +233,8 @@ func (as *Aliases) problems() (problems []string) {
 		for _, notice := range own.Retirements {
 			if slices.ContainsFunc(kept.Keys.Under(notice.Device()).Topmost(), func(k alias.Key) bool {
 				grants, _ := q.Devices.AtStake(kept.Space, k.Chain)
-				return len(grants) > 0 || !card.Retired(k.Chain) || q.catalog.Membership(kept.Space) == authority.Stranger && !q.Joining.WasLost(kept.Space)
+				awaited := q.catalog.Membership(kept.Space) == authority.Stranger && !q.Joining.WasLost(kept.Space) && !q.Arrival.IsCancelled(kept.Space)
+				return len(grants) > 0 || !card.Retired(k.Chain) || awaited
 			}) {
 				problems = append(problems, fmt.Sprintf("a retirement is unfinished in the source's space %s: run `harborline device retire %.8s`", as.nameOf(kept), notice.Device()))
 			}
@@ -317,7 +318,7 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 	if slices.Sort(out.Pending); err == nil && len(out.Pending) > 0 && !req.NoWait {
 		hint := "the lost device can go on there until most hosts have heard; keep this one online, and `harborline status` shows it as pending until then"
 		if unarrived {
-			hint += ". A space that you were removed from stays pending too, while most of the hosts that you knew do not answer"
+			hint += ". If a space that has not arrived has no hosts left, `harborline join --cancel ID` gives it up"
 		}
 		err = schema.Errorf(schema.CodeTimeout, "retired on this device, but not yet confirmed in: %s", input.Clip(strings.Join(out.Pending, ", "))).WithHint("%s", hint)
 	}

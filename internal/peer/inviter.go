@@ -25,3 +25,13 @@ func (c Combined) asInviter(act func(*Peer) (schema.Invitation, error)) (out sch
 	}
 	return out, err
 }
+
+// CancelJoin gives up a space that any of the person's identities waits for.
+func (p *Peer) CancelJoin(ctx context.Context, req schema.CancelJoinRequest) (err error) {
+	for _, q := range p.Identities() {
+		if err = q.Joining.Cancel(ctx, req); schema.CodeOf(err) != schema.CodeNotFound {
+			break
+		}
+	}
+	return err
+}

@@ -189,7 +189,7 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, OwnList: p.ownList, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Arrival: p.Arrival,
 		AwaitsVerdictFrom: p.Invitations.AwaitsVerdictFrom,
 		Holder:            func(space authority.SpaceID) *joining.Service { return p.holder(space).Joining },
-		IsAliasSpace:      p.isAliasSpace, Pending: kept.notices,
+		IsAliasSpace:      p.isAliasSpace, Pending: kept.notices, LikelyHosts: p.successors.Likely,
 	}
 	*p.Names = naming.Resolver{
 		Device: p.device, Home: p.home, Node: p.node,

@@ -305,10 +305,19 @@ func (c *Catalog) readNames(space authority.SpaceID, paths *sync.Map) map[author
 
 // LastName returns a space's name, or the one that it had when this device could last read it.
 func (c *Catalog) LastName(space authority.SpaceID) string {
+	if c.IsKeptOff(space, c.Device.Chain()) { // Whoever searches the device is not told.
+		return ""
+	}
 	c.ScopeNames(space)
 	c.cache.mu.RLock()
 	defer c.cache.mu.RUnlock()
 	return c.cache.lastNames[space]
+}
+
+// IsKeptOff reports whether a space is kept off a device, or off one that linked it.
+func (c *Catalog) IsKeptOff(space authority.SpaceID, device identity.Chain) (off bool) {
+	_ = c.Node.Graph(space, func(g *authority.Graph) { off = slices.ContainsFunc(device.Devices(), g.Excluded) })
+	return off
 }
 
 func (c *Catalog) readMembers(space authority.SpaceID) map[identity.DeviceID]note.Member {

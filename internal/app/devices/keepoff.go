@@ -24,9 +24,8 @@ func (s *Service) Resolve(device string) (identity.Chain, error) {
 }
 
 // IsKeptOff reports whether a space is kept off a device of this person's, or off one that linked it.
-func (s *Service) IsKeptOff(space authority.SpaceID, device identity.Chain) (off bool) {
-	_ = s.Node.Graph(space, func(g *authority.Graph) { off = slices.ContainsFunc(device.Devices(), g.Excluded) })
-	return off
+func (s *Service) IsKeptOff(space authority.SpaceID, device identity.Chain) bool {
+	return s.Catalog.IsKeptOff(space, device)
 }
 
 // Exclusion is the keys that are to lose a space.

@@ -126,14 +126,14 @@ func (s *Service) hostlessSpaces() []authority.SpaceID {
 	})
 }
 
-// recoveredSpaces describes the spaces on the person's list, apart from those that they have lost or that were deleted.
+// recoveredSpaces describes the spaces on the person's list, apart from those that they have lost or given up, or that were deleted.
 func (s *Service) recoveredSpaces(here []authority.SpaceID) []schema.RecoveredSpace {
 	spaces := []schema.RecoveredSpace{}
 	for key := range s.Mesh.List() {
 		id, listed := strings.CutPrefix(key, ownlist.SpaceEntry+"/")
 		space, err := authority.ParseSpaceID(id)
 		status, _ := s.Node.SpaceStatus(space)
-		if !listed || err != nil || status.Membership == authority.Former || s.Catalog.Deleted(catalog.RootOf(space)) {
+		if !listed || err != nil || status.Membership == authority.Former || s.Catalog.Deleted(catalog.RootOf(space)) || s.Joining.Arrival.IsCancelled(space) {
 			continue
 		}
 		state := status.Freshness.State

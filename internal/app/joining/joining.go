@@ -29,6 +29,9 @@ import (
 
 // Service joins spaces.
 type Service struct {
+	// LikelyHosts returns the peers that may have taken over from those in a link.
+	LikelyHosts func(authority.SpaceID, links.Link) []mesh.Entry
+
 	Cancelled home.Table[authority.SpaceID, bool]
 	Device    *identity.Device
 	Home      *home.Home

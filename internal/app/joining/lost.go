@@ -12,8 +12,8 @@ import (
 	"harborline/internal/sync/gate"
 )
 
-// IsLost asks the hosts in the link of a space that has not arrived, and reports whether most say that this person was removed.
-// The device goes on calling them even so, in case the person is let in again.
+// IsLost reports whether the hosts of a space that has not arrived say that this person was removed. That takes as many as
+// most of those in its link, who may be their successors. The device goes on calling them, in case the person is let in again.
 func (s *Service) IsLost(ctx context.Context, space authority.SpaceID) bool {
 	link, err := links.Unmarshal(s.Mesh.List()[ownlist.Key(ownlist.SpaceEntry, space)])
 	if err != nil { // Only a notice has named it.
@@ -25,22 +25,36 @@ func (s *Service) IsLost(ctx context.Context, space authority.SpaceID) bool {
 			hosts = append(hosts, mesh.Entry{Key: host.Key, Address: address})
 		}
 	}
-	answers := s.Mesh.AskForSpaces(ctx, hosts, func(host identity.DeviceID) [][]byte {
-		inquiry, err := gate.Inquire(s.Device, space, host)
-		s.Life.LogFailure("asking about a space", err)
-		return [][]byte{inquiry}
-	})
-	out := 0
-	for host, shown := range answers {
-		if slices.Contains(shown, gate.OutOf(space, host)) {
-			out++
-		}
-	}
+	out, in := s.askIfRemoved(ctx, space, hosts)
 	lost := 2*out > len(link.Hosts)
+	if !lost && in == 0 {
+		others := slices.DeleteFunc(s.LikelyHosts(space, link), func(e mesh.Entry) bool {
+			return slices.ContainsFunc(hosts, func(asked mesh.Entry) bool { return asked.Key == e.Key })
+		})
+		more, in := s.askIfRemoved(ctx, space, others)
+		lost = in == 0 && 2*(out+more) > len(link.Hosts)
+	}
 	if lost {
 		s.OwnList.Publish(lostEntry, space, true)
 	}
 	return lost
+}
+
+// askIfRemoved counts the peers that host a space and say that this person is out of it, or in it.
+func (s *Service) askIfRemoved(ctx context.Context, space authority.SpaceID, peers []mesh.Entry) (out, in int) {
+	answers := s.Mesh.AskForSpaces(ctx, peers, func(host identity.DeviceID) [][]byte {
+		inquiry, err := gate.Inquire(s.Device, space, host)
+		s.Life.LogFailure("asking about a space", err)
+		return [][]byte{inquiry}
+	})
+	for host, shown := range answers {
+		if slices.Contains(shown, gate.OutOf(space, host)) {
+			out++
+		} else if slices.Contains(shown, gate.FingerprintOf(space, host)) {
+			in++
+		}
+	}
+	return out, in
 }
 
 // lostEntry is the kind of entry in the person's list that keeps that answer.

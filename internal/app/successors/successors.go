@@ -188,6 +188,12 @@ func (f *Finder) links() map[authority.SpaceID]links.Link {
 	return known
 }
 
+// Likely returns the peers that the first rounds of a search ask about a space.
+func (f *Finder) Likely(space authority.SpaceID, link links.Link) []mesh.Entry {
+	shunned := f.Shunned()
+	return slices.DeleteFunc(f.likelyHosts(space, link, 1), func(e mesh.Entry) bool { return slices.Contains(shunned, e.Key) })
+}
+
 // likelyHosts returns the peers that a space's hosts would have chosen. Without the space's records that is a guess,
 // since the link may name no owner or an earlier one, so each round in vain goes twice as far down the ranking.
 func (f *Finder) likelyHosts(space authority.SpaceID, link links.Link, rounds int) []mesh.Entry {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,11 +129,11 @@ func (xs *expulsions) take(heard []expulsion) error {
 	return nil
 }
 
-// strike marks the expelled as down, whatever they say of themselves.
+// strike marks the expelled as gone, whatever they say of themselves. Devices do not hear of one that is only down.
 func (xs *expulsions) strike(listings []listing) {
 	for i := range listings {
-		if l := &listings[i]; !l.down() && l.key() != xs.mesh.config.Device.ID() && xs.expelled(l.key()) {
-			l.DownSince = time.Now().UnixMilli()
+		if l := &listings[i]; !l.Gone && l.key() != xs.mesh.config.Device.ID() && xs.expelled(l.key()) {
+			l.DownSince, l.Gone = cmp.Or(l.DownSince, time.Now().UnixMilli()), true
 		}
 	}
 }

@@ -2,10 +2,12 @@ package mesh
 
 import (
 	"errors"
+	"net"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestDamageNeverLetsAnExpelledPeerBackIn(t *testing.T) {
@@ -32,4 +34,25 @@ func TestDamageNeverLetsAnExpelledPeerBackIn(t *testing.T) {
 	if !first.start().expulsions.expelled(outcast) {
 		t.Error("another member's file does not repair it")
 	}
+}
+
+func TestADeviceDropsAnExpelledBridgeAtOnce(t *testing.T) {
+	t.Parallel()
+	patient := steady
+	patient.goneAfter = time.Hour
+	w := newWorld(t, 0, patient)
+	for i := range 4 {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+		if p := w.host(membersOnly, func(c *Config) { c.Bridge = Bridge{Address: listener.Addr().String(), Listener: listener} }); i > 0 {
+			ok(t, w.hosts[i-1].AdmitPeer(p.seed()))
+		}
+	}
+	w.converge()
+	device := w.device(newDevice(), func(c *Config) { c.UseBridges = true })
+	home := device.resident.current().home.Key
+	outcast := w.hosts[slices.IndexFunc(w.hosts, func(p *peer) bool { return p.id() == home })]
+	for _, member := range slices.DeleteFunc(slices.Clone(w.hosts), func(p *peer) bool { return p == outcast })[:ExpelQuorum] {
+		ok(t, member.Expel(outcast.id()))
+	}
+	eventually(t, "the device to drop the bridge", func() bool { return !slices.Contains(device.bridges(), outcast.config.Bridge.Address) })
 }

@@ -29,7 +29,7 @@ func spaceRoutes() []route {
 			return p.Invitations.Join(ctx, req)
 		}),
 		command("/v1/join/cancel", "Stop asking for a space that has not arrived", func(p *peer.Peer, ctx context.Context, req client.CancelJoinRequest) error {
-			return p.Joining.Cancel(ctx, req)
+			return p.CancelJoin(ctx, req)
 		}),
 		get("/v1/hosts", "List a space's hosts", []param{spaceParam},
 			func(c *call) ([]client.Host, error) { return c.peer.Hosting.List(c.query.Get("space")) }),

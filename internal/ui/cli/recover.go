@@ -51,7 +51,7 @@ func (r recoverCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	if !allArrived(found) {
 		err = client.Errorf(client.CodeTimeout, "some spaces have not arrived").
-			WithHint("run this again before you put the recovery file away")
+			WithHint("run this again before you put the recovery file away; if one has no hosts left, `harborline join --cancel ID` gives it up")
 	}
 	return cmp.Or(e.result(found, func() { describeRecovery(e, found) }), err)
 }
