@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/tools/testnet"
 )
 
@@ -33,5 +35,24 @@ func TestTheStatusNamesNothingOfASpaceThatIsKeptOff(t *testing.T) {
 		if strings.Contains(status, name) {
 			t.Errorf("%q is in the status %s", name, status)
 		}
+	}
+}
+
+func TestKnownIssueKeepingASpaceOffThisDeviceEndsTheLeaseThatItSet(t *testing.T) {
+	t.Parallel()
+	ctx, key, hosts := t.Context(), identity.NewRecovery(), testnet.Community(t, 3)
+	laptop := deviceOf(t, key, hosts)
+	paper := must(authority.ParseSpaceID(newSpace(t, laptop, "paper").Space))(t)
+	must(laptop.SetLease(ctx, client.LeaseRequest{Space: "paper", None: true, Waiting: patiently}))(t)
+	laptop.Write("paper:story", "hers", client.Replicated)
+	desktop := independentOf(t, laptop, key)
+	desktop.AwaitText("paper:story", "hers")
+	if must(laptop.KeepOff(ctx, client.KeepOffRequest{Device: laptop.Self.Device, Space: "paper", DryRun: true}))(t).Lease == nil {
+		t.Error("she is not told beforehand")
+	}
+	keepOffItself(t, laptop, "paper")
+	until(t, "the desktop to see that", func() bool { return desktop.Running.Devices.IsKeptOff(paper, laptop.Running.Self.Device.Chain()) })
+	if must(desktop.Lease(ctx, "paper"))(t).Seconds != int(authority.DefaultLease) {
+		t.Error("this is fixed: make it an ordinary test, and take it out of the README's known issues")
 	}
 }

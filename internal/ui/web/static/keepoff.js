@@ -25,7 +25,8 @@ export async function keepOff(target) {
     ],
     submit: async (form) => {
       const request = { ...form, device: target.device };
-      return { request, losing: (await call('device/keep-off', { ...request, dry_run: true })).devices };
+      const review = await call('device/keep-off', { ...request, dry_run: true });
+      return { request, losing: review.devices, lease: review.lease };
     },
   });
   if (!asked) return;
@@ -36,6 +37,7 @@ export async function keepOff(target) {
     danger: true,
     body: [
       others.map((/** @type {Device} */ d) => banner('warn', [named(d.this ? 'This device' : deviceName(d)), ' loses it too, because its key depends on that one’s.'])),
+      asked.lease && banner('warn', 'The long lease that it set ends. To keep that, first set it again on another of your devices.'),
       h('p', 'Getting it back there takes your recovery code. Do not carry the code with you. A phone never takes the code, and must be linked afresh.'),
     ],
     submit: () => call('device/keep-off', asked.request),
