@@ -111,6 +111,22 @@ func TestARenameApprovesNoLateEditThatHadNoVerdict(t *testing.T) {
 	}
 }
 
+func TestErasingARenameApprovesNoLateEditUnderIt(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ada)
+	w.run(time.Minute)
+	n.cut(n.ada)
+	hers := n.write(n.ada, n.root, "first")
+	w.net.heal()
+	w.within(time.Minute, "she has it for review", func() bool { return n.owner.has(n.id, hers.entry.Version) && hers.lateOn(n.owner) })
+	renamed, err := n.rename(n.owner, hers, "renamed")
+	w.must(err)
+	w.within(time.Minute, "the erasure is confirmed", n.erase(n.owner, renamed, false).isConfirmed)
+	if w.run(time.Minute); !hers.setAsideOn(n.cam) {
+		t.Error("it counts")
+	}
+}
+
 func TestWhatWasBuiltOnAnEditInTimeStaysTheDocument(t *testing.T) {
 	n, _, his := builtOnApart(t, false)
 	if n.checkRestartChangesNothing(); !his.currentOn(n.owner) || !his.currentOn(n.ben) {

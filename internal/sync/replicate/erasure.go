@@ -501,7 +501,7 @@ func (o *order) condemn() {
 }
 
 // beforeErasedHeads returns the versions that the erased heads were written on. It follows only first parents,
-// since another may be a late edit that was declined.
+// since another may be a late edit that was declined. It leaves out work that the head had left to its judges.
 func (d *document) beforeErasedHeads() (list []*entry) {
 	for _, head := range d.heads {
 		id, seen := head.id, map[item.ID]bool{}
@@ -516,7 +516,7 @@ func (d *document) beforeErasedHeads() (list []*entry) {
 				id = parents[0]
 			}
 		}
-		if e := d.find(id); e != nil && !seen[id] && !slices.Contains(list, e) {
+		if e := d.find(id); e != nil && !seen[id] && !slices.Contains(list, e) && (!e.unapproved() || head.knowledgeOf(e.signer) != reserved) {
 			list = append(list, e)
 		}
 	}
