@@ -91,5 +91,6 @@ Point 4 is common to both causes, so the next thing to try is to let a reader as
 - The uplink counts as full only while a sender waits for a turn. In seed 10 with the patch, two writes that were asked for still go whole.
 - A listing meets the driver's check, but the text can still take over 10 s.
 - Points 3 and 4 are as they were.
+- Of two later runs of the driver, the one that shared its cores failed. Writes took up to 16 s, and a light reader had not listed two by the end of the run.
 - The real reader that was "still fetching" for 10 s may have waited for a comparison in that lane. That is a guess.
 - `TestDelivery` and `TestSharedRelays` have not been run at full scale with it.
