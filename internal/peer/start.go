@@ -72,6 +72,7 @@ func start(ctx context.Context, config Config) (*Peer, error) {
 			return nil, err
 		}
 	}
+	p.life.LogFailure("holding back earlier updates", p.Publishing.DeferEarlierUpdates(ctx))
 	p.Joining.Rejoin()
 	p.life.Go(func(ctx context.Context) { p.node.Run(ctx) })
 	p.life.Go(func(ctx context.Context) { p.life.LogFailure("running the mesh", p.mesh.Run(ctx)) })

@@ -73,8 +73,17 @@ func (r Register) Renew(link Link, public vault.Entry) error {
 
 // MarkCopy notes that a public version has an original, so that erasing it loses nothing, and which edition of the cleaner it went through.
 func (r Register) MarkCopy(space authority.SpaceID, version item.ID, cleaner byte) error {
-	_, err := r.Vault.SetNote(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String(), []byte{cleaner})
+	_, err := r.Vault.SetNote(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String(), []byte{cleaner, checked})
 	return err
+}
+
+// checked ends the mark of a copy. Releases up to 0.6.0, which had no door, did not write it.
+const checked = 1
+
+// IsUnchecked reports whether this device made a copy under such a release.
+func (r Register) IsUnchecked(space authority.SpaceID, version item.ID) (bool, error) {
+	notes, err := r.Vault.Notes(vault.Scope{Space: space, ID: space.Root()}, copiedTopic+version.String())
+	return slices.ContainsFunc(notes, func(n vault.Note) bool { return n.Author == r.Catalog.Device.ID() && len(n.Value) == 1 }), err
 }
 
 // IsCopy reports whether an admin, or the version's own author, has called [Register.MarkCopy].

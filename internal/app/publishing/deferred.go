@@ -155,7 +155,9 @@ func (s *Service) isOvertaken(r resumption, resource item.ResourceID, place vaul
 func (s *Service) noteDown(resource item.ResourceID, ended Unreleased) error {
 	return s.Unreleased.Edit(func(all map[item.ResourceID]Unreleased) error {
 		if u, expected := all[resource]; expected && u.Question == ended.Question {
-			u.Down = time.Now()
+			if u.Down = time.Now(); u.Deferred != nil { // The request has the story's names, which may be erased next.
+				u.Deferred = &Deferred{Over: u.Deferred.Over, Store: u.Deferred.Store}
+			}
 			all[resource] = u
 		}
 		return nil

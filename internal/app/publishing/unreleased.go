@@ -61,11 +61,21 @@ func (s *Service) reviewUnreleased() (failed error) {
 	for resource, u := range s.Unreleased.Get() {
 		if up, down := s.fateOf(resource, u); up || u.isOld() {
 			failed = errors.Join(failed, s.Unreleased.Delete(resource))
-		} else if down && u.Down.IsZero() {
+		} else if u.Down.IsZero() && (down || s.isOfErased(u)) {
 			failed = errors.Join(failed, s.noteDown(resource, u))
 		}
 	}
 	return failed
+}
+
+// isOfErased reports whether the text of a deferred publication has been erased.
+func (s *Service) isOfErased(u Unreleased) bool {
+	if u.Deferred == nil {
+		return false
+	}
+	source, _ := item.ParseID(u.Deferred.Request.Version) // this package wrote it
+	trail := s.Vault.Trail(u.Original)
+	return trail.Fate == vault.FateErased || s.Vault.ErasedAlong(trail, source)
 }
 
 func (u Unreleased) isOld() bool { return !u.Down.IsZero() && time.Since(u.Down) > tellFor }
