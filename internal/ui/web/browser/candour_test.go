@@ -95,6 +95,15 @@ func TestNoDialogKeepsAnErasedName(t *testing.T) {
 		must(n.editor.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("Courier:" + name)}))(t)
 		b.seeNo("dialog", "Cancel")
 	}
+
+	doc := testnet.Doc("Courier:Ines.md")
+	n.editor.Write(doc.String(), "She spoke.", client.Replicated)
+	must(n.editor.Publish(t.Context(), client.PublishRequest{Doc: doc, Wait: client.Replicated}))(t)
+	b.click("Published")
+	b.click("Link to Ines.md")
+	b.seeIn("dialog", "Ines")
+	must(n.editor.Erase(t.Context(), client.EraseRequest{Doc: doc}))(t)
+	b.seeNo("body", "Ines")
 }
 
 func TestOwnersAreChosenFromThoseWhoAreStillThere(t *testing.T) {

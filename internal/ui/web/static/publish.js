@@ -76,7 +76,16 @@ export function publishedPage(page, signal) {
     draw: (all) => fill(el, draw(all ?? [])),
     failed: (error) => fill(el, banner('bad', explain(error))),
   });
-  keep(ours, 'publications', (all) => (all.length ? h('ul.rows.people', all.map(publicationRow)) : h('p.muted', 'Your spaces have published nothing. An admin can publish from any document’s page.')));
+  /** @type {Map<string, AbortController>} By public document. Its dialogs have its name, and close when it leaves the list. */
+  let listed = new Map();
+  keep(ours, 'publications', (all) => {
+    const before = listed;
+    listed = new Map(all.map((p) => [p.resource, before.get(p.resource) ?? new AbortController()]));
+    before.forEach((dialogs, resource) => listed.has(resource) || dialogs.abort());
+    return all.length
+      ? h('ul.rows.people', all.map((p) => publicationRow(p, listed.get(p.resource).signal)))
+      : h('p.muted', 'Your spaces have published nothing. An admin can publish from any document’s page.');
+  });
   keep(followed, 'following', (all) => all.length > 0 && [h('h2.section', 'Following'), h('ul.rows.people', all.map(followedRow))]);
 }
 
@@ -89,9 +98,9 @@ const withdraw = (p, until) => dialog({
   submit: () => call('publication/withdraw', { doc: ref(p), wait: 'local' }),
 });
 
-function publicationRow(p) {
+function publicationRow(p, gone) {
   return h('li.row', icon('globe'), h('span.what', h('strong', p.version ? link(docHref(p), named(p.path)) : named(p.path)), h('small', `${place(p.scope)} · ${size(p.size)}`)), p.state && stateChip(p.state),
-    h('.actions', button('Link', () => showLink(p), { 'aria-label': `Link to ${p.path}` }), mayPublish(p.scope) && button('Withdraw', () => withdraw(p), { 'aria-label': `Withdraw ${p.path}` })));
+    h('.actions', button('Link', () => showLink(p, gone), { 'aria-label': `Link to ${p.path}` }), mayPublish(p.scope) && button('Withdraw', () => withdraw(p, gone), { 'aria-label': `Withdraw ${p.path}` })));
 }
 
 const followLink = () => dialog({
