@@ -67,6 +67,53 @@ func TestARetirementThatIsPutOffKeepsUnseenHostsAndNoUnseenReader(t *testing.T) 
 	}
 }
 
+func TestARetirementThatIsPutOffKeepsTheWorkThatItsDeviceHadAndNoLater(t *testing.T) {
+	for hosts := range 2 {
+		for _, colleagueRelays := range []bool{false, true} {
+			t.Run(fmt.Sprint(hosts, " unseen hosts, and a colleague relays it too: ", colleagueRelays), func(t *testing.T) {
+				w, n := newBureau(t, 0)
+				n.linkLaptop()
+				early := n.save(n.laptop, n.root, "early")
+				n.converge(20 * time.Second)
+				dan := w.person("dan")
+				w.net.split(n.owner)
+				w.must(n.grant(n.laptop, dan, n.root, authority.Read)) // So the two relays differ.
+				for _, host := range n.spare[:hosts] {
+					w.must(n.grant(n.laptop, host, n.root, authority.Hold))
+				}
+				w.run(time.Minute)
+				relayed := n.putOffRetirement()
+				if w.run(time.Minute); !early.currentOn(n.owner) {
+					t.Error("the laptop's work is not current while the retirement is pending")
+				}
+				late := n.save(n.laptop, n.root, "late")
+				if n.laptop.crash(); colleagueRelays {
+					notice := *n.owner.graphs[n.id].Record(relayed).Notice()
+					_, err := n.change(n.ben, func(g *authority.Graph) ([]*authority.Record, error) {
+						return g.RelayNotices(identity.Card{Retirements: []identity.Retirement{notice}})
+					})
+					w.must(err)
+				}
+				n.owner.stop()
+				n.owner.start()
+				w.net.heal()
+				w.run(time.Minute)
+				w.must(n.owner.node.Cuts.SignPutOff(n.id, n.laptop.id))
+				n.owner.settle()
+				w.run(time.Minute)
+				for _, p := range []*peer{n.owner, n.ada, n.ben} {
+					if !early.currentOn(p) || len(disputedOn(p, n.id, early.entry.Resource)) > 0 {
+						t.Errorf("on %s the laptop's work is not current", p)
+					}
+					if hosts == 0 && late.currentOn(p) {
+						t.Errorf("on %s a write from after the retirement counts", p)
+					}
+				}
+			})
+		}
+	}
+}
+
 func TestARetirementThatWasPutOffEndsHostsThatCameAfterIt(t *testing.T) {
 	w, n := newBureau(t, 0)
 	n.linkLaptop()

@@ -149,7 +149,7 @@ func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local
 		return
 	}
 	s := as.space
-	came := cutArrival{had: had, leased: leased, own: local && r.Signer() == s.n.self}
+	came := cutArrival{had: had, leased: leased, own: local && s.standsBehind(r)}
 	if !s.n.opening {
 		if came.at = s.n.clock(); came.own && len(s.graph.Hosts()) == 0 {
 			put(&as.made, r.ID(), came.at)

@@ -102,6 +102,13 @@ func (po *putOff) unsigned() []retirement {
 	})
 }
 
+// relayedBy reports whether a record relays one of the retirements. Whoever built it, it is this device's cut.
+func (po *putOff) relayedBy(r *authority.Record) bool {
+	return slices.ContainsFunc(po.list, func(own retirement) bool {
+		return r.Kind() == authority.KindRetire && r.Signer() == identity.DeviceID{} && r.Chain().Device() == own.notice.Device()
+	})
+}
+
 func (po *putOff) any() bool { return len(po.unsigned()) > 0 }
 
 func (po *putOff) each(do func(retirement) error) (err error) {

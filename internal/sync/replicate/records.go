@@ -274,7 +274,7 @@ func (s *space) applyExcept(records []*authority.Record, from *channel, implied 
 	for _, c := range s.channels {
 		c.link.port.Recall()
 	}
-	revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && r.Signer() == n.self })
+	revoker := from == nil && !s.host && slices.ContainsFunc(added, func(r *authority.Record) bool { return r.IsCut() && s.standsBehind(r) })
 	if s.lastCut != lastCut {
 		for _, l := range n.links { // A write outlives its channel.
 			l.port.Recall()

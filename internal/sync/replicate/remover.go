@@ -20,8 +20,28 @@ type ownRemoval struct {
 	awaited bool
 }
 
+// standsBehind reports whether this device is the remover in a cut.
+func (s *space) standsBehind(cut *authority.Record) bool {
+	return cut.Signer() == s.n.self || s.putOff.relayedBy(cut)
+}
+
+// removersArrival returns when a cut came. A colleague's relay of a retirement that was put off dates from this device's own.
+func (s *space) removersArrival(cut authority.RecordID) cutArrival {
+	first, r := s.arrivals.atCut[cut], s.graph.Record(cut)
+	if r == nil || !s.putOff.relayedBy(r) {
+		return first
+	}
+	for id, came := range s.arrivals.atCut {
+		if other := s.graph.Record(id); other != nil && other.Kind() == authority.KindRetire && other.Chain().Device() == r.Chain().Device() && came.had < first.had {
+			first = came
+		}
+	}
+	first.own = true
+	return first
+}
+
 func (s *space) ownRemoval(cut authority.RecordID) ownRemoval {
-	came := s.arrivals.atCut[cut]
+	came := s.removersArrival(cut)
 	if !came.own || s.graph.IsHost(s.n.self) {
 		return ownRemoval{}
 	}
