@@ -94,7 +94,7 @@ func (c *contained) judge() {
 }
 
 func TestAStoreInAContainerSurvivesCrashes(t *testing.T) {
-	for seed := range max(2, *seeds-1) { // every other one is sealed
+	for seed := range max(22, *seeds-1) { // every other one is sealed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newContained(t, seed, seed)

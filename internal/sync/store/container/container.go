@@ -62,6 +62,8 @@ type Container struct {
 	lastFile  uint64
 	// doomed are the blocks that the next sync wipes.
 	doomed []*block
+	// replaced are the files among those that may still have a name.
+	replaced []*node
 	// unsynced is set by a write. suspect is set while the disk may differ from what memory says of it.
 	unsynced, suspect bool
 	// failures counts the syncs that failed, and failure is the last one's error.
@@ -140,7 +142,8 @@ func (c *Container) load() error {
 		return ErrUnreadable
 	}
 	for _, n := range nodes {
-		err = errors.Join(err, c.replaceFirst(n), c.label(n, n.name()), c.enter(n))
+		err = errors.Join(err, c.replaceFirst(n), c.label(n, n.name()))
+		c.enter(n)
 	}
 	return errors.Join(err, c.write(zeros[:contentAt], 0), c.sync())
 }
@@ -155,16 +158,15 @@ func (c *Container) replaceFirst(n *node) (err error) {
 }
 
 // enter gives a file the name in its first block. It dooms the file if that has none, or the loser if two have one (rule 2).
-func (c *Container) enter(n *node) (err error) {
+func (c *Container) enter(n *node) {
 	name := n.name()
 	if rival := c.files[name]; name != "" && (rival == nil || rival.number < n.number) {
 		c.files[name], n = n, rival
 	}
 	if n != nil {
-		err = c.label(n, "")
+		c.replaced = append(c.replaced, &node{blocks: n.blocks})
 		c.doom(n)
 	}
-	return err
 }
 
 func (c *Container) doom(n *node) {
@@ -218,6 +220,15 @@ func (c *Container) sync() error {
 	if err := c.flush(); err != nil {
 		return err
 	}
+	// A replaced file loses its name only now that its successor's is durable, and before a wipe can leave a part of it.
+	for _, n := range c.replaced {
+		if err := c.label(n, ""); err != nil {
+			return err
+		}
+	}
+	if err := c.flush(); err != nil {
+		return err
+	}
 	for _, b := range c.doomed {
 		if err := c.write(zeros, offsetOf(b.at)); err != nil {
 			return err
@@ -229,7 +240,7 @@ func (c *Container) sync() error {
 	for _, b := range c.doomed {
 		c.blocks[b.at], c.firstFree = nil, min(c.firstFree, b.at)
 	}
-	c.doomed = nil
+	c.doomed, c.replaced = nil, nil
 	return nil
 }
 

@@ -45,7 +45,9 @@ func (c *Container) newNode() (*node, error) {
 // setName gives a file another name, or with "" dooms it.
 func (c *Container) setName(n *node, name string) error {
 	delete(c.files, n.name())
-	return errors.Join(c.label(n, name), c.enter(n))
+	err := c.label(n, name)
+	c.enter(n)
+	return err
 }
 
 // label puts a name in each of a file's blocks.
