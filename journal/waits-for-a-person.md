@@ -55,3 +55,5 @@ For a lone host, leave out B and C. The remover's device is then the only other 
 
 Hosts that an owner has given up are the same argument from the other side. While nobody who knows of that reaches them, they hold and hear what they would if the owner were asleep, and must then deliver.
 A lease from the owners would stop them, and would stop every space whose owners are offline. The owner cannot wait for the old hosts either, since she gives them up because they do not answer.
+
+A model tester tried to refute this by reading. It stood for three hosts, a lone host and abandoned hosts. With one of five gone and two rebooted, a leak would take two disks that were put back, so that wait follows only from the stronger promise about restored hosts.

@@ -26,3 +26,7 @@ A signature can prove that it was made after something, by citing it. It cannot 
 | Without hosts, store comparisons of devices' clocks, to have a second measure | Not built, so the two rows about restarts hold only for processes that had never met. It would take a stored date for every version |
 
 Without hosts, a write also stays disputed if only readers had it, or its remover is the admin of a group alone. Those two are not limits: a reader's word is not taken, and such an admin is not told.
+
+## A second opinion
+
+A model tester tried to refute this by reading. The first three rows stood. The next two hold only for a reboot, since the boot's ID and its clock outlast a process. The last holds only for devices that have never met, since counting from their last meeting could order the write and the removal. So those three are open bugs, and no limits.
