@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline/internal/app/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
@@ -422,10 +423,34 @@ func (s *space) waitsWithLateWork(wr *write) bool {
 	return false
 }
 
-// fellBack reports whether a document has a text, though nobody who knew more than a version's author has gone on with it.
-func (r *schedule) fellBack(it *item.Item) bool {
-	d, _ := r.owner.node.Reader.Document(r.id, it.Resource)
-	return len(d.Disputed) == 0 && !slices.ContainsFunc(d.Heads, func(head item.ID) bool { return !r.owner.graphs[r.id].CoversAll(it.Heads, r.w.items[head].Heads) })
+// fellBack reports whether a document has a text, though nobody who knew of the removal has gone on with it.
+// That takes knowing more than the author of a version that waits, unless that author knew too.
+func (s *space) fellBack(it *item.Item) bool {
+	d, _ := s.owner.node.Reader.Document(s.id, it.Resource)
+	return len(d.Disputed) == 0 && !slices.ContainsFunc(d.Heads, func(id item.ID) bool {
+		head := s.w.items[id]
+		return !s.owner.graphs[s.id].CoversAll(it.Heads, head.Heads) || s.bothKnewOfRemovals(it, head)
+	})
+}
+
+// bothKnewOfRemovals reports whether a version has late work under it, and both it and a head cite the removal of each author of that.
+func (s *space) bothKnewOfRemovals(it, head *item.Item) (knew bool) {
+	reader, truth := &s.owner.node.Reader, s.owner.graphs[s.id]
+	history := ancestry.Of(reader, s.id, it.Resource)
+	for _, v := range reader.History(s.id, it.Resource) {
+		if v.Support != replicate.Unsupported || !history.Includes([]item.ID{it.ID}, []item.ID{v.ID}) {
+			continue
+		}
+		late := s.w.items[v.ID]
+		entitled := func(by *item.Item) bool {
+			return truth.Entitled(late.Author, late.Scope, authority.Write, late.Grants, slices.Concat(late.Heads, by.Heads))
+		}
+		if !entitled(late) || entitled(it) || entitled(head) {
+			return false
+		}
+		knew = true
+	}
+	return knew
 }
 
 // writesOnAfter reports whether a cut had seen a grant by which an item's author may write, and neither it nor one of some cuts that crossed it ended that.

@@ -111,6 +111,35 @@ func TestARenameApprovesNoLateEditThatHadNoVerdict(t *testing.T) {
 	}
 }
 
+func TestAnEditOnSetAsideWorkLeavesNoTextUnlessAWriterWhoKnewHasGoneOn(t *testing.T) {
+	for _, knew := range []bool{false, true} {
+		t.Run(fmt.Sprint("knew: ", knew), func(t *testing.T) {
+			w, n := newBureau(t, 3)
+			w.net.split(n.ada)
+			other := n.write(n.cam, n.root, "first")
+			w.run(time.Minute)
+			n.cut(n.ada)
+			if w.run(30 * time.Second); knew {
+				other = n.write(n.cam, n.root, "first")
+			}
+			hers := n.write(n.ada, n.root, "first")
+			w.net.heal()
+			w.within(time.Minute, "he has it for review", func() bool { return n.ben.has(n.id, hers.entry.Version) && hers.lateOn(n.ben) })
+			his, err := n.rename(n.ben, hers, "renamed")
+			w.must(err)
+			w.run(30 * time.Second)
+			d, _ := n.owner.node.Reader.Document(n.id, hers.entry.Resource)
+			if shown := len(d.Disputed) == 0; shown != knew || !slices.Equal(d.Heads, []item.ID{other.entry.Version}) || !n.waitsWithLateWork(his) {
+				t.Errorf("it has a text: %t, its heads are %.6s, and his rename waits: %t", shown, d.Heads, n.waitsWithLateWork(his))
+			}
+			if it := w.items[his.entry.Version]; n.fellBack(it) || n.bothKnewOfRemovals(it, w.items[other.entry.Version]) != knew {
+				t.Error("the check of the schedules gets it wrong")
+			}
+			n.checkReviewKeepsColleaguesWork()
+		})
+	}
+}
+
 func TestErasingARenameApprovesNoLateEditUnderIt(t *testing.T) {
 	w, n := newBureau(t, 3)
 	w.net.split(n.ada)
