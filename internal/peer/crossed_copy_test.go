@@ -21,19 +21,36 @@ func awaitWordOfACut(p *testnet.Peer) {
 }
 
 func TestACutThatAWorkingCopyMissedKeepsItPrivate(t *testing.T) {
-	story, final := testnet.Doc("paper:story.md"), testnet.Doc("paper:final.md")
-	n, link := twoPublishers(t), ""
-	n.editor.Write(story.String(), withName, client.Replicated)
-	n.reporter.AwaitText(story.String(), withName)
-	n.reporter.Stop()
-	n.editor.Write(story.String(), withoutName, client.Replicated)
-	n.whileAlone(func() {
-		must(n.reporter.Copy(t.Context(), client.Selection{Doc: story}, final, local))(t)
-		link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: final, Wait: client.Local}))(t).Link
-	})
-	awaitWordOfACut(n.reporter.Start())
-	n.awaitNeverPublic()
-	n.serves(link, "")
+	story, onward := testnet.Doc("paper:story.md"), testnet.Doc("paper/probe:final.md")
+	for _, then := range []string{"nothing", "erased", "moved", "copied again"} {
+		t.Run(then, func(t *testing.T) {
+			n, link, final := twoPublishers(t), "", testnet.Doc("paper:final.md")
+			n.editor.Write("paper/probe:here.md", "Here.", client.Replicated)
+			named := n.editor.Write(story.String(), withName, client.Replicated)
+			n.reporter.AwaitText("paper/probe:here.md", "Here.")
+			n.reporter.AwaitText(story.String(), withName)
+			n.reporter.Stop()
+			if n.editor.Write(story.String(), withoutName, client.Replicated); then == "erased" {
+				must(n.editor.Erase(t.Context(), eraseOf(story.String(), named.Version)))(t)
+			}
+			n.whileAlone(func() {
+				must(n.reporter.Copy(t.Context(), client.Selection{Doc: story}, final, local))(t)
+				n.reporter.Write(final.String(), withName+"\nMore.\n", client.Local)
+				switch then {
+				case "moved":
+					must(n.reporter.Move(t.Context(), final, onward, local))(t)
+					final = onward
+				case "copied again":
+					must(n.reporter.Copy(t.Context(), client.Selection{Doc: final}, onward, local))(t)
+					final = onward
+				}
+				link = must(n.reporter.Publish(t.Context(), client.PublishRequest{Doc: final, Wait: client.Local}))(t).Link
+			})
+			awaitWordOfACut(n.reporter.Start())
+			n.awaitNeverPublic()
+			n.serves(link, "")
+		})
+	}
 }
 
 func TestACopysMakerIsToldOfAColleaguesErasure(t *testing.T) {

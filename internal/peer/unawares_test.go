@@ -249,6 +249,28 @@ func TestLateWorkDoesNotCountThroughAnOfflineCopyOrMove(t *testing.T) {
 	}
 }
 
+func TestAcceptingAMoveOfLateWorkLeavesTheStoryWhereItWent(t *testing.T) {
+	const here, there = "news:story.md", "news/desk:there.md"
+	c := newColleagues(t)
+	c.withDesk()
+	story := located(t, c.ana, here)
+	var end vault.Entry
+	c.lateWriteReachesBen(here, anasEdit, func() {
+		c.benMoves(here, there)
+		must(0, c.ben.Running.Documents.Moves().EndInto(t.Context(), located(t, c.ben, there).Resource))(t) // as if a cut-off host had saved it
+		end = must(c.ben.Running.Documents.Vault.Stat(story.Scope, story.Resource, item.ID{}))(t)
+	})
+	c.ana.AwaitText(there, draft)
+	until(t, "the move to be made again", func() bool {
+		now, _ := c.ana.Running.Documents.Vault.Stat(story.Scope, story.Resource, item.ID{})
+		return now.Successor == end.Successor && now.Version != end.Version
+	})
+	review(t, c.ana, c.awaitSetAside(end.Version.String()), true)
+	if text := must(c.ana.ReadAll(t.Context(), testnet.Doc(there), ""))(t); string(text) != draft {
+		t.Errorf("the story reads %q", text)
+	}
+}
+
 // He hears of the removal from the host, which has no receipt to judge, and so gives no verdict yet.
 func TestAnEditBetweenARemovalAndItsVerdictApprovesNothing(t *testing.T) {
 	c := newColleagues(t)

@@ -6,6 +6,6 @@
 
 **Cause.** Only new versions counted, a cut that followed a move was dated when it arrived, and only copies for more readers were watched.
 
-**Fix.** Every copy is watched. A colleague's erasure counts, and an edit that has waited has no date. The door asks before such a copy is published or shared, so one that was published offline stays private. It cannot recognise a copy whose original has been erased, so there the maker is only told.
+**Fix.** Every copy is watched. A colleague's erasure counts, and an edit that has waited has no date. The door asks before such a copy is published or shared, so one that was published offline stays private. A second tester got round that with an erasure, and with a move. It now follows moves and further copies, and knows the copy of an erased text by its size.
 
 **Test.** `TestACutThatAWorkingCopyMissedKeepsItPrivate`, `TestACopysMakerIsToldOfAColleaguesErasure`, `TestAPublisherIsToldOfACutThatFollowsAMoveMuchLater`.

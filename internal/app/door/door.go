@@ -103,8 +103,12 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 	if exit.Expected != (item.ID{}) && exit.Expected != text.Current.Version {
 		return Cleared{}, ErrChanged(text.Current.Path)
 	}
-	if (exit.Publishing || exit.ToGuest) && d.LateCuts.Crossed(ctx, exit.From) {
-		text.Doubts = append(slices.Clip(text.Doubts), crossedCopy)
+	if exit.Publishing || exit.ToGuest {
+		if places, err := d.formerPlaces(exit.From); err != nil {
+			return Cleared{}, err
+		} else if d.LateCuts.Crossed(ctx, append(places, exit.From)) {
+			text.Doubts = append(slices.Clip(text.Doubts), crossedCopy)
+		}
 	}
 	asked := text
 	if len(exit.Seen) > 0 {

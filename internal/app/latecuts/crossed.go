@@ -2,24 +2,31 @@ package latecuts
 
 import (
 	"context"
+	"slices"
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/vault"
 )
 
-// Crossed reports whether this device began a document as a copy of a text that a colleague had cut.
-func (w *Watcher) Crossed(ctx context.Context, doc vault.Doc) bool {
-	for _, texts := range w.Table.Get() {
-		for _, text := range texts {
-			if !text.Public && !text.isOld() && w.isCopy(ctx, doc, text) && (!text.Cut.IsZero() || w.wasCut(ctx, text)) {
-				return true
+// Crossed reports whether this device began any of some documents as a copy of a text that a colleague had cut, or of such a copy.
+func (w *Watcher) Crossed(ctx context.Context, docs []vault.Doc) bool {
+	for i := 0; i < len(docs); i++ {
+		for _, texts := range w.Table.Get() {
+			for _, text := range texts {
+				switch {
+				case text.Public || text.isOld() || !w.isCopy(ctx, docs[i], text):
+				case !text.Cut.IsZero() || w.wasCut(ctx, text):
+					return true
+				case !slices.Contains(docs, text.Original):
+					docs = append(docs, text.Original)
+				}
 			}
 		}
 	}
 	return false
 }
 
-// isCopy reports whether this device has begun a document with a text since that was sent.
+// isCopy reports whether this device has begun a document with a text since that was sent. Of a text that has been erased, only the size is known.
 func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent) bool {
 	v := w.Catalog.Vault
 	first, err := v.Stat(doc.Scope, doc.Resource, ancestry.Of(&w.Catalog.Node.Reader, doc.Scope.Space, doc.Resource).Oldest())
@@ -27,5 +34,8 @@ func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent) bool {
 		return false
 	}
 	sent, err := v.Stat(text.Original.Scope, text.Original.Resource, text.Version)
-	return err == nil && w.Settler.SameBytes(ctx, sent, first)
+	if err != nil {
+		return first.Size == text.Size
+	}
+	return w.Settler.SameBytes(ctx, sent, first)
 }

@@ -45,6 +45,7 @@ type Sent struct {
 	// Version is the one that went, and Seen are the heads that its document had.
 	Version item.ID   `json:"version"`
 	Seen    []item.ID `json:"seen"`
+	Size    int64     `json:"size,omitempty"`
 	Public  bool      `json:"public,omitempty"`
 	At      time.Time `json:"at"`
 	// Mended is set once late work has been taken out of its copies.

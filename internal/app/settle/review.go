@@ -44,6 +44,9 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 		return out, err
 	case current.Locked:
 		return out, vault.ErrNoKey
+	case current.Action == document.MovedAway && accepted.Successor == current.Successor: // That very move has been made again, so it adds nothing.
+		out.Entry, err = s.Decline(ctx, in, resource, version)
+		return out, err
 	case current.Action == document.MovedAway:
 		return j.carry(current, accepted, true)
 	}
