@@ -140,6 +140,26 @@ func TestAnEditOnSetAsideWorkLeavesNoTextUnlessAWriterWhoKnewHasGoneOn(t *testin
 	}
 }
 
+func TestAColleaguesRenameOutlastsTheLateRenameUnderIt(t *testing.T) {
+	w, n := newBureau(t, 3)
+	w.net.split(n.ada)
+	w.run(time.Minute)
+	n.cut(n.ada)
+	hers, err := n.rename(n.ada, n.write(n.ada, n.root, "first"), "hers")
+	w.must(err)
+	w.net.heal()
+	w.within(time.Minute, "he has it for review", func() bool { return n.ben.has(n.id, hers.entry.Version) && hers.lateOn(n.ben) })
+	his, err := n.rename(n.ben, hers, "his")
+	w.must(err)
+	w.within(time.Minute, "his rename waits", func() bool { return n.waitsWithLateWork(his) })
+	n.checkReviewKeepsColleaguesWork()
+	now, err := n.owner.vault.Stat(his.entry.Scope, his.entry.Resource, item.ID{})
+	w.must(err)
+	if late := hers.contentIsIn(n.owner, now.Resource, now.Version); late || now.Path != "his" {
+		t.Errorf("it is called %q, and has her text: %t", now.Path, late)
+	}
+}
+
 func TestErasingARenameApprovesNoLateEditUnderIt(t *testing.T) {
 	w, n := newBureau(t, 3)
 	w.net.split(n.ada)
