@@ -7,3 +7,5 @@
 **Fix.** A more lenient library cuts messages, and more forms of date are read. What stays undecoded [is counted](../wholly-read.md), in any text.
 
 **Tests.** `TestMailIsReadOrCountedHoweverItWasWrittenAndStored`, `TestEncodedTextIsReadOrCounted` and `TestMailHasItsDateOrIsCounted`.
+
+A second model tester found that the fix had lost big-endian UTF-16, and base64 with spaces. Both are rows of the first test.

@@ -33,7 +33,7 @@ func decode(file []byte) (text string, gap error) {
 func fromCharset(label string, content []byte) ([]byte, error) {
 	label = strings.ToLower(label[:strings.IndexAny(label+" ", " (*")])
 	encoding, name := charset.Lookup(label)
-	if encoding == nil || name == "replacement" {
+	if encoding == nil || name == "replacement" || label == "utf-16" { // Mail's UTF-16 goes by its mark.
 		encoding, _ = ianaindex.MIME.Encoding(label) // It is nil for an unknown one.
 	}
 	switch {

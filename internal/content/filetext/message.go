@@ -124,7 +124,7 @@ func memberOf(part *enmime.Part) member {
 func transferDecoder(name string) (decode func([]byte) io.Reader, doubt error) {
 	switch strings.ToLower(name) {
 	case "base64":
-		return func(body []byte) io.Reader { return base64.NewDecoder(base64.StdEncoding, bytes.NewReader(body)) }, nil
+		return fromBase64, nil
 	case "quoted-printable":
 		return fromQuotedPrintable, nil
 	case "", "7bit", "8bit", "binary":
@@ -132,6 +132,11 @@ func transferDecoder(name string) (decode func([]byte) io.Reader, doubt error) {
 		doubt = gapError(Encoding)
 	}
 	return func(body []byte) io.Reader { return bytes.NewReader(body) }, doubt
+}
+
+// fromBase64 leaves out white space, as RFC 2045 asks.
+func fromBase64(body []byte) io.Reader {
+	return base64.NewDecoder(base64.StdEncoding, bytes.NewReader(bytes.Join(bytes.Fields(body), nil)))
 }
 
 func fromQuotedPrintable(body []byte) io.Reader {
