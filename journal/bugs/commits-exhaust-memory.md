@@ -11,3 +11,5 @@ Requests with a body of up to 64 KiB take nothing, so `status`, a removal and ty
 A list counts as a fixed amount. So the number of lists that are made at once is bounded, and the size of one is not.
 
 **Tests.** `TestEachLargeRequestTakesItsShareOfMemory` and `TestAWriteThatWaitsForOtherPeersHoldsNoMemory`.
+
+A second model tester found that one slow upload then held up publishing, and 32 paused downloads every list. What comes from the store now has bounds of its own: `TestSlowCallersHoldUpNothingThatComesFromTheStore`. Slow transfers still hold up other large ones.

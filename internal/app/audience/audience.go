@@ -63,6 +63,8 @@ type Guard struct {
 
 // Passage is content on its way into a scope.
 type Passage struct {
+	// Stored is set if the content comes from the store, and not from a caller.
+	Stored bool
 	// From are the scopes that it is known to come from, if any.
 	From []vault.Scope
 	To   vault.Scope
@@ -154,7 +156,11 @@ func (g Guard) Pass(ctx context.Context, p Passage, content io.Reader) (Passed, 
 	if len(gain.People) > 0 {
 		out.Readers = g.Describe(ctx, p.To, p.Over, gain.People)
 	}
-	if err := out.examine(ctx, cleans && !p.KeepMetadata); err != nil { // 2, 3
+	use := memshare.Whole
+	if p.Stored {
+		use = memshare.Stored
+	}
+	if err := out.examine(ctx, cleans && !p.KeepMetadata, use); err != nil { // 2, 3
 		return Passed{}, err
 	}
 	out.Warnings = slices.Concat(p.Doubts, out.Warnings)
@@ -186,15 +192,15 @@ func (g Guard) Check(ctx context.Context, p Passage, content io.Reader) error {
 // Findings returns what a file, as it is, would tell a new reader besides what it shows.
 func (Guard) Findings(ctx context.Context, content io.Reader) ([]schema.Warning, error) {
 	p := Passed{Content: content}
-	err := p.examine(ctx, false)
+	err := p.examine(ctx, false, memshare.Stored)
 	return p.Warnings, err
 }
 
-func (p *Passed) examine(ctx context.Context, clean bool) error {
+func (p *Passed) examine(ctx context.Context, clean bool, use memshare.Use) error {
 	var start bytes.Buffer
 	n, err := start.ReadFrom(io.LimitReader(p.Content, smallFile))
 	if err == nil && n == smallFile {
-		if err = memshare.Take(ctx, memshare.Whole, maxExamined); err == nil {
+		if err = memshare.Take(ctx, use, maxExamined); err == nil {
 			_, err = start.ReadFrom(io.LimitReader(p.Content, maxExamined+1-n))
 		}
 	}

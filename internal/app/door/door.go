@@ -131,7 +131,7 @@ func (d *Door) ask(ctx context.Context, exit Exit, text Settled) (Cleared, error
 		return Cleared{}, err
 	}
 	passage := audience.Passage{
-		From: []vault.Scope{exit.From.Scope}, To: exit.To, ToGuest: exit.ToGuest, Publishing: exit.Publishing,
+		From: []vault.Scope{exit.From.Scope}, To: exit.To, ToGuest: exit.ToGuest, Publishing: exit.Publishing, Stored: true,
 		Name: text.Current.Path, Paths: []string{text.Current.Path, exit.Path}, Doubts: text.undecided, Consent: exit.Consent,
 	}
 	if d.Widens(exit) {

@@ -20,10 +20,14 @@ var ErrBusy = errors.New("the peer is busy with other large requests")
 type Use int
 
 const (
-	// Buffers are for a stream, a JSON body or a list.
+	// Buffers are for a stream or a JSON body.
 	Buffers Use = iota
 	// Whole is for content that must all be in memory at once.
 	Whole
+	// Lists are apart from Buffers, so that no slow caller holds them up.
+	Lists
+	// Stored is apart from Whole for the same reason. It is for content from the peer's own store.
+	Stored
 	uses
 )
 
@@ -36,7 +40,7 @@ type Pool struct {
 
 // NewPool returns one with so many bytes for each use. A request that has waited for patience is refused.
 func NewPool(buffers, whole int64, patience time.Duration) *Pool {
-	p := &Pool{size: [uses]int64{Buffers: buffers, Whole: whole}, patience: patience}
+	p := &Pool{size: [uses]int64{Buffers: buffers, Lists: buffers, Whole: whole, Stored: whole}, patience: patience}
 	for use, size := range p.size {
 		p.free[use] = semaphore.NewWeighted(size)
 	}

@@ -14,6 +14,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/memshare"
 	"harborline/internal/ui/api"
+	"harborline/tools/testnet"
 )
 
 func commitOf(size int) []byte {
@@ -35,7 +36,7 @@ func TestEachLargeRequestTakesItsShareOfMemory(t *testing.T) {
 	}{
 		"upload":   {memshare.Buffers, http.MethodPut, "/v1/content" + in + "&path=a&wait=local", noise(1 << 20)},
 		"download": {memshare.Buffers, http.MethodGet, "/v1/content" + in + "&path=draft", nil},
-		"list":     {memshare.Buffers, http.MethodGet, "/v1/documents" + in, nil},
+		"list":     {memshare.Lists, http.MethodGet, "/v1/documents" + in, nil},
 		"JSON":     {memshare.Buffers, http.MethodPost, "/v1/search", []byte(`{"query":"a"}` + strings.Repeat(" ", 1<<20))},
 		"commit":   {memshare.Whole, http.MethodPost, "/v1/commit" + in + "&path=b&wait=local", commitOf(1_000_000)},
 		"records":  {memshare.Whole, http.MethodPost, "/v1/records", bytes.Repeat([]byte("\n"), 1<<20)},
@@ -59,6 +60,28 @@ func TestEachLargeRequestTakesItsShareOfMemory(t *testing.T) {
 		memshare.Release(other)
 		if w := send(c.method, c.url, c.body); w.Code != http.StatusOK {
 			t.Errorf("%s afterwards: %s", name, w.Body)
+		}
+	}
+}
+
+func TestSlowCallersHoldUpNothingThatComesFromTheStore(t *testing.T) {
+	ana := testnet.Device(t, "Ana", testnet.Community(t, 1)...)
+	if _, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "paper"}); err != nil {
+		t.Fatal(err)
+	}
+	ana.Write("paper:story.txt", strings.Repeat("a ", 2<<20), client.Local)
+	pool := memshare.NewPool(1, 1, 200*time.Millisecond)
+	slow := pool.Begin(t.Context())
+	if err := errors.Join(memshare.Take(slow, memshare.Buffers, 1), memshare.Take(slow, memshare.Whole, 1)); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range []*http.Request{
+		httptest.NewRequest(http.MethodGet, "/v1/documents?scope=paper", nil),
+		httptest.NewRequest(http.MethodPost, "/v1/publications", strings.NewReader(`{"doc": {"scope": "paper", "path": "story.txt"}, "dry_run": true}`)),
+	} {
+		w := httptest.NewRecorder()
+		if api.HandlerWithin(ana.Running, pool).ServeHTTP(w, r); w.Code != http.StatusOK {
+			t.Errorf("%s: %s", r.URL.Path, w.Body)
 		}
 	}
 }

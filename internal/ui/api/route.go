@@ -142,7 +142,7 @@ func (c *call) page() (after string, limit int, err error) {
 		err = client.Errorf(client.CodeInvalid, "a page has 1 to %d entries", client.MaxPage)
 	}
 	if err == nil {
-		err = c.take(memshare.Buffers, streamBuffers)
+		err = c.take(memshare.Lists, streamBuffers)
 	}
 	return c.query.Get("after"), limit, err
 }
