@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"harborline/client"
 	"harborline/internal/content/vault"
@@ -283,6 +284,18 @@ func TestACutReachesARivalCopyAfterTheMovesHaveMet(t *testing.T) {
 	c.ana.Write(legal, withSource, client.Saved) // What is put back knowingly stays.
 	c.ana.Write(desk, snowed(withoutSource), client.Saved)
 	c.awaitStories(c.ana, stories{desk: snowed(withoutSource), legal: strings.Replace(withSource, "rained", "[...]", 1)})
+}
+
+func TestRewritingARivalCopyBlanksNothingOfTheOther(t *testing.T) {
+	const desk, legal = "news/desk:story.md", "news/legal:story.md"
+	c, blanked := newColleagues(t), strings.Replace(withSource, "Marabel", "[...]", 1)
+	c.crossOver("mv "+desk, "mv "+legal)
+	c.ana.Write(desk, withoutSource, client.Saved)
+	c.awaitJoined(c.ana, legal, blanked)
+	c.ana.Write(desk, "Duplicate.\n", client.Saved)
+	time.Sleep(8 * time.Second) // Nothing shows that it has been looked at.
+	c.ana.Write(desk, snowed(withoutSource), client.Saved)
+	c.awaitJoined(c.ana, legal, strings.Replace(blanked, "rained", "[...]", 1))
 }
 
 func TestACutReachesARivalCopyThoughNeitherMoverReachesBoth(t *testing.T) {

@@ -6,3 +6,5 @@
 - **Fix.** The search of the bytes is gone. For a day after such a file is replaced, any text that gains a word is held.
 - **Why the question is not narrower.** A file that cannot be read may have lost any word. Its readers can open the old version, but a text that repeats the name outlasts the erasure of that version, and can be published.
 - **Test.** `TestAReplacedFileThatCannotBeReadMayHaveLostAnyWord`.
+
+A model tester found that the argument for the day of questions does not cover a file that has only been appended to.

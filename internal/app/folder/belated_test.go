@@ -46,3 +46,15 @@ func TestADeletionStandsThoughAnEditArrivesBeforeItIsSeen(t *testing.T) {
 		t.Errorf("%+v wait for review", waiting)
 	}
 }
+
+func TestADeletionCoversNoEditIfTheFilesVersionWasErased(t *testing.T) {
+	_, ann, bob := pair(t, files{"story.md": sourced, "notes.md": denial})
+	doc := client.Doc{Scope: "news", Path: "story.md"}
+	named := must(ann.Stat(t.Context(), doc)).Version
+	bob.Stop()
+	bob.remove("story.md")
+	ann.Write(doc.String(), unsourced, client.Saved)
+	must(ann.Erase(t.Context(), client.EraseRequest{Doc: doc, Version: named}))
+	bob.Start()
+	settle(files{"story.md": unsourced, "notes.md": denial}, bob, ann)
+}

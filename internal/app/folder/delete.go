@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -128,9 +129,12 @@ func (f *folder) end(r *record, doc *listed) error {
 	if !f.hasSeen(r, doc) {
 		if f.index.anyHold(func(h *record) bool { return h.Hold.Back != nil && h.Hold.Back.Resource == r.Resource }) {
 			return nil
-		} else if _, err := f.vault().Stat(f.scope, r.Resource, r.Version); err == nil { // Otherwise that is gone, and the rest stays in the history.
-			seen = r.Version
+		} else if _, err := f.vault().Stat(f.scope, r.Resource, r.Version); vault.Unknown(err) {
+			return err
+		} else if err != nil {
+			return nil //nolint:nilerr // With that version gone, a deletion could only cover work that its maker has not seen.
 		}
+		seen = r.Version
 	}
 	if err := f.disk.step(OpSend, r.Name); err != nil {
 		return err

@@ -1,10 +1,12 @@
 package folder_test
 
 import (
+	"io/fs"
 	"strings"
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/testnet"
 )
 
 const sourced = draft + "\nThe source is Marabel at the port.\n"
@@ -19,17 +21,22 @@ func resave(d *desk) {
 
 func TestAFileThatWasEditedAndRenamedOfflineUndoesNoRemoval(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		hers func(*desk)
-		want files
-	}{
-		"a cut":      {saving(story(unsourced)), files{"final.md": unsourced + denial}},
-		"a deletion": {func(d *desk) { d.remove("story.md") }, files{}},
+	for name, hers := range map[string]func(*desk){
+		"a cut":      saving(story(unsourced)),
+		"a deletion": func(d *desk) { d.remove("story.md") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, ann, bob := pair(t, story(sourced))
-			n.apart(map[*desk]func(*desk){ann: c.hers, bob: resave})
-			settle(c.want, bob, ann)
+			n.apart(map[*desk]func(*desk){ann: hers, bob: resave})
+			settle(files{}, bob, ann)
+			testnet.Eventually(t, "his file to wait for review", func() error {
+				for _, v := range must(bob.SetAside(t.Context(), "news")) {
+					if text, _ := bob.ReadAll(t.Context(), client.Doc{Scope: v.Scope, Resource: v.Resource}, v.Version); string(text) == sourced+denial {
+						return nil
+					}
+				}
+				return fs.ErrNotExist
+			})
 		})
 	}
 }

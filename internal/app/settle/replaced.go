@@ -101,7 +101,7 @@ func (j *joiner) checkReplacement(replacement item.ResourceID, now vault.Entry, 
 	}
 	for _, other := range crossing {
 		if undoes = other.Action == document.MovedAway || other.Action == document.Saved && other.Marks.Has(document.Final); !other.Deleted {
-			undoes, err = j.takeCut(&now, own, other, mend)
+			undoes, err = j.takeCut(&now, first.Path, own, other, mend)
 		}
 		if err == nil && undoes {
 			undoes, err = j.mayBeMadeFrom(now, own)
@@ -145,14 +145,18 @@ func (j *joiner) crossingOwnDeletion(first vault.Revision) (own item.ID, crossin
 }
 
 // takeCut merges an edit of the old document into its replacement, if that has words which the edit took out. It reports whether those stay.
-func (j *joiner) takeCut(now *vault.Entry, deletion item.ID, edit *draft, mend bool) (stay bool, _ error) {
+// One that began at another path is only like the old one, and may be about something else. So nothing is merged into it.
+func (j *joiner) takeCut(now *vault.Entry, beganAt string, deletion item.ID, edit *draft, mend bool) (stay bool, _ error) {
 	base, err := j.base([]item.ID{deletion}, edit.Version, 0)
-	if err != nil {
+	ended, errEnded := j.load(deletion)
+	if err := cmp.Or(err, errEnded); err != nil {
 		return false, err
 	}
 	joined := &draft{Entry: *now, standsFor: []item.ID{deletion}}
 	if words, known, err := j.bringsBack(joined, base, edit); err != nil || known && words == 0 {
 		return false, err
+	} else if beganAt != ended.Path {
+		return true, nil
 	} else if kept, err := j.takeContent(joined, base, edit, false); err != nil || !kept || now.Scope != j.scope && j.Widens(j.scope, now.Scope) || j.widensToGuests(j.scope, *now) {
 		return true, err
 	} else if same, err := j.same(joined, &draft{Entry: *now}); err != nil || same {

@@ -139,7 +139,7 @@ func (j *joiner) rivalsCuts(moved, rival, theirs vault.Entry) (merge.Cuts, error
 	}
 	before, _, errBefore := j.wording(shared)
 	after, known, errAfter := j.wording(&draft{Entry: theirs})
-	if err := errors.Join(errBefore, errAfter); err != nil || !known {
+	if err := errors.Join(errBefore, errAfter); err != nil || !known || merge.IsAnotherText(before, after) {
 		return nil, err
 	}
 	return merge.CutsOf(before, after, len(theirs.Edits) > 0), nil

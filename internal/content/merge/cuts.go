@@ -46,10 +46,15 @@ func cutsOf(old, now []word, typed bool) Cuts {
 	return cuts
 }
 
+// IsAnotherText reports whether after lacks most of before.
+func IsAnotherText(before, after string) bool {
+	return 2*CutsOf(before, after, false).In(before) > len(wordsAmong(words(before)))
+}
+
 // NamesCutOf is [CutsOf] for only the words that have a capital. It has none if after lacks most of before, and so is another text.
 func NamesCutOf(before, after string) Cuts {
 	old, cuts := wordsAmong(words(before)), Cuts{}
-	if 2*CutsOf(before, after, false).In(before) > len(old) {
+	if IsAnotherText(before, after) {
 		return cuts
 	}
 	for _, w := range old {
