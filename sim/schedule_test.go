@@ -57,9 +57,7 @@ func playSeed(t *testing.T, seed uint64) {
 
 func runSchedule(t *testing.T, seed uint64, kind string, play func(*testing.T)) {
 	t.Helper()
-	if name := strings.TrimSpace(fmt.Sprint(seed, " ", kind)); openSchedules[name] == "" || *playOpen {
-		t.Run(name, play)
-	}
+	t.Run(strings.TrimSpace(fmt.Sprint(seed, " ", kind)), play)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
