@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -166,7 +167,11 @@ func TestARenameOfManyFilesKeepsEveryHistory(t *testing.T) {
 	ann.AwaitText("news:renamed/0/0", "0")
 	ann.Stop()
 	ann.Start()
-	ann.AwaitText("news:renamed/9/999", "9")
+	for _, name := range slices.Sorted(maps.Keys(all)) { // One wait for them all would test its speed.
+		if strings.HasSuffix(name, "99") {
+			ann.AwaitText("news:renamed"+name[len("top"):], all[name])
+		}
+	}
 	ann.awaitFileCount(count)
 	after := ann.resources()
 	for name, resource := range before {
