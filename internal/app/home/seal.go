@@ -1,11 +1,9 @@
 package home
 
 import (
-	"cmp"
 	"errors"
+	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 
 	"harborline/internal/base/atrest"
@@ -75,6 +73,9 @@ func (h *Home) seal(s secrets, passphrase Passphrase) error {
 }
 
 func (h *Home) unseal(s secrets) error {
+	if err := h.checkKeyCanGo(s.key, true); err != nil {
+		return err
+	}
 	if err := h.convert(s.key, atrest.Plain); err != nil {
 		return err
 	}
@@ -98,70 +99,58 @@ func (h *Home) rewriteSettings(old, key *atrest.Key) error {
 
 // convert puts every file that the peer keeps in a state.
 func (h *Home) convert(key *atrest.Key, to atrest.State) error {
-	entries, err := os.ReadDir(h.dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case slices.Contains([]string{StoreDir, FoldersDir, HandoutsDir, NetworkDir, OutboxDir, UnsavedDir}, name):
-			err = h.convertDir(name, key, to)
-		case name == AliasesDir:
-			err = sealedlog.Convert(h.Path(name), key, to)
-		case !entry.Type().IsRegular(), name == SettingsFile, name == CardFile:
-		case isLeftOver(name):
-			err = os.Remove(h.Path(name))
-		case filepath.Ext(name) == ".json":
-			err = h.padding(key).Convert(h.Path(name), to)
+	return h.walk(".", func(path string, p place) error {
+		switch p.form {
+		case remade:
+			return os.RemoveAll(path)
+		case sectors:
+			return errors.Join(archive.Convert(path, to), sealedlog.Convert(path, key, to))
+		case tree:
+			return convertTree(atrest.Tree{Dir: path, Key: key}, p.worth, to)
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return h.padding(key).Convert(path, to)
+	})
 }
 
-// isLeftOver recognises what a crash left of a write to a file at the top of the home.
-func isLeftOver(name string) bool {
-	return strings.HasPrefix(name, ".") && (strings.Contains(name, ".json.") || strings.HasPrefix(name, "."+DeviceFile+"."))
-}
-
-func (h *Home) convertDir(dir string, key *atrest.Key, to atrest.State) error {
-	path := h.Path(dir)
-	switch {
-	case dir == UnsavedDir:
-		return atrest.Tree{Dir: path, Key: key}.Convert(to)
-	case filepath.ToSlash(dir) == FollowingDir: // What is damaged there is fetched again.
-		copies := atrest.Tree{Dir: path, Key: key}
-		_, damaged, err := copies.Check()
+func convertTree(files atrest.Tree, w worth, to atrest.State) (err error) {
+	if w == replaceable {
+		var damaged []string
+		_, damaged, err = files.Check()
 		for _, file := range damaged {
 			err = errors.Join(err, os.Remove(file))
 		}
-		return errors.Join(err, copies.Convert(to))
-	case filepath.ToSlash(dir) == SearchDir: // It is made again under the new key.
-		return os.RemoveAll(path)
-	case sealedlog.IsLog(path):
-		return errors.Join(archive.Convert(path, to), sealedlog.Convert(path, key, to))
 	}
-	entries, err := os.ReadDir(path)
-	if err != nil {
+	return errors.Join(err, files.Convert(to))
+}
+
+// checkKeyCanGo refuses if an only copy is sealed and damaged, since without the key neither a repair nor a backup of it could be read.
+// begun says that some files may be plain already. A log needs no check: it keeps all but its damaged entries, and tells of those itself.
+func (h *Home) checkKeyCanGo(key *atrest.Key, begun bool) error {
+	var damaged []string
+	err := h.walk(".", func(path string, p place) (err error) {
+		switch {
+		case p.worth != onlyCopy:
+		case p.form == tree:
+			var paths []string
+			_, paths, err = atrest.Tree{Dir: path, Key: key}.Check()
+			damaged = append(damaged, paths...)
+		case p.form == whole:
+			if err = key.Check(path); errors.Is(err, fs.ErrNotExist) || begun && errors.Is(err, atrest.ErrPlain) {
+				return nil
+			} else if errors.Is(err, atrest.ErrNotSealed) {
+				damaged, err = append(damaged, path), nil
+			}
+		}
+		return err
+	})
+	if err != nil || len(damaged) == 0 {
 		return err
 	}
-	for _, entry := range entries {
-		name := filepath.Join(dir, entry.Name())
-		switch info, _ := os.Stat(h.Path(name)); { // it follows links, as the peer does
-		case info == nil:
-		case info.IsDir():
-			err = h.convertDir(name, key, to)
-		case info.Mode().IsRegular():
-			err = h.padding(key).Convert(h.Path(name), to)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return schema.Errorf(schema.CodeDamaged, "the passphrase cannot be removed while files that have no other copy are damaged: %s", strings.Join(damaged, ", ")).
+		WithHint(mendOrMove)
 }
+
+const mendOrMove = "restore each such file from a backup of this home, or move it out of the home to go on without it"
 
 // SetPassphrase durably sets, changes or with "" removes the passphrase. The files
 // follow at the next [Home.Unlock]; a change from one passphrase to another leaves them as they are.
@@ -180,9 +169,8 @@ func (h *Home) SetPassphrase(old, passphrase Passphrase) error {
 	if s.key == nil && passphrase != "" && !h.sealed {
 		s.key = atrest.NewKey()
 	}
-	if passphrase == "" && h.sealed { // The key would go, and with it any hope of reading a mended file.
-		_, damaged, err := atrest.Tree{Dir: h.Path(UnsavedDir), Key: s.key}.Check()
-		if err = cmp.Or(err, DamagedWork(damaged)); err != nil {
+	if passphrase == "" && h.sealed {
+		if err := h.checkKeyCanGo(s.key, !s.allSealed); err != nil {
 			return err
 		}
 	}
@@ -239,5 +227,5 @@ func DamagedWork(paths []string) error {
 		return nil
 	}
 	return schema.Errorf(schema.CodeDamaged, "unsaved work is damaged, and has no other copy: %s", strings.Join(paths, ", ")).
-		WithHint("restore each such file from a backup of this home, or move it out of the home to go on without it")
+		WithHint(mendOrMove)
 }

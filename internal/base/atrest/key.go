@@ -26,6 +26,9 @@ import (
 // ErrNotSealed means that a file is plain, damaged, or sealed under another key.
 var ErrNotSealed = errors.New("it is damaged, or was not sealed with this home's key")
 
+// ErrPlain is the [ErrNotSealed] of [Key.Check] for a file that does not begin as a sealed one does.
+var ErrPlain = fmt.Errorf("%w", ErrNotSealed)
+
 // Key is a home's random secret. The passphrase protects it, and can change without it.
 type Key struct {
 	text      string
@@ -186,15 +189,36 @@ const (
 	Sealed State = true
 )
 
-// Convert durably puts a file in the state given, unless it is already.
+// Check reads a file through, and fails with [ErrNotSealed] unless it is sealed and whole.
+func (k *Key) Check(path string) error {
+	file, err := k.Open(path)
+	if errors.Is(err, ErrNotSealed) && !beginsSealed(path) {
+		return ErrPlain
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err = io.Copy(io.Discard, file); err != nil && !errors.As(err, new(*os.PathError)) {
+		return ErrNotSealed
+	}
+	return err
+}
+
+func beginsSealed(path string) bool {
+	content, err := os.ReadFile(path)
+	return err != nil || bytes.HasPrefix(content, []byte("age-encryption.org/"))
+}
+
+// Convert durably puts a file in the state given, unless it is already. A sealed one that is damaged stays as it is.
 func (k *Key) Convert(path string, to State) error {
+	if to == Plain && errors.Is(k.Check(path), ErrNotSealed) {
+		return nil
+	}
 	file, err := k.Open(path)
 	var writer *Key
 	switch {
 	case err == nil && to == Sealed:
 		return file.Close()
-	case errors.Is(err, ErrNotSealed) && to == Plain:
-		return nil
 	case errors.Is(err, ErrNotSealed):
 		file, err = writer.Open(path)
 		writer = k
