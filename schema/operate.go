@@ -148,6 +148,8 @@ type Verified struct {
 	Repaired int `json:"repaired"`
 	// LostEntries is set on a device whose disk has destroyed entries outright, until that is accepted. A write that had not been sent may be among them.
 	LostEntries bool `json:"lost_entries,omitempty"`
+	// LostFiles names the files of the home that have gone, or have been put back to an older state, until that is accepted.
+	LostFiles []string `json:"lost_files,omitempty"`
 }
 
 // Settings are the choices that can change while the peer runs.

@@ -175,7 +175,7 @@ func (c Combined) Verify(ctx context.Context) (out schema.Verified, err error) {
 		out.Repaired += part.Repaired
 		err = errors.Join(err, failure)
 	}
-	out.LostEntries = c.hasLostEntries()
+	out.LostEntries, out.LostFiles = c.hasLostEntries(), c.lostFiles()
 	return out, err
 }
 

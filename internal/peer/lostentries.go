@@ -21,6 +21,11 @@ func (p *Peer) hasLostEntries() bool {
 	return slices.ContainsFunc(p.allStores(), (*store.Store).HasLoss)
 }
 
+func (p *Peer) lostFiles() []string {
+	h := p.everyday().home
+	return slices.Concat(h.Missing(), h.PutBack())
+}
+
 func (p *Peer) allMeshes() []*mesh.Mesh {
 	all := []*mesh.Mesh{p.everyday().mesh}
 	for _, q := range p.everyday().Aliases.running() {
@@ -41,6 +46,10 @@ func (p *Peer) storeProblems() (problems []string) {
 	if names := p.everyday().home.Missing(); len(names) > 0 {
 		problems = append(problems, "files have gone from the home, and the peer has forgotten what was in them: "+strings.Join(names, ", ")+
 			"; stop it and put them back from a backup if you can, and then run `harborline verify --accept-loss`")
+	}
+	if names := p.everyday().home.PutBack(); len(names) > 0 {
+		problems = append(problems, "files of the home have been put back to an older state, and the peer has forgotten the changes since: "+strings.Join(names, ", ")+
+			"; make those changes again, and then run `harborline verify --accept-loss`")
 	}
 	return problems
 }

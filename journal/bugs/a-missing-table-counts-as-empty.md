@@ -6,6 +6,6 @@
 
 **Cause.** A file that was never written looks the same as one that is lost.
 
-**Fix.** The one function that loads and writes such files keeps a census of them, and `status` names any that has gone. The peer still starts, since moving a damaged file away is the way to go on without it. A file that is rolled back, or lost together with the census, is not noticed.
+**Fix.** The one function that loads and writes such files keeps a census of them, and `status` names any that has gone. The peer still starts, since moving a damaged file away is the way to go on without it. A file that is lost together with the census is not noticed.
 
 **Test.** `TestEachTableThatGoesMissingIsNamedUntilItsLossIsAccepted`.

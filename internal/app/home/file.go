@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -28,31 +29,59 @@ type File[T any] struct {
 // Load reads the file called name, which must end in ".json". A missing file holds
 // the zero value. If the home has a passphrase, the file is sealed.
 func Load[T any](h *Home, name string) (*File[T], error) {
-	if h.transient != nil {
+	return load(h, name, func(old T) T { return old })
+}
+
+// load passes the value of a file that has been put back through distrust.
+func load[T any](h *Home, name string, distrust func(T) T) (*File[T], error) {
+	path := h.Path(name)
+	switch {
+	case h.transient != nil:
 		return newTransientFile(*new(T)), nil
-	}
-	files, path := h.Files(), h.Path(name)
-	if name == CardFile {
-		files = h.plainFiles()
-	} else if h.sealed && h.key == nil {
+	case name == CardFile: // That is signed, other programs may read it, and it is read before the home is unlocked.
+		return loadUncounted[T](h.plainFiles(), path, func(text []byte) []byte { return text })
+	case h.sealed && h.key == nil:
 		return nil, errLocked()
+	case name == censusFile:
+		return loadUncounted[T](h.Files(), path, func(text []byte) []byte { return withChecksum(text, 0) })
 	}
-	value, found, err := readJSON[T](files, path)
+	files := h.Files()
+	t, unlock := h.lockTally()
+	value, last, found, err := readJSON[T](files, path)
+	putBack := t.isPutBack(name, last)
+	h.noteWrite(t, name, last.number)
+	unlock()
 	f := newFile(value, func(value T) error {
-		text := encode(value)
-		if name != CardFile { // That is signed, and other programs may read it.
-			text = withChecksum(text)
-		}
-		if err := save(files, path, text); err != nil {
+		t, unlock := h.lockTally()
+		defer unlock()
+		number := t.Writes[name] + 1
+		if err := save(files, path, withChecksum(encode(value), number)); err != nil {
 			return err
 		}
+		h.noteWrite(t, name, number)
 		h.count(name, true)
 		return nil
 	})
-	if f.found = found; err == nil {
+	if f.found = found; putBack {
+		f.goOnFrom(distrust(value), h.countPutBack(name))
+	} else if err == nil {
 		h.count(name, found)
 	}
 	return f, err
+}
+
+func loadUncounted[T any](files atrest.Files, path string, finish func([]byte) []byte) (*File[T], error) {
+	value, _, found, err := readJSON[T](files, path)
+	f := newFile(value, func(value T) error { return save(files, path, finish(encode(value))) })
+	f.found = found
+	return f, err
+}
+
+// goOnFrom gives a file that was put back its value. A full disk must not stop the start: the file then stays as it is, for the next one to notice.
+func (f *File[T]) goOnFrom(value T, counting error) {
+	if f.value.Store(&value); counting == nil {
+		_ = f.write(value)
+	}
 }
 
 // Found reports whether [Load] read the value from a sound file.
@@ -61,8 +90,15 @@ func (f *File[T]) Found() bool { return f.found }
 // checksumLine starts a file's last line. Releases up to 0.5.0 wrote none.
 const checksumLine = "\ncrc32 "
 
-func withChecksum(text []byte) []byte {
-	return fmt.Appendf(slices.Clip(text), "%s%08x\n", checksumLine, crc32.ChecksumIEEE(text))
+// writeField follows the checksum, and has the number of the write. Releases up to 0.6.0 wrote none.
+const writeField = " write "
+
+func withChecksum(text []byte, number uint64) []byte {
+	var field []byte
+	if number > 0 {
+		field = fmt.Append(nil, writeField, number)
+	}
+	return fmt.Appendf(slices.Clip(text), "%s%08x%s\n", checksumLine, crc32.Update(crc32.ChecksumIEEE(text), crc32.IEEETable, field), field)
 }
 
 var errChecksum = errors.New("it does not match the checksum in its last line, which must go if you edit it")
@@ -73,17 +109,20 @@ func newFile[T any](value T, write func(T) error) *File[T] {
 	return f
 }
 
-func readJSON[T any](files atrest.Files, path string) (value T, found bool, err error) {
+func readJSON[T any](files atrest.Files, path string) (value T, last stamp, found bool, err error) {
 	text, err := files.ReadFile(path)
-	if body, _, summed := bytes.Cut(text, []byte(checksumLine)); summed && !bytes.Equal(withChecksum(body), text) {
+	body, line, summed := bytes.Cut(text, []byte(checksumLine))
+	_, digits, _ := bytes.Cut(bytes.TrimSpace(line), []byte(writeField))
+	number, _ := strconv.ParseUint(string(digits), 10, 64) // The checksum covers it.
+	if summed && !bytes.Equal(withChecksum(body, number), text) {
 		err = errChecksum
 	} else if err == nil {
 		err = json.Unmarshal(body, &value)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return *new(T), false, damaged(path, err)
+		return *new(T), stamp{}, false, damaged(path, err)
 	}
-	return value, err == nil, nil
+	return value, stamp{number, summed}, err == nil, nil
 }
 
 func damaged(path string, cause error) error {

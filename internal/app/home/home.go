@@ -65,6 +65,10 @@ type Home struct {
 	changingKey sync.Mutex
 	censusOnce  sync.Once
 	counted     Table[string, presence]
+	tallying    sync.Mutex
+	tally       tally
+	// settingsWrite is the number in settings.json.
+	settingsWrite uint64
 	// nest holds the home, if it is an inner one.
 	nest *Nest
 	// transient is the device of a home in memory.
@@ -115,6 +119,10 @@ func (h *Home) create(c Contents) error {
 	if err := h.writeSecrets(secrets{device: c.Device, key: h.key, allSealed: h.key != nil}, c.Passphrase, osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}
+	if err := os.RemoveAll(h.Path(tallyFile)); err != nil { // An earlier identity may have left one.
+		return err
+	}
+	c.Settings.Write = 1
 	if err := writeFile(h.Path(SettingsFile), encodeSettings(c.Settings, h.key), osfile.Durability(!c.NoSync)); err != nil {
 		return err
 	}

@@ -38,7 +38,9 @@ func (h *Home) Unlock(passphrase Passphrase) (*identity.Device, error) {
 	case h.sealed:
 		err = errKeyMissing()
 	}
-	if err != nil && schema.CodeOf(err) == "" {
+	if err == nil {
+		h.checkSettings()
+	} else if schema.CodeOf(err) == "" {
 		err = schema.Errorf(schema.CodeInternal, "cannot bring the home in line with its passphrase: %v", err).
 			WithHint("nothing is lost; make room on the disk if it is full, and start again to carry on")
 	}
@@ -94,7 +96,9 @@ func (h *Home) rewriteSettings(old, key *atrest.Key) error {
 		return nil
 	}
 	h.sealed = key != nil
-	return h.writeSettings(h.Settings.Get())
+	s := h.Settings.Get()
+	s.Write = h.settingsWrite
+	return h.writeSettings(s)
 }
 
 // convert puts every file that the peer keeps in a state.

@@ -56,6 +56,8 @@ type Settings struct {
 	Hosted []authority.SpaceID `json:"hosted,omitempty"`
 	// Restored is set once a community peer has found its store lost or put back. Hosted may then lack spaces, until its operator says otherwise.
 	Restored bool `json:"restored,omitempty"`
+	// Write is the file's number for the tally. It is set only on the disk.
+	Write uint64 `json:"write,omitempty"`
 	schema.Settings
 }
 
@@ -115,7 +117,7 @@ func encodeSettings(s Settings, key *atrest.Key) []byte {
 // loadSettings reads as much of the settings as key opens.
 func (h *Home) loadSettings(key *atrest.Key) error {
 	path := h.Path(SettingsFile)
-	text, _, err := readJSON[json.RawMessage](h.plainFiles(), path)
+	text, _, _, err := readJSON[json.RawMessage](h.plainFiles(), path)
 	if err != nil {
 		return err
 	}
@@ -154,7 +156,8 @@ func (h *Home) loadSettings(key *atrest.Key) error {
 		return schema.Errorf(schema.CodeDamaged, "%s was edited, and in a home with a passphrase only the peer may change it", path).
 			WithHint("undo the edit, and use the flags of `harborline serve`; if you did not make it, someone else has written to this disk")
 	}
-	h.Settings = newFile(s, h.writeSettings)
+	h.settingsWrite, s.Write = s.Write, 0
+	h.Settings = newFile(s, h.saveSettings)
 	return nil
 }
 

@@ -7,9 +7,22 @@ type Table[K comparable, V any] struct {
 	*File[map[K]V]
 }
 
+// Revocable is a row that lets the peer do something unasked, and that the user can take back.
+type Revocable[V any] interface {
+	// FromBackup returns the row as it must be when its table has been put back to an older state.
+	FromBackup() V
+}
+
 // LoadTable reads the table called name. A missing file is an empty table.
 func LoadTable[K comparable, V any](h *Home, name string) (Table[K, V], error) {
-	file, err := Load[map[K]V](h, name)
+	file, err := load(h, name, func(rows map[K]V) map[K]V {
+		for key, row := range rows {
+			if revocable, is := any(row).(Revocable[V]); is {
+				rows[key] = revocable.FromBackup()
+			}
+		}
+		return rows
+	})
 	return Table[K, V]{file}, err
 }
 

@@ -64,6 +64,9 @@ func (cmd verifyCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 		if v.LostEntries {
 			e.say("The disk has lost other entries outright. A write that had not left this device may be gone: check your latest work, and then give --accept-loss.")
 		}
+		for _, name := range v.LostFiles {
+			e.say("The home's %s has gone, or has been put back to an older state: make your latest changes again, and then give --accept-loss.", name)
+		}
 	}); err != nil {
 		return err
 	}
