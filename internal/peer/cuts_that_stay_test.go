@@ -6,7 +6,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/sync/item"
-	"harborline/tools/testnet"
 )
 
 // wantNameStays is the end of a test of a known issue.
@@ -46,14 +45,4 @@ func TestKnownIssueAFileThatCannotBeBlankedKeepsOneOfTwoCutNames(t *testing.T) {
 		return len(must(n.ana.List(t.Context(), "news", client.ListOptions{Prefix: "bills"}))(t)) > 1
 	})
 	wantNameStays(t, n.awaitJoined(n.ana, doc), "Petrov", "Quill")
-}
-
-func TestKnownIssueACopyKeepsWhatAnOfflineColleagueHadCut(t *testing.T) {
-	n := newColleagues(t)
-	n.begin(withSource)
-	whileOffline(n.ben, func() { n.ben.Write("news:story.md", withoutSource, client.Local) })
-	must(n.ana.Copy(t.Context(), client.Selection{Doc: testnet.Doc("news:story.md")}, testnet.Doc("news:copy.md"), confirmed))(t)
-	n.ben.Start()
-	n.ana.AwaitText("news:story.md", withoutSource)
-	wantNameStays(t, n.awaitJoined(n.ana, "news:copy.md"), "Marabel")
 }

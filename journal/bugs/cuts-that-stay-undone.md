@@ -1,6 +1,6 @@
 # Four ways in which a cut name stays
 
-Model testers found these, and none is fixed. Each has an argument for why. Nobody has tried to refute those yet.
+Model testers found these. Each had an argument for why it must stay.
 
 | What happens | Why it stays |
 |---|---|
@@ -9,4 +9,4 @@ Model testers found these, and none is fixed. Each has an argument for why. Nobo
 | Two people cut different names from a Word file or a PDF, and the document keeps one | Each file has one of the names, and office files are never rewritten. Hiding the document would hide nothing, since both must stay readable for someone to choose. Until then the file is kept from guests, newcomers and the public |
 | A member without history reads one of two names until a writer is online | They were given that text before the other cut arrived. To apply the cut takes the version that both were made from, which has both names and is closed to them |
 
-A model tester tried to refute these by reading. Those on copies, short names and a member without history stood. Two did not: a publication could be withdrawn, as a writer's deletion does already, and a Word file could wait for review. So those are open bugs.
+A model tester tried to refute these by reading. Those on copies, short names and a member without history stood. Two did not: a publication could be withdrawn, as a writer's deletion does already, and a Word file could wait for review. Copies and publications have [since been fixed](copy-keeps-a-cut-that-crossed-it.md).

@@ -39,7 +39,8 @@ func (s Settled) State() string {
 
 // Sent describes a text that goes now, for [Door.LateCuts].
 func (s Settled) Sent(public bool) latecuts.Sent {
-	return latecuts.Sent{Original: vault.Doc{Scope: s.Entry.Scope, Resource: s.Entry.Resource}, Version: s.Entry.Version, Seen: s.Current.Heads, Size: s.Entry.Size, Public: public, At: time.Now()}
+	taken := settle.Taken{Original: vault.Doc{Scope: s.Entry.Scope, Resource: s.Entry.Resource}, Version: s.Entry.Version, Seen: s.Current.Heads, At: time.Now()}
+	return latecuts.Sent{Taken: taken, Size: s.Entry.Size, Public: public}
 }
 
 var (

@@ -3,6 +3,7 @@ package latecuts
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harborline/internal/app/ancestry"
 	"harborline/internal/content/vault"
@@ -14,7 +15,7 @@ func (w *Watcher) Crossed(ctx context.Context, docs []vault.Doc) bool {
 		for _, texts := range w.Table.Get() {
 			for _, text := range texts {
 				switch {
-				case text.Public || text.isOld() || !w.isCopy(ctx, docs[i], text):
+				case text.Public || text.isOld() || !text.Cut.IsZero() && !text.isNews() || !w.isCopy(ctx, docs[i], text, time.Time{}):
 				case !text.Cut.IsZero() || w.wasCut(ctx, text):
 					return true
 				case !slices.Contains(docs, text.Original):
@@ -26,11 +27,12 @@ func (w *Watcher) Crossed(ctx context.Context, docs []vault.Doc) bool {
 	return false
 }
 
-// isCopy reports whether this device has begun a document with a text since that was sent. Of a text that has been erased, only the size is known.
-func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent) bool {
+// isCopy reports whether this device has begun a document with a text since that was sent, and before a time if that is set.
+// Of a text that has been erased, only the size is known.
+func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent, until time.Time) bool {
 	v := w.Catalog.Vault
 	first, err := v.Stat(doc.Scope, doc.Resource, ancestry.Of(&w.Catalog.Node.Reader, doc.Scope.Space, doc.Resource).Oldest())
-	if err != nil || first.Author != w.Settler.Device || first.Written.Before(text.At) {
+	if err != nil || first.Author != w.Settler.Device || first.Written.Before(text.At) || !until.IsZero() && first.Written.After(until) {
 		return false
 	}
 	sent, err := v.Stat(text.Original.Scope, text.Original.Resource, text.Version)

@@ -1,20 +1,20 @@
-// Package latecuts tells whoever copied or published a text of a cut that their device had not heard of.
+// Package latecuts keeps a copy or a publication from undoing a cut that its device had not heard of.
 //
 // A colleague who is offline can have taken a name out already, and no check can know. A copy or a publication does not follow
 // its original. So the device that made it remembers which versions it had seen, and looks at each other one as it arrives.
-// It also takes out of its copies the work of a removed writer that turns out to be late.
+// It blanks the cut in its copies, withdraws its publication, and tells its user. It also takes out of its copies the work of
+// a removed writer that turns out to be late.
 package latecuts
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"harborline/internal/app/ancestry"
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/app/home"
@@ -35,30 +35,40 @@ const (
 	watchFor, tellFor = 90 * 24 * time.Hour, 7 * 24 * time.Hour
 	// clockSlack is how far ahead that colleague's clock may be.
 	clockSlack = 5 * time.Minute
-	// lookEvery is the least time between two looks.
-	lookEvery = 500 * time.Millisecond
+	// lookEvery is the least time between two looks, and retryAfter how long one that was too early or has failed is put off.
+	lookEvery, retryAfter = 500 * time.Millisecond, 3 * time.Second
+	// vouchWithin is how long a dispute that no judge has made is given to end by itself.
+	vouchWithin = 10 * time.Second
+	// writtenWithin is how long a copy is searched for. It is noted before it is written.
+	writtenWithin = 10 * time.Minute
 )
 
 // Sent is a text that has been copied or published. It does not say where, since that can be another identity's space.
 type Sent struct {
-	Original vault.Doc `json:"original"`
-	// Version is the one that went, and Seen are the heads that its document had.
-	Version item.ID   `json:"version"`
-	Seen    []item.ID `json:"seen"`
-	Size    int64     `json:"size,omitempty"`
-	Public  bool      `json:"public,omitempty"`
-	At      time.Time `json:"at"`
-	// Mended is set once late work has been taken out of its copies.
-	Mended bool `json:"mended,omitempty"`
-	// Cut is when this device learned of a cut.
-	Cut time.Time `json:"cut,omitzero"`
+	settle.Taken
+	Size   int64 `json:"size,omitempty"`
+	Public bool  `json:"public,omitempty"`
+	// Editions are the public versions that a publication wrote.
+	Editions []item.ID `json:"editions,omitempty"`
+	// Mended is set once late work has been taken out of its copies, and Withdrawn once a cut has ended its publication.
+	Mended    bool `json:"mended,omitempty"`
+	Withdrawn bool `json:"withdrawn,omitempty"`
+	// Cut is when this device learned of a cut, and Carried when it first took one out of the copies.
+	Cut     time.Time `json:"cut,omitzero"`
+	Carried time.Time `json:"carried,omitzero"`
 }
 
-func (s Sent) is(other Sent) bool { return s.Version == other.Version && s.At.Equal(other.At) }
-
-func (s Sent) isOld() bool {
-	return s.Cut.IsZero() && time.Since(s.At) > watchFor || !s.Cut.IsZero() && time.Since(s.Cut) > tellFor
+type sentKey struct {
+	version item.ID
+	at      int64
 }
+
+func (s Sent) key() sentKey { return sentKey{s.Version, s.At.UnixNano()} }
+
+// isNews reports whether its user is still told of a cut.
+func (s Sent) isNews() bool { return time.Since(s.Cut) <= tellFor }
+
+func (s Sent) isOld() bool { return time.Since(s.At) > watchFor && !s.isNews() }
 
 // Table has what has been sent of each original.
 type Table = home.Table[item.ResourceID, []Sent]
@@ -69,6 +79,12 @@ type Watcher struct {
 	Catalog *catalog.Catalog
 	Settler settle.Settler
 	Life    *lifetime.Lifetime
+	// TakeDown withdraws a story's public copies.
+	TakeDown func(context.Context, vault.Doc) error
+
+	// copies has those of each text that has missed a cut, and disputed since when one has been. Only Run uses them.
+	copies   map[sentKey][]vault.Doc
+	disputed map[sentKey]time.Time
 
 	wake await.Bell
 	mu   sync.Mutex
@@ -79,7 +95,10 @@ type Watcher struct {
 
 // NewWatcher returns one whose fields are yet to be set.
 func NewWatcher() *Watcher {
-	return &Watcher{wake: await.NewBell(), originals: map[item.ResourceID][]item.ResourceID{}, due: map[item.ResourceID]bool{}}
+	return &Watcher{
+		copies: map[sentKey][]vault.Doc{}, disputed: map[sentKey]time.Time{},
+		wake: await.NewBell(), originals: map[item.ResourceID][]item.ResourceID{}, due: map[item.ResourceID]bool{},
+	}
 }
 
 // Watch durably notes some texts. A publication takes the place of its story's earlier one.
@@ -119,62 +138,99 @@ func (w *Watcher) Handle(e vault.Event) {
 // Run works until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
 	w.review(slices.Collect(maps.Keys(w.Table.Get()))...)
+	var retry <-chan time.Time
+	putOff := map[item.ResourceID]bool{}
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-retry:
+			w.review(slices.Collect(maps.Keys(putOff))...)
+			clear(putOff)
+			retry = nil
+			continue
 		case <-w.wake:
 		}
 		w.mu.Lock()
 		due := slices.Collect(maps.Keys(w.due))
 		clear(w.due)
 		w.mu.Unlock()
-		if err := w.look(ctx, due); err != nil && ctx.Err() == nil {
-			w.Life.LogFailure("noting a cut that a copy lacks", err)
-			w.review(due...)
+		for _, original := range w.look(ctx, due) {
+			if putOff[original] = true; retry == nil {
+				retry = time.After(retryAfter)
+			}
 		}
 		_ = await.Sleep(ctx, lookEvery) // the loop ends with ctx
 	}
 }
 
-// look dates the cuts that have come to some originals, mends their copies, and forgets what is old.
-func (w *Watcher) look(ctx context.Context, originals []item.ResourceID) error {
-	var changed []Sent
-	var failed error
+// change is one to a text's entry in the table.
+type change struct {
+	of   Sent
+	make func(*Sent)
+}
+
+// look deals with what has come to some originals, and forgets what is old. It returns those that need another look.
+func (w *Watcher) look(ctx context.Context, originals []item.ResourceID) (again []item.ResourceID) {
+	var changes []change
 	for _, original := range originals {
 		for _, text := range w.Table.Get()[original] {
-			if text.isOld() {
-				changed = append(changed, text)
-				continue
+			err := w.lookAt(ctx, text, func(edit func(*Sent)) { changes = append(changes, change{text, edit}) })
+			if ctx.Err() != nil { // A reading that was stopped shows no cut.
+				return nil
+			} else if err != nil {
+				again = append(again, original)
 			}
-			w.follow(text.Original)
-			if !text.Mended && !text.Public && w.Settler.HasLateWork(ctx, text.Original, text.Version) {
-				err := w.mendCopies(ctx, text)
-				if text.Mended, failed = err == nil, cmp.Or(failed, err); text.Mended {
-					changed = append(changed, text)
-				}
-			}
-			if text.Cut.IsZero() && w.wasCut(ctx, text) {
-				text.Cut = time.Now()
-				changed = append(changed, text)
+			if !errors.Is(err, errTooEarly) && !errors.Is(err, settle.ErrUnsure) && !errors.Is(err, vault.ErrNoKey) {
+				w.Life.LogFailure("giving a copy a cut that it lacks", err)
 			}
 		}
 	}
-	if len(changed) == 0 || ctx.Err() != nil { // A reading that was stopped shows no cut.
-		return cmp.Or(ctx.Err(), failed)
+	if err := w.store(changes...); err != nil {
+		w.Life.LogFailure("noting a cut that a copy lacks", err)
+		return originals
 	}
-	return cmp.Or(w.store(changed), failed)
+	return again
 }
 
-func (w *Watcher) store(changed []Sent) error {
+func (w *Watcher) lookAt(ctx context.Context, text Sent, note func(func(*Sent))) error {
+	if text.isOld() {
+		delete(w.copies, text.key())
+		delete(w.disputed, text.key())
+		note(func(*Sent) {}) // Storing drops it.
+		return nil
+	}
+	w.follow(text.Original)
+	if text.Cut.IsZero() && w.wasCut(ctx, text) {
+		note(func(s *Sent) { s.Cut = time.Now() })
+	}
+	if !text.Mended && !text.Public {
+		if mended, err := w.mendLateWork(ctx, text); err != nil {
+			return err
+		} else if mended {
+			note(func(s *Sent) { s.Mended = true })
+		}
+	}
+	carried, err := w.carryCuts(ctx, text)
+	if now := time.Now(); carried && text.Carried.IsZero() {
+		note(func(s *Sent) { s.Carried = now })
+	}
+	return err
+}
+
+func (w *Watcher) store(changes ...change) error {
+	if len(changes) == 0 {
+		return nil
+	}
 	return w.Table.Edit(func(all map[item.ResourceID][]Sent) error {
-		for _, text := range changed {
-			texts := slices.Clone(all[text.Original.Resource])
-			if i := slices.IndexFunc(texts, text.is); i >= 0 {
-				texts[i] = text
+		for _, c := range changes {
+			original := c.of.Original.Resource
+			texts := slices.Clone(all[original])
+			if i := slices.IndexFunc(texts, func(s Sent) bool { return s.key() == c.of.key() }); i >= 0 {
+				c.make(&texts[i])
 			}
-			if all[text.Original.Resource] = slices.DeleteFunc(texts, Sent.isOld); len(all[text.Original.Resource]) == 0 {
-				delete(all, text.Original.Resource)
+			if all[original] = slices.DeleteFunc(texts, Sent.isOld); len(all[original]) == 0 {
+				delete(all, original)
 			}
 		}
 		return nil
@@ -203,22 +259,8 @@ func (w *Watcher) wasCut(ctx context.Context, text Sent) (cut bool) {
 	trail := w.follow(text.Original)
 	erased := trail.Fate == vault.FateErased || w.Catalog.Vault.ErasedAlong(trail, text.Version)
 	for _, doc := range trail.Docs {
-		cut = cut || erased && node.Eraser.ErasedByAnother(doc.Scope.Space, doc.Resource)
-		now, _ := node.Reader.Document(doc.Scope.Space, doc.Resource)
-		if cut || slices.Equal(now.Heads, text.Seen) {
-			continue
-		}
-		seen := slices.Clone(text.Seen)
-		for _, head := range text.Seen {
-			_, nearest := node.Eraser.Fate(doc.Scope.Space, doc.Scope.ID, doc.Resource, head)
-			seen = append(seen, nearest)
-		}
-		ancestry.Of(&node.Reader, doc.Scope.Space, doc.Resource).Walk(now.Heads, seen, func(r replicate.Revision) ancestry.Next {
-			if cut = w.cuts(ctx, text, doc, r); cut {
-				return ancestry.Stop
-			}
-			return ancestry.Follow
-		})
+		cut = cut || erased && node.Eraser.ErasedByAnother(doc.Scope.Space, doc.Resource) ||
+			slices.ContainsFunc(w.Settler.Unseen(text.Taken, doc), func(r replicate.Revision) bool { return w.cuts(ctx, text, doc, r) })
 	}
 	return cut
 }
@@ -243,7 +285,7 @@ func (w *Watcher) cuts(ctx context.Context, text Sent, doc vault.Doc, r replicat
 func (w *Watcher) Problems(space authority.SpaceID) (lines []string) {
 	for _, texts := range w.Table.Get() {
 		for _, text := range texts {
-			if text.Original.Scope.Space != space || text.Cut.IsZero() || text.isOld() {
+			if text.Original.Scope.Space != space || !text.isNews() {
 				continue
 			}
 			story, trail := "a document", w.Catalog.Vault.Trail(text.Original)
@@ -255,6 +297,8 @@ func (w *Watcher) Problems(space authority.SpaceID) (lines []string) {
 				lines = append(lines, fmt.Sprintf("the copy of %s that you made on %s %s; compare the two, and erase the copy if need be", story, day, news))
 			} else if slices.ContainsFunc(publication.NewRegister(w.Catalog).Copies(trail.Last()), publication.Copy.Up) {
 				lines = append(lines, fmt.Sprintf("%s, as you published it on %s, %s; look at it, and publish it again or withdraw it", story, day, news))
+			} else if text.Withdrawn {
+				lines = append(lines, fmt.Sprintf("%s is no longer public: as you published it on %s, it had what a colleague has taken out, and their cut reached this device only afterwards; look at it, and publish it again", story, day))
 			}
 		}
 	}

@@ -26,6 +26,7 @@ func (s *Service) WithdrawDue(ctx context.Context, space authority.SpaceID) (ori
 		return nil, errors.Join(err, trails.ErrTooEarly) // which has the space looked at again
 	}
 	for _, standing := range standings {
+		failed = errors.Join(failed, register.NoteLearned(standing.Link))
 		if originals = append(originals, standing.Trail); standing.Due {
 			failed = errors.Join(failed, s.tend(ctx, register, standing))
 		} else if standing.Public.Author == s.Catalog.Device.ID() && s.Vault.IsProvisional(standing.Public) {

@@ -123,6 +123,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		Warnings: append(append([]schema.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
 	}
 	s.resumed.Do(s.undoUnanswered)
+	sent := passed.Sent(true)
 	var made []edition
 	var resource item.ResourceID
 	var intent intentFiles
@@ -179,7 +180,10 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	if err == nil && !out.Held {
 		s.Life.LogFailure("noting a publication", s.expectNoMore(from.Doc()))
 		if from.Scope != public {
-			s.Life.LogFailure("watching for late cuts", s.Door.LateCuts.Watch(passed.Sent(true)))
+			for _, e := range made {
+				sent.Editions = append(sent.Editions, e.Version)
+			}
+			s.Life.LogFailure("watching for late cuts", s.Door.LateCuts.Watch(sent))
 		}
 	}
 	if err == nil {

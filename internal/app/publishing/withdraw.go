@@ -243,6 +243,12 @@ func (s *Service) TakeDownForFolder(scope vault.Scope, resource item.ResourceID)
 	return takedown != nil && scope != publication.ScopeOf(scope.Space)
 }
 
+// TakeDownForCut withdraws a story whose publication has missed a cut.
+func (s *Service) TakeDownForCut(ctx context.Context, story vault.Doc) error {
+	_, err := s.takeDownCopy(ctx, locate.Document(story))
+	return err
+}
+
 func (s *Service) takeDownCopy(ctx context.Context, at locate.Document) (*schema.Takedown, error) {
 	copies, err := s.Publications().AllCopies(at.Doc())
 	if err != nil {

@@ -37,7 +37,7 @@ func (s Settler) Follow(ctx context.Context, in vault.Scope, resource item.Resou
 		}
 		stays := widens && !edit.Deleted
 		if !stays && !s.isInTime(ctx, moved, version) {
-			stays, putOff = true, errUnsure
+			stays, putOff = true, ErrUnsure
 		}
 		if stays && !edit.Deleted && s.Vault.Standings(in, resource).Of(version).Admitted() {
 			if err := s.joiner(ctx, in, resource).carryCuts(moved, &draft{Entry: edit}); err != nil {

@@ -42,10 +42,15 @@ func (j *joiner) lateWorkIn(version item.ID) (runs []lateRun) {
 	return runs
 }
 
-// HasLateWork reports whether a version has work in it that a judge has ruled out, and that no writer has accepted.
-func (s Settler) HasLateWork(ctx context.Context, doc vault.Doc, version item.ID) bool {
-	j, ruledOut := s.joiner(ctx, doc.Scope, doc.Resource), s.Node.Reader.RuledOut(doc.Scope.Space, doc.Resource)
-	return len(ruledOut) > 0 && len(j.lateWorkIn(version)) > 0
+// HasLateWork reports whether a version has a removed writer's work in it that does not count.
+// That is sure once a judge has ruled it out or a writer has declined it. Another member's dispute may yet be ended by a vouch.
+func (s Settler) HasLateWork(ctx context.Context, doc vault.Doc, version item.ID) (has, sure bool) {
+	runs, standings := s.joiner(ctx, doc.Scope, doc.Resource).lateWorkIn(version), s.Vault.Standings(doc.Scope, doc.Resource)
+	some := func(is standing.Standing) bool {
+		return slices.ContainsFunc(runs, func(run lateRun) bool { return standings.Of(run.last) == is })
+	}
+	sure = len(runs) > 0 && len(s.Node.Reader.RuledOut(doc.Scope.Space, doc.Resource)) > 0 || some(standing.Declined)
+	return sure || some(standing.Disputed), sure
 }
 
 // MendCopy takes that work out of a document that began as a copy of the version. The earlier text must not take the place of disputed work, so such a copy waits whole.
@@ -60,9 +65,14 @@ func (s Settler) MendCopy(ctx context.Context, original vault.Doc, version item.
 	return j.undoIn(trail.Current, version, runs)
 }
 
+// mayMend reports whether this device may change a document unasked. Only a person publishes a text.
+func (s Settler) mayMend(there vault.Entry) bool {
+	return !there.Deleted && s.mayWrite(s.Device, there.Scope) && there.Scope.ID != there.Scope.Space.Public()
+}
+
 // undoIn takes some runs out of another document, which was made from a version of this one.
 func (j *joiner) undoIn(there vault.Entry, from item.ID, runs []lateRun) error {
-	if there.Deleted || !j.mayWrite(j.Device, there.Scope) || there.Scope.ID == there.Scope.Space.Public() {
+	if !j.mayMend(there) {
 		return nil
 	}
 	text := &draft{Entry: there, standsFor: []item.ID{from}}

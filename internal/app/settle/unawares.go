@@ -307,8 +307,8 @@ func (j *joiner) keepForReview(version item.ID) error {
 	return err
 }
 
-// errUnsure is work that is put off until the hosts have been heard.
-var errUnsure = errors.New("its author may have been removed")
+// ErrUnsure is work that is put off until the hosts have been heard.
+var ErrUnsure = errors.New("its author may have been removed")
 
 // isInTime reports whether all that others have put into an edit since a move is known to count. Carrying it makes it this device's own.
 func (s Settler) isInTime(ctx context.Context, moved vault.Entry, edit item.ID) bool {

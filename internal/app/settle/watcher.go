@@ -140,7 +140,7 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 		err = unread
 	}
 	if err != nil && ctx.Err() == nil && !errors.Is(err, vault.ErrNotFound) && !errors.Is(err, document.ErrInvalid) {
-		if wait = retryAfter; !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, errUnsure) {
+		if wait = retryAfter; !errors.Is(err, vault.ErrNoKey) && !errors.Is(err, ErrUnsure) {
 			w.failed(err)
 		}
 	}

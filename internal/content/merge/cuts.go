@@ -139,6 +139,11 @@ func (c Cuts) Spare(text string) {
 	}
 }
 
+// SpareReturned drops what a text has again after it was taken out there, though that edit may have been worded otherwise.
+func (c Cuts) SpareReturned(text string, takenOut Cuts) {
+	c.spare(slices.DeleteFunc(wordsAmong(words(text)), func(w word) bool { return !takenOut.has(w) }))
+}
+
 func (c Cuts) spare(text []word) {
 	for _, w := range text {
 		for _, mark := range append(w.marksIfCut(true), w.markAs(unlessSlight)) {
