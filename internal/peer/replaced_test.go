@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/content/vault"
 	"harborline/tools/testnet"
 )
 
@@ -27,6 +28,20 @@ func TestAReplacementGetsTheCutThatItCrossed(t *testing.T) {
 			n.awaitReview(n.cat, 0)
 		})
 	}
+}
+
+func TestARenamedReplacementWaitsForReviewThoughItWasRewordedSince(t *testing.T) {
+	const reworded = "Dredging cost triple, records show.\n\nCouncillors decide next April, says Robin Example.\n"
+	n := newColleagues(t)
+	n.begin(namedStory)
+	n.apart(func() { n.ana.Write("news:story.md", cutStory, client.Saved) }, func() {
+		old := located(t, n.ben, "news:story.md")
+		must(n.ben.Remove(t.Context(), testnet.Doc("news:story.md"), local))(t)
+		saved := vault.Write{New: true, Seed: vault.SeedReplacing(old.Resource), Path: "final.md"} // as by a synced folder
+		must(n.ben.Running.Documents.Vault.Put(t.Context(), old.Scope, saved, strings.NewReader(namedStory)))(t)
+		n.ben.Write("news:final.md", reworded, client.Local)
+	})
+	n.awaitHeld("news:final.md", reworded)
 }
 
 func TestAReplacementThatWouldUndoARemovalWaitsForReview(t *testing.T) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"harborline/internal/app/leftovers"
+	"harborline/internal/app/settle"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -38,6 +40,18 @@ func (s Service) crossedErasure(m Move) bool {
 	return !slices.ContainsFunc(eraser.Erasures(doc.Scope.Space), func(p replicate.Progress) bool {
 		return p.Scope == doc.Scope.ID && p.Resource == item.ResourceID{} && !p.Refused
 	})
+}
+
+// giveUp is for an open move that has crossed an erasure. Its original gets no end, so nothing will follow. A copy that stays gets the cuts now.
+func (s Service) giveUp(ctx context.Context, m Move) error {
+	if err := s.dropCopies(ctx, m); err != nil {
+		return err
+	}
+	missed, err := s.Settler.Missed(ctx, settle.Taken{Original: m.From, Version: m.Seen[0], Seen: m.Seen, At: time.Now()})
+	if err != nil || !missed.Any() {
+		return err
+	}
+	return s.Settler.CutCopy(ctx, missed, m.To)
 }
 
 // dropCopies deletes a move's copy, and what later moves made of that, as far as nobody has edited them. It does not erase

@@ -243,7 +243,7 @@ func (s Service) advance(ctx context.Context, original item.ResourceID, now bool
 func (s Service) end(ctx context.Context, m Move) error {
 	v, from := s.Settler.Vault, m.From
 	if crossed, err := v.AllCrossed(from, m.Seen); crossed || s.crossedErasure(m) {
-		return s.dropCopies(ctx, m)
+		return s.giveUp(ctx, m)
 	} else if err != nil {
 		return err
 	}
@@ -258,7 +258,7 @@ func (s Service) end(ctx context.Context, m Move) error {
 		}
 	case now.Deleted && now.Action != document.MovedAway && slices.ContainsFunc(m.Seen, func(seen item.ID) bool { return slices.Contains(now.LeftBehind, seen) }):
 		way := s.wayOf(m)
-		_, err := s.Settler.RemoveCopy(ctx, now, m.Seen, way[len(way)-1].To) // What was copied waits for review where it is.
+		_, err := s.Settler.RemoveCopy(ctx, now, m.Seen, way[len(way)-1].To, false) // What was copied waits for review where it is.
 		return err
 	}
 	if gone, _ := s.copyIsGone(m); !gone && IsAlone(s.Settler.Node, s.Settler.Device, m.To.Scope) { // The end must not leave this device ahead of the copy's reaching its disk.

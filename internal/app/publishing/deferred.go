@@ -74,13 +74,13 @@ func (s *Service) seedFor(original vault.Doc) [32]byte {
 }
 
 // deferRequest opens a deferred publication, and describes it in out. Pass the result to [Service.awaitDeferred].
-func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, seen []item.ID, req schema.PublishRequest, out *schema.Published) *Unreleased {
+func (s *Service) deferRequest(original, public vault.Doc, place vault.Write, text door.Examined, req schema.PublishRequest, out *schema.Published) *Unreleased {
 	req.As, req.Version = place.Path, out.From
 	deferred := &Deferred{Request: req, Over: place.Parents, Seed: place.Seed, Size: out.Size, Recalls: s.Publications().LatestRecall(original), Store: s.storeName()}
 	for _, doc := range s.Moving.Behind(original) {
 		deferred.Earlier = append(deferred.Earlier, Place{doc, s.Publications().LatestRecall(doc)})
 	}
-	u := &Unreleased{Public: public.Scope, Original: original, Question: out.Question, Seen: seen, Deferred: deferred}
+	u := &Unreleased{Public: public.Scope, Original: original, Question: text.Question, Seen: text.Current.Heads, Deferred: deferred}
 	s.open.Store(public.Resource, u)
 	out.Publication = s.describeDeferred(public.Resource, *u)
 	return u

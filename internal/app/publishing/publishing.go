@@ -8,6 +8,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -108,7 +109,8 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		return out, schema.Errorf(schema.CodeNotFound, "%q is deleted, and a public copy goes with its original", input.Clip(req.Doc.String())).
 			WithHint("restore it first, with `harborline restore`")
 	}
-	exit := door.Exit{From: from.Doc(), Version: version, To: public, Publishing: true, Consent: schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata, Answers: req.Answers}}
+	answer, shown, wasShown := strings.Cut(req.Answers, shownMark)
+	exit := door.Exit{From: from.Doc(), Version: version, To: public, Publishing: true, Consent: schema.Consent{Confirmed: req.Despite, KeepMetadata: req.KeepMetadata, Answers: answer}}
 	if resumed != nil {
 		exit.Seen = resumed.Seen
 	} else if waiting := s.deferredOf(from.Doc()); waiting != nil && req.As == "" { // As if that one had been made.
@@ -134,6 +136,11 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 			return err
 		}
 		defer unlock()
+		if state, err := s.publicState(from.Doc()); err != nil {
+			return err
+		} else if out.Question += shownMark + state; wasShown && shown != state {
+			return door.ErrChanged(passed.Current.Path)
+		}
 		places, err := s.placeCopies(from, public, path.Base(passed.Current.Path), req)
 		if resumed != nil && len(resumed.Deferred.Over) == 0 { // Its link has been given out, whatever others have published meanwhile.
 			places = []vault.Write{{Path: req.As, New: true}}
@@ -158,7 +165,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		case resumed != nil && (out.Held || s.isOvertaken(*resumed, resource, places[0])):
 			return door.ErrChanged(places[0].Path)
 		case !heard:
-			deferred = s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], passed.Current.Heads, req, &out)
+			deferred = s.deferRequest(from.Doc(), vault.Doc{Scope: public, Resource: resource}, places[0], passed.Examined, req, &out)
 			return nil
 		}
 		if intent, err = s.intend(public, places); err == nil {

@@ -196,6 +196,9 @@ func (j *joiner) clash(joined, base, next *draft, done []item.ID, forBase bool) 
 
 // blank is for a clash whose winner has words that the loser took out. It takes them out of the winner too, if that is prose.
 func (j *joiner) blank(winner, base, loser *draft) error {
+	if base.Deleted {
+		return j.blankWithoutBase(winner, loser)
+	}
 	texts, err := j.texts(base, loser, winner)
 	if err != nil {
 		return unlessUnmergeable(err)

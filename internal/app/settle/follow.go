@@ -92,7 +92,7 @@ func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
 	if err != nil {
 		return err
 	}
-	cuts, err := j.cuts(edit, base, now)
+	cuts, err := j.allCuts(edit, base, now)
 	if err != nil {
 		return err
 	}
@@ -143,13 +143,13 @@ func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, er
 	if err != nil {
 		return nil, err
 	}
-	cuts, errCuts := j.cuts(edit, base, current)
+	cuts, errCuts := j.allCuts(edit, base, current)
 	now, _, err := j.wording(current)
 	if err := errors.Join(errCuts, err); err != nil || cuts.In(now) == 0 {
 		return nil, err
 	}
 	made, err := j.cutsOfAllTime(there)
-	if cuts.Drop(made); err != nil || cuts.In(now) == 0 {
+	if cuts.SpareReturned(now, made); err != nil || cuts.In(now) == 0 {
 		return nil, err
 	}
 	return cuts, nil

@@ -67,9 +67,15 @@ func (s Settler) removeCopy(ctx context.Context, doc vault.Doc) (vault.Entry, er
 
 // RemoveCopy carries a deletion to the copy that a move made of some versions. It repeats what was changed before the deletion, so that
 // an edit of the copy comes back with those changes if it is accepted. For more readers it repeats only the cuts.
-func (s Settler) RemoveCopy(ctx context.Context, deletion vault.Entry, moved []item.ID, doc vault.Doc) (vault.Entry, error) {
+// With review, the copy waits like such an edit though nobody has changed it.
+func (s Settler) RemoveCopy(ctx context.Context, deletion vault.Entry, moved []item.ID, doc vault.Doc, review bool) (_ vault.Entry, err error) {
 	j := s.joiner(ctx, deletion.Scope, deletion.Resource)
 	there, _ := s.Vault.Stat(doc.Scope, doc.Resource, item.ID{}) // The deletion reports a failure.
+	if review && !there.Deleted && j.Vault.TextOf(doc, there.Version) == j.oldest(doc) && doc.Scope.ID != doc.Scope.Space.Public() {
+		if there, err = j.copyOnto(there, &draft{Entry: there}, document.Saved); err != nil {
+			return there, err
+		}
+	}
 	texts, errTexts := j.deletedTexts([]item.ID{deletion.Version}, moved)
 	first, errFirst := j.Vault.Stat(doc.Scope, doc.Resource, j.oldest(doc))
 	if errTexts != nil || errFirst != nil || len(texts) == 0 || there.Deleted || len(there.Parents) == 0 || doc.Scope.ID == doc.Scope.Space.Public() {

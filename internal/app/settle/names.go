@@ -83,3 +83,22 @@ func (j *joiner) recallName(moved, there vault.Entry, declined *draft) (vault.En
 	}
 	return r.give(r.beside(r.from))
 }
+
+// renamedLike gives a path the change from one other to a third: a new title, a new folder, or a new name for a folder that it is in.
+func renamedLike(name, from, to string) string {
+	folder, title := path.Split(name)
+	if path.Base(from) != path.Base(to) {
+		title = path.Base(to)
+	}
+	if from, to = path.Dir(from), path.Dir(to); from == to {
+		return folder + title
+	}
+	for old, now := from, to; old != "."; old, now = path.Dir(old), path.Dir(now) {
+		if rest, inside := strings.CutPrefix(folder, old+"/"); inside {
+			return path.Join(now, rest, title)
+		} else if path.Base(old) != path.Base(now) {
+			break
+		}
+	}
+	return path.Join(to, title)
+}

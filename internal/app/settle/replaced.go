@@ -105,6 +105,9 @@ func (j *joiner) checkReplacement(replacement item.ResourceID, now vault.Entry, 
 		}
 		if err == nil && undoes {
 			undoes, err = j.mayBeMadeFrom(now, own)
+			if began, unread := j.Vault.Stat(j.scope, item.ResourceID{}, first.Version); !undoes && err == nil && unread == nil && !other.Deleted { // It has been reworded since, and still has the cut.
+				undoes, err = j.mayBeMadeFrom(began, own)
+			}
 		}
 		if undoes || err != nil {
 			return undoes, err

@@ -77,10 +77,14 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 		if kept, err := j.take(joined, base, accepted, true); err != nil {
 			return out, err
 		} else if !kept {
-			if err := j.blank(joined, base, accepted); err != nil {
+			loser := accepted
+			if _, removed := j.lostBase(joined.tips(), accepted.tips()); removed && current.Deleted { // What was deleted was made from an erased text.
+				joined, loser = new(*accepted), joined
+			}
+			if err := j.blank(joined, base, loser); err != nil {
 				return out, err
 			}
-			made, err := j.saveCopy(accepted, in, joined.Path)
+			made, err := j.saveCopy(loser, in, joined.Path)
 			if err != nil {
 				return out, err
 			}
@@ -224,8 +228,12 @@ func (j *joiner) withEdit(current, base, edit *draft) (joined, loser *draft, _ e
 	if kept, err := j.takeContent(joined, base, edit, true); kept || err != nil {
 		return joined, nil, err
 	} else if !current.Deleted && j.overrules(edit.tips(), current.tips()) { // What was moved has been erased.
-		joined.adopt(edit)
-		return joined, current, nil
+		kept := *edit
+		err := j.blankWithoutBase(&kept, current)
+		joined.adopt(&kept)
+		return joined, current, err
+	} else if base.Deleted {
+		return joined, edit, j.blankWithoutBase(joined, edit)
 	}
 	if undone, _, err := j.bringsBack(joined, base, edit); err != nil {
 		return nil, nil, err
@@ -262,16 +270,33 @@ func (j *joiner) fillBlanks(current, base, edit *draft) (*draft, error) {
 	return &filled, nil
 }
 
-// carryDeletion deletes a document where it is now. One that was only folded into another of its scope takes nothing with it.
+// carryDeletion deletes a document where it is now, and where any rival move has taken it. One that was only folded into another of its scope takes nothing with it.
 func (j *joiner) carryDeletion(moved, there, deletion vault.Entry) (out Outcome, err error) {
-	next, _ := j.Vault.MovedTo(moved) // It has led there.
-	if out.Entry = there; !there.Deleted && next.Scope != j.scope {
-		if out.Entry, err = j.RemoveCopy(j.ctx, deletion, []item.ID{moved.Version}, j.Vault.Trail(next).Last()); err != nil {
+	out.Entry = there
+	ends := j.EndsOf(vault.Doc{Scope: j.scope, Resource: j.resource})
+	ends[moved.Successor] = moved
+	for _, end := range ends {
+		next, _ := j.Vault.MovedTo(end) // One that leads nowhere has no successor.
+		if now, found := j.successor(j.ctx, end); !found || now.Deleted || next.Scope == j.scope || !j.mayWrite(j.Device, now.Scope) ||
+			end.Version != moved.Version && !j.mayComeFrom(next, j.resource) {
+			continue
+		}
+		gone, err := j.RemoveCopy(j.ctx, deletion, []item.ID{end.Version}, j.Vault.Trail(next).Last(), j.hasUnseenText(end, deletion))
+		if err != nil {
 			return out, err
+		} else if end.Version == moved.Version {
+			out.Entry = gone
 		}
 	}
 	_, err = j.dismiss(j.ctx, moved, deletion.Version)
 	return out, err
+}
+
+// hasUnseenText reports whether a move took along an edit that a deletion had not seen.
+func (j *joiner) hasUnseenText(moved, deletion vault.Entry) bool {
+	text := j.Vault.TextOf(vault.Doc{Scope: j.scope, Resource: j.resource}, moved.Version)
+	_, isHere := j.history.Find(text)
+	return isHere && !j.history.Includes([]item.ID{deletion.Version}, []item.ID{text})
 }
 
 // copyOnto writes a draft's content as the successor of a version of another document.

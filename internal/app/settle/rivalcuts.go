@@ -105,7 +105,7 @@ func (j *joiner) carryRivalsCuts(moved, there, rival, theirs vault.Entry) error 
 	if err != nil {
 		return err
 	}
-	cuts.Drop(made)
+	cuts.SpareReturned(now, made)
 	if gone, err := j.keepOut(blanked, cuts); err != nil {
 		return err
 	} else if gone {

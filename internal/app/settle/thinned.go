@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -39,23 +40,43 @@ func (j *joiner) baseWasThinned(a, b []item.ID) bool {
 }
 
 // blankWithoutBase is [joiner.blank] for two sides whose base is gone, and otherwise does nothing.
-// The base lay between the versions on the two sides of the winner's gap. What those have and the loser lacks, the loser may have cut.
 func (j *joiner) blankWithoutBase(winner, loser *draft) error {
+	cuts, err := j.cutsWithoutBase(winner, loser)
+	if err == nil && len(cuts) > 0 {
+		_, err = j.keepOut(winner, cuts)
+	}
+	return err
+}
+
+// allCuts is [joiner.cuts], with those that can be told though the base is gone.
+func (j *joiner) allCuts(side, base, other *draft) (merge.Cuts, error) {
+	cuts, err := j.cuts(side, base, other)
+	if err != nil || !base.Deleted {
+		return cuts, err
+	}
+	more, err := j.cutsWithoutBase(other, side)
+	cuts.Add(more)
+	return cuts, err
+}
+
+// cutsWithoutBase returns what a loser may have cut from a base that is gone.
+// The base lay between the versions on the two sides of the winner's gap. What those have and the loser lacks, the loser may have cut.
+func (j *joiner) cutsWithoutBase(winner, loser *draft) (merge.Cuts, error) {
 	if !j.Node.Eraser.Any(j.scope.Space, j.scope.ID) {
-		return nil
+		return nil, nil
 	}
 	now, known, err := j.wording(loser)
 	if !known {
-		return err
+		return nil, err
 	}
 	shown := merge.Cuts{}
 	err = j.eachRemnant(loser.tips(), winner.tips(), func(words merge.Remnant, text string) { shown.Add(words.CutBy(text, now)) })
 	if lost, _ := j.lostBase(winner.tips(), loser.tips()); err != nil || !lost && len(shown) == 0 {
-		return err
+		return nil, err
 	}
 	cuts, err := j.cuts(loser, noBase(), winner)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	cuts.Add(shown)
 	theirs := j.branch(loser.tips(), winner.tips()).afterGaps
@@ -67,20 +88,31 @@ func (j *joiner) blankWithoutBase(winner, loser *draft) error {
 		bounds = append(bounds, j.history.Bases(winner.tips(), loser.tips())...)
 	}
 	for _, id := range bounds {
-		var text string
-		bound, err := j.load(id)
-		if err == nil {
-			text, _, err = j.wording(bound)
-		}
-		switch {
+		switch text, isBase, err := j.wordingAt(id); {
 		case err != nil && !isLost(err):
-			return err
-		case thinned:
+			return nil, err
+		case thinned, isBase && !merge.IsAnotherText(text, now):
 			cuts.Add(merge.CutsOf(text, now, false))
 		default: // The wording that an eraser has put in the place of the erased one must stay.
 			cuts.Add(merge.NamesCutOf(text, now))
 		}
 	}
-	_, err = j.keepOut(winner, cuts)
-	return err
+	return cuts, nil
+}
+
+// wordingAt returns the words of a version. For the end of a move they are those that it took along, which were its parent's.
+func (j *joiner) wordingAt(version item.ID) (text string, isParents bool, _ error) {
+	d, err := j.load(version)
+	if isParents = err == nil && d.Action == document.MovedAway; isParents {
+		to, found := j.Vault.MovedTo(d.Entry)
+		if !found {
+			return "", false, nil
+		} else if d, err = j.joiner(j.ctx, to.Scope, to.Resource).load(j.oldest(to)); d.Action != document.MovedHere {
+			return "", false, err
+		}
+	}
+	if err == nil {
+		text, _, err = j.wording(d)
+	}
+	return text, isParents, err
 }

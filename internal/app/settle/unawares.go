@@ -100,15 +100,13 @@ func (j *joiner) ownChanges(parent item.ID, r vault.Revision) (_ *draft, whole b
 		return nil, false, err
 	}
 	wanted := &draft{Entry: onto.Entry, standsFor: r.Parents}
-	if edit.Path != base.Path { // The name from before a late rename is no rival.
-		wanted.Path = edit.Path
-	}
 	if whole, err = j.take(wanted, base, edit, true); err == nil && !whole {
 		err = j.blank(wanted, base, edit)
 	}
 	if err != nil {
 		return nil, false, err
 	}
+	wanted.Path = renamedLike(onto.Path, base.Path, edit.Path)
 	return wanted, whole, nil
 }
 

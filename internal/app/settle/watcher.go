@@ -214,11 +214,11 @@ func (w *Watcher) followMove(ctx context.Context, moved vault.Entry, state watch
 		return turn, nil
 	}
 	err := w.Follow(ctx, moved.Scope, moved.Resource, func(edit vault.Entry) bool {
-		if edit.Author == w.Device || edit.Deleted {
+		if edit.Author == w.Device || edit.Deleted && !w.joiner(ctx, moved.Scope, moved.Resource).hasUnseenText(moved, edit) { // Two devices would leave that for review twice.
 			return true
 		}
 		wait = max(wait, w.othersDelay()-time.Since(state.changed))
-		return wait == 0 && w.undoesCutOf(ctx, moved, there, edit)
+		return wait == 0 && (edit.Deleted || w.undoesCutOf(ctx, moved, there, edit))
 	})
 	return wait, err
 }

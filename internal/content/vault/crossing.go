@@ -123,7 +123,7 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 	if len(heads) == 0 {
 		return nil, nil, nil
 	}
-	reached := slices.Clone(heads)
+	reached, undone := slices.Clone(heads), map[item.ID]bool{}
 	for _, r := range slices.Backward(history) {
 		if !slices.Contains(reached, r.ID) {
 			continue
@@ -133,9 +133,12 @@ func (s *scope) crossings(doc replicate.Document, open []*version) (heads, befor
 		case isPassing(err):
 			return nil, nil, err
 		case is[r.ID] == tainted, err == nil && ver.Marks.Has(document.Unbased),
-			is[r.ID] == endsTainted && err == nil && !ver.movedAway(), // a deletion that was undone before either had met the erasure
-			s.v.node.Reader.OnlyBuiltOn(s.Space, r.ID):                // a late edit that the erased version declined or accepted
+			is[r.ID] == endsTainted && undone[r.ID] && err == nil && !ver.movedAway(), // a deletion that was undone before either had met the erasure
+			s.v.node.Reader.OnlyBuiltOn(s.Space, r.ID):                                // a late edit that the erased version declined or accepted
 			reached = append(without(reached, []item.ID{r.ID}), r.Parents...)
+			for _, parent := range r.Parents {
+				undone[parent] = undone[parent] || err != nil || !ver.Marks.Has(document.Unbased)
+			}
 		default:
 			before = append(before, r.ID)
 		}

@@ -191,12 +191,10 @@ func (v *Vault) WithheldOrigins(in Scope, of Doc) (origins []Doc) {
 	return origins
 }
 
-// MayHaveBegun reports whether a device wrote the first version of a history or, if that has been erased, any.
+// MayHaveBegun reports whether a device wrote a first version of a history or, if that has been erased, any. [Vault.HoldForReview] adds a second one.
 func MayHaveBegun(device identity.DeviceID, history []replicate.Revision) bool {
-	if len(history) > 0 && !history[0].AfterGap {
-		history = history[:1]
-	}
-	return slices.ContainsFunc(history, func(r replicate.Revision) bool { return r.Author == device })
+	rootless := slices.ContainsFunc(history, func(r replicate.Revision) bool { return r.AfterGap && len(r.Parents) == 0 })
+	return slices.ContainsFunc(history, func(r replicate.Revision) bool { return r.Author == device && (rootless || len(r.Parents) == 0) })
 }
 
 // erasedFrom finds the scope that an erased document was in. The erasure of a whole scope names no document, so it does not count.

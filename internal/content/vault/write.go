@@ -249,8 +249,11 @@ func (e *edit) locate(w *Write) (err error) {
 		return err
 	}
 	if e.base, e.locked, e.damage = shown.version, shown.locked, shown.checkCurrent(); w.Unbased {
-		history := revisionIDs(e.s.v.node.Reader.History(e.s.Space, w.Resource))
-		e.parents, e.outdated, e.unbased = history[:min(1, len(history))], true, true
+		if e.outdated, e.unbased = true, true; !shown.setAside { // Any parent outside the current version's past would pass for having been taken in.
+			past, _ := e.s.pastOf(w.Resource, []item.ID{shown.item.ID})
+			history := slices.DeleteFunc(revisionIDs(e.s.v.node.Reader.History(e.s.Space, w.Resource)), func(id item.ID) bool { return !past[id] && id != shown.item.ID })
+			e.parents = history[:min(1, len(history))]
+		}
 		return nil
 	} else if !shown.setAside {
 		e.parents = append(e.parents, shown.item.ID)

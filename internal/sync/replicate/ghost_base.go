@@ -105,6 +105,7 @@ func (d *document) unseen() (versions []item.ID) {
 }
 
 // Spared reports whether all of some versions had been seen by a device that erased or thinned their parents.
+// Those that an erasure has spared must all have been seen by the same one.
 func (er *Eraser) Spared(space authority.SpaceID, scope authority.ScopeID, resource item.ResourceID, versions ...item.ID) bool {
 	n := er.node
 	n.lock()
@@ -114,20 +115,29 @@ func (er *Eraser) Spared(space authority.SpaceID, scope authority.ScopeID, resou
 		return false
 	}
 	d := sc.s.documents[resource]
-	return !slices.ContainsFunc(versions, func(id item.ID) bool {
+	erased, seen := 0, map[identity.DeviceID]int{}
+	for _, id := range versions {
 		e := d.find(id)
-		return e == nil || slices.ContainsFunc(d.parentsOf(e), func(parent item.ID) bool {
+		if e == nil {
+			return false
+		}
+		for _, parent := range d.parentsOf(e) {
 			if !d.isGhost(parent) {
-				return false
+				continue
 			}
-			for _, o := range d.ghost(parent).by {
-				if slices.Contains(o.Spared, id) {
-					return false
+			sparing := slices.DeleteFunc(slices.Clone(d.ghost(parent).by), func(o *order) bool { return !slices.Contains(o.Spared, id) })
+			if slices.ContainsFunc(sparing, func(o *order) bool { return o.Extent != item.Listed }) {
+				continue
+			}
+			for _, o := range sparing {
+				if device := o.entry.signer.device; seen[device] == erased {
+					seen[device]++
 				}
 			}
-			return true
-		})
-	})
+			erased++
+		}
+	}
+	return erased == 0 || slices.Contains(slices.Collect(maps.Values(seen)), erased)
 }
 
 // RootErased reports whether a version leads back, through erased and thinned ones alone, to a first version that was erased.
