@@ -363,11 +363,11 @@ func (u *upload) isAnotherFile() bool {
 func (x *index) eachForeign(own, to vault.Scope, visit func(r *record, from vault.Scope)) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	for k, records := range x.records {
-		if kind(k) == earlier || kind(k) == adding || kind(k) == arrived || kind(k) == outlined || kind(k) == tracked && own == to {
+	for _, k := range []kind{tracked, held, departed, leaving} {
+		if k == tracked && own == to {
 			continue
 		}
-		for _, r := range records {
+		for _, r := range x.records[k] {
 			if r.From != (vault.Scope{}) {
 				visit(r, r.From)
 			} else if own != to {

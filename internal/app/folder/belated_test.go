@@ -53,8 +53,11 @@ func TestADeletionCoversNoEditIfTheFilesVersionWasErased(t *testing.T) {
 	named := must(ann.Stat(t.Context(), doc)).Version
 	bob.Stop()
 	bob.remove("story.md")
-	ann.Write(doc.String(), unsourced, client.Saved)
+	cut := ann.Write(doc.String(), unsourced, client.Saved)
 	must(ann.Erase(t.Context(), client.EraseRequest{Doc: doc, Version: named}))
 	bob.Start()
-	settle(files{"story.md": unsourced, "notes.md": denial}, bob, ann)
+	settle(files{"notes.md": denial}, bob, ann)
+	if waiting := must(ann.SetAside(t.Context(), "news")); len(waiting) != 1 || waiting[0].Version != cut.Version {
+		t.Errorf("%+v wait for review", waiting)
+	}
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"path"
+	"slices"
 	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // pushDeletions deletes the documents of files that have stayed away. It waits
@@ -127,14 +129,17 @@ func (f *folder) pushDeletion(r *record) error {
 func (f *folder) end(r *record, doc *listed) error {
 	seen := doc.version
 	if !f.hasSeen(r, doc) {
-		if f.index.anyHold(func(h *record) bool { return h.Hold.Back != nil && h.Hold.Back.Resource == r.Resource }) {
+		if f.holdsUpAFile(r.Resource) {
 			return nil
+		} else if fate, _ := f.fate(r); fate != replicate.Untouched {
+			seen = item.ID{}
 		} else if _, err := f.vault().Stat(f.scope, r.Resource, r.Version); vault.Unknown(err) {
 			return err
 		} else if err != nil {
-			return nil //nolint:nilerr // With that version gone, a deletion could only cover work that its maker has not seen.
+			return nil //nolint:nilerr // The store has lost that version, so the folder may have lost the file in the same way.
+		} else {
+			seen = r.Version
 		}
-		seen = r.Version
 	}
 	if err := f.disk.step(OpSend, r.Name); err != nil {
 		return err
@@ -142,9 +147,19 @@ func (f *folder) end(r *record, doc *listed) error {
 	if f.OnDelete(f.scope, r.Resource) {
 		f.withdrawn[r.Name] = time.Now()
 	}
-	_, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{seen})
 	f.written = append(f.written, r.Resource)
+	if seen == (item.ID{}) { // Any other parent would cover work that the file lacked, or pass an older text off as the last.
+		return f.vault().HoldForReview(f.ctx, vault.Entry{Scope: f.scope, Version: doc.version, Path: doc.path})
+	}
+	_, err := f.vault().RemoveSeen(f.ctx, f.scope, r.Resource, []item.ID{seen})
 	return err
+}
+
+// holdsUpAFile reports whether some folder holds a file that would bring something back from a document.
+func (f *folder) holdsUpAFile(resource item.ResourceID) bool {
+	return slices.ContainsFunc(f.siblings(), func(other *folder) bool {
+		return other.index.anyHold(func(h *record) bool { return h.Hold.Back != nil && h.Hold.Back.Resource == resource })
+	})
 }
 
 // hasSeen reports whether a document's current version has nothing that its file lacked.

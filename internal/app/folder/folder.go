@@ -67,6 +67,8 @@ type folder struct {
 	// toOutline are the records of files that went in this pass, before their outlines could be taken.
 	toOutline []*record
 	shapes    revival.Reader
+	// justGone are the files whose deletions it has lately dealt with.
+	justGone []goneFile
 	// copied are the documents that another folder has just made copies of.
 	copied []item.ResourceID
 	// scrubbed is set while the index is known to have no name or sum of an erased document.
@@ -90,8 +92,8 @@ type view struct {
 	backlog []key
 	// missing has the time since which each known file has been absent.
 	missing map[key]time.Time
-	// justGone has when the deletions of the last few files were dealt with.
-	justGone map[*record]time.Time
+	// toCheck are the vanished files whose successors have yet to be looked at.
+	toCheck set[item.ResourceID]
 	// asked is since when the other folders must have looked for the files that are leaving.
 	asked time.Time
 	// unanswered is set while some have not.
@@ -260,6 +262,7 @@ func (f *folder) sync(m mail) error {
 			return err
 		}
 	}
+	f.checkSuccessors()
 	f.readWritten()
 	f.resolveConflicts()
 	f.readWritten()
@@ -308,7 +311,7 @@ func (f *folder) isInformed() bool {
 func (f *folder) emptyView() *view {
 	return &view{
 		changes: map[key]*change{}, missing: map[key]time.Time{}, skipped: map[key]skipped{}, allowed: set[key]{},
-		gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{},
+		gaveWay: map[string]time.Time{}, withdrawn: map[string]time.Time{}, spells: map[key]*spell{}, toCheck: set[item.ResourceID]{},
 		catalog: newCatalog(f.Naming), queued: set[item.ResourceID]{}, conflicts: map[item.ResourceID]*conflict{},
 		stuck: map[item.ResourceID]error{}, unread: map[item.ResourceID]error{}, opened: time.Now(),
 	}
@@ -326,6 +329,9 @@ func (f *folder) openView(m *mail) {
 			f.index.forget(r) // an earlier release synced it
 		}
 		m.tell(resource)
+	}
+	for _, r := range f.index.records[vanished] {
+		f.toCheck.add(r.Resource)
 	}
 }
 

@@ -21,6 +21,17 @@ type incoming struct {
 	asOf   time.Time
 	sizes  set[int64]
 	inodes set[uint64]
+	// gone are the files that have just left it.
+	gone []goneFile
+}
+
+// isFrom reports whether the folder has looked since some time. It may be nil.
+func (in *incoming) isFrom(since time.Time) bool { return in != nil && !in.asOf.Before(since) }
+
+// putOffFor has an upload wait a moment for another folder's next look.
+func (u *upload) putOffFor(other *folder) {
+	other.inbox.wake.Ring()
+	u.change.due, u.err = time.Now().Add(settleEdit), errLater
 }
 
 func (in *incoming) mayHave(file stamp) bool {
@@ -29,7 +40,10 @@ func (in *incoming) mayHave(file stamp) bool {
 
 // publishIncoming follows a pass that began at some time. A held file is known by its record instead, since it may wait for long.
 func (f *folder) publishIncoming(began time.Time) {
-	in := &incoming{began, set[int64]{}, set[uint64]{}}
+	in := &incoming{began, set[int64]{}, set[uint64]{}, nil}
+	if len(f.siblings()) > 1 {
+		in.gone = f.listGone()
+	}
 	if f.view != nil && len(f.siblings()) > 1 {
 		if f.watcher.blind {
 			in.asOf = f.scanned
@@ -95,9 +109,7 @@ func (f *folder) announce(u *upload) {
 
 // arrivalOf returns what a folder has made of another's document, or nil. Any goroutine may call it.
 func (x *index) arrivalOf(original item.ResourceID) *arrival {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if r := x.records[arrived][key(original[:])]; r != nil {
+	if r := x.lookup(arrived, original); r != nil {
 		return r.Arrival
 	}
 	return nil

@@ -94,7 +94,7 @@ func (x *index) slot(r *record) slot {
 	switch r.Kind {
 	case departed:
 		return slot{departed, key(r.Sum[:])}
-	case earlier, leaving, arrived, outlined:
+	case earlier, leaving, arrived, outlined, vanished, successor:
 		return slot{r.Kind, key(r.Resource[:])}
 	default:
 		return slot{r.Kind, x.naming.key(r.Name)}
@@ -102,6 +102,13 @@ func (x *index) slot(r *record) slot {
 }
 
 func (x *index) at(k key) *record { return x.records[tracked][k] }
+
+// lookup returns a document's record of a kind that has no name, or nil. Any goroutine may call it.
+func (x *index) lookup(k kind, resource item.ResourceID) *record {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.records[k][key(resource[:])]
+}
 
 func (x *index) apply(r *record) {
 	at := x.slot(r)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -46,6 +47,7 @@ func (f *folder) withdrawIntent(d *download) {
 // intendToSend applies rules 2 and 4, durably.
 func (f *folder) intendToSend(batch []*upload) error {
 	noted := false
+	var span *succession
 	for _, u := range batch {
 		if u.err != nil || u.isVersion() {
 			continue
@@ -59,12 +61,20 @@ func (f *folder) intendToSend(batch []*upload) error {
 			f.index.put(r)
 			f.noteArrival(u, r.Resource)
 		} else {
-			if rand.Read(u.seed[:]); u.replaces != nil && !f.allowed.has(u.key) {
+			if rand.Read(u.seed[:]); u.replaces != nil && !f.mayBringBack(u) {
 				u.seed = vault.SeedReplacing(u.replaces.Resource)
 			}
 			resource := item.AnchorOf(f.scope.Space, f.scope.ID).Resource(u.seed)
 			f.index.put(record{Kind: adding, Name: u.name, Resource: resource, Sum: u.sum, Head: u.head, Stamp: u.stamp, File: u.id, Dir: u.dir, Undid: u.undid})
 			f.noteArrival(u, resource)
+			if len(u.gone.all) > 0 && u.original.record == nil && !f.mayBringBack(u) {
+				if span == nil { // All of a batch have the same.
+					span = f.noteVanished(u.gone.all)
+				}
+				if span != nil {
+					f.index.put(record{Kind: successor, Resource: resource, Succession: span})
+				}
+			}
 		}
 		if noted = true; u.needsContent() && !isLarge(u.stamp.Size) { // A large one is synced in the background.
 			f.unsynced[u.name] = u.name // or a power failure could put back a text that would undo the version
@@ -75,6 +85,12 @@ func (f *folder) intendToSend(batch []*upload) error {
 		return nil
 	}
 	return f.flush(nil)
+}
+
+// mayBringBack reports whether the user has allowed a file, other than for its new readers alone.
+func (f *folder) mayBringBack(u *upload) bool {
+	r := f.index.records[held][u.key]
+	return f.allowed.has(u.key) && (r == nil || !r.hasNewReaders() || strings.Contains(r.Hold.Reason, also))
 }
 
 // intendToRemove applies rule 3. The next flush makes it durable.

@@ -93,6 +93,9 @@ func (f *folder) sendLarge(u upload) {
 				f.lost(u.key)
 			}
 		}
+		for _, g := range u.gone.all { // Their news may have come while it was being written.
+			f.toCheck.add(g.Resource)
+		}
 		f.hint(u.name)
 	})
 }

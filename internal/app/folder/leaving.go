@@ -42,7 +42,7 @@ func (f *folder) askNeighbours(others []*folder) (answers []*incoming, complete 
 		f.asked = time.Now()
 	}
 	for _, other := range others {
-		if in := other.incoming.Load(); in != nil && !in.asOf.Before(f.asked) {
+		if in := other.incoming.Load(); in.isFrom(f.asked) {
 			answers = append(answers, in)
 		} else {
 			other.inbox.wake.Ring()
@@ -187,9 +187,8 @@ func (f *folder) partFromDragged(batch []*upload) error {
 				}
 				u.err = errLater
 				break
-			} else if in == nil || in.asOf.Before(u.change.since) || in.inodes.has(u.was.Stamp.Inode) && time.Since(u.change.since) < maxWait {
-				other.inbox.wake.Ring()
-				u.change.due, u.err = time.Now().Add(settleEdit), errLater
+			} else if !in.isFrom(u.change.since) || in.inodes.has(u.was.Stamp.Inode) && time.Since(u.change.since) < maxWait {
+				u.putOffFor(other)
 			}
 		}
 	}

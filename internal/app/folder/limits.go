@@ -90,6 +90,8 @@ const (
 	likeFor, nameFor = time.Minute, 24 * time.Hour
 	// maxHandover is the most by which a deletion and an addition in another folder are apart, if they are one move.
 	maxHandover = 10 * time.Minute
+	// successionFor is how long a colleague may be away, and still have a removal reach a file that was saved anew.
+	successionFor = 90 * 24 * time.Hour
 	// coarsestClock is the tick of FAT's timestamps. Within it, an equal stamp proves nothing.
 	coarsestClock = 2 * time.Second
 	// The whole folder is scanned this often, with and without events.

@@ -209,6 +209,9 @@ func (m *Manager) HandleNode(e replicate.Event) {
 		if e.Kind == replicate.RecordsAdded {
 			f.askAnew(func(r *record) bool { return e.Space == f.scope.Space || e.Space == r.From.Space })
 		}
+		if e.Kind == replicate.StateChanged {
+			f.hearOf(e.Resource)
+		}
 		if f.scope.Space != e.Space {
 			continue
 		}
@@ -231,6 +234,7 @@ func (m *Manager) HandleNode(e replicate.Event) {
 func (m *Manager) HandleVault(e vault.Event) {
 	for _, f := range m.siblings() {
 		f.askAnew(func(r *record) bool { return r.From == e.Scope && r.Hold.Of == e.Resource })
+		f.hearOf(e.Resource)
 		if f.scope == e.Scope && (e.Kind == vault.Readable || e.Kind == vault.Changed) {
 			f.inbox.post(func(m *mail) { m.tell(e.Resource) })
 		} else if f.scope == e.Scope && e.Kind == vault.Erased {

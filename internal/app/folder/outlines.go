@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/app/disclosure/revival"
 	"harborline/internal/base/await"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
 
@@ -157,10 +158,15 @@ func (u *upload) sample(in dir, base string) (revival.Sample, error) {
 }
 
 // sampleOf returns that of a record's version, or none if there is none that can be read.
-func (f *folder) sampleOf(r *record) (sample revival.Sample) {
+func (f *folder) sampleOf(r *record) revival.Sample {
 	if r == nil {
-		return sample
-	} else if content, err := f.vault().Open(f.scope, r.Resource, r.Version); err == nil {
+		return revival.Sample{}
+	}
+	return f.sampleIn(f.scope, r.Resource, r.Version)
+}
+
+func (f *folder) sampleIn(scope vault.Scope, resource item.ResourceID, version item.ID) (sample revival.Sample) {
+	if content, err := f.vault().Open(scope, resource, version); err == nil {
 		sample, _ = readSample(content, content.Entry.Size)
 	}
 	return sample

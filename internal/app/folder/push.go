@@ -74,7 +74,8 @@ type upload struct {
 	// heldOf is that of a held file which it was made from, and wasHeldAs are its holds under other names.
 	heldOf    item.ResourceID
 	wasHeldAs []*record
-	// replaces is a file that has just gone, and that this new one is like.
+	// gone are the files that a new one may come from, and replaces is the closest of this scope that it is like.
+	gone     goneFiles
 	replaces *record
 	// seed fixes the ID of a new document.
 	seed [32]byte
@@ -92,6 +93,7 @@ func (f *folder) push() error {
 	if len(batch) == 0 {
 		return nil
 	}
+	f.awaitSiblings(batch)
 	each(f.disk, batch, false, f.take)
 	for _, u := range batch {
 		if u.err == nil && !f.caughtUp && u.stamp.Modified < f.opened.UnixNano() && (u.sum != u.was.Sum || u.renamed || u.was.Outdated || u.was.Sending != sum{}) {

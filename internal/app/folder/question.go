@@ -61,6 +61,11 @@ func (f *folder) question(batch []*upload) {
 		if u.asked == nil {
 			u.asked = f.askOfOthers(u, file, lately, synced)
 		}
+		if u.asked == nil {
+			if q := f.askOfGone(u, file, maxComparisons/len(batch)); q != nil && !synced().has(u.sum) {
+				u.asked = q
+			}
+		}
 		if u.asked == nil && u.original.record != nil {
 			u.asked = f.askOfOriginal(u.original, file)
 		}
@@ -126,9 +131,6 @@ func (f *folder) askOfEdit(u *upload, file *revival.File, moves func() movedFrom
 // and for a new one those that had its name, or whose files any folder has lately replaced or removed.
 func (f *folder) askOfOthers(u *upload, file *revival.File, lately []item.ResourceID, synced func() set[sum]) *revival.Question {
 	others := slices.Clone(u.suspects)
-	if u.replaces != nil && f.missedNewsOf(u.replaces) {
-		others = append(others, u.replaces.Resource)
-	}
 	if u.was == nil {
 		others = slices.Concat(others, lately, slices.DeleteFunc(f.vault().Namesakes(f.scope, u.name), f.deletedHere))
 		if r := f.index.records[departed][key(u.sum[:])]; r != nil && !f.deletedHere(r.Resource) {

@@ -69,6 +69,8 @@ type record struct {
 	Dropped item.ID `cbor:"34,keyasint,omitzero"`
 	// Outdated means that the index has been put back, so the file may have been other versions since.
 	Outdated bool `cbor:"35,keyasint,omitzero"`
+	// Succession is set in the records of a vanished file and of a successor.
+	Succession *succession `cbor:"36,keyasint,omitzero"`
 	// Void marks an entry of the log that cancels the one before it.
 	Void bool `cbor:"18,keyasint,omitzero"`
 }
@@ -92,6 +94,9 @@ const (
 	arrived
 	// outlined is the outlines of a document's former files. It has no name, and outlasts an erasure.
 	outlined
+	// vanished is the document of a file that had just left some folder when a new one came here, and successor is the new one's. They have no names.
+	vanished
+	successor
 	kinds
 )
 
@@ -126,7 +131,8 @@ func decodeRecord(entry []byte) (*record, error) {
 	}
 	if r.Kind == held && r.Hold == nil {
 		r.Hold = new(hold)
-	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Lengths == nil && r.Hashes == nil || r.Kind == arrived && r.Arrival == nil || r.Kind == outlined && r.Outlines == nil) {
+	} else if r.Kind >= kinds || !r.Void && (r.Kind == earlier && r.Lengths == nil && r.Hashes == nil || r.Kind == arrived && r.Arrival == nil || r.Kind == outlined && r.Outlines == nil ||
+		(r.Kind == vanished || r.Kind == successor) && r.Succession == nil) {
 		return nil, codec.ErrEncoding
 	}
 	return r, nil

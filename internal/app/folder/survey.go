@@ -80,6 +80,7 @@ func (f *folder) survey(hints set[string]) {
 		f.endSpells()
 		f.expireHolds()
 		f.expireArrivals()
+		f.expireSuccessions()
 		f.forgetNews()
 	} else {
 		byParent := map[string][]string{}

@@ -11,6 +11,7 @@ import (
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // CheckReplacements keeps what was put in place of a document from undoing a removal that its author had not seen.
@@ -24,7 +25,7 @@ func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 		} else if !listed || !s.mayWrite(s.Device, now.Scope) {
 			continue
 		}
-		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(resource, now, true)
+		undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(vault.Doc{Scope: old.Scope, Resource: resource}, now, true)
 		if err == nil && undoes {
 			err = s.Vault.HoldForReview(ctx, now)
 		}
@@ -35,22 +36,48 @@ func (s Settler) CheckReplacements(ctx context.Context, old vault.Doc) error {
 	return nil
 }
 
+// CheckPossibleReplacement is [Settler.CheckReplacements] for a document, of any scope, that does not name the old one but may have been made from it.
+// It counts only if its current version passes a test. Nothing is merged into it.
+func (s Settler) CheckPossibleReplacement(ctx context.Context, old, begun vault.Doc, counts func(now vault.Entry) bool) error {
+	now, listed := s.listedAs(ctx, begun, nil)
+	if !listed || !s.mayWrite(s.Device, now.Scope) || !counts(now) {
+		return nil
+	}
+	undoes, err := s.joiner(ctx, old.Scope, old.Resource).checkReplacement(begun, now, false)
+	if err == nil && undoes {
+		err = s.Vault.HoldForReview(ctx, now)
+	}
+	return err
+}
+
+// MayHaveBeenCrossed is false for a document with a plain history, whose replacements need no check.
+func (s Settler) MayHaveBeenCrossed(old vault.Doc) bool {
+	in, heads := old.Scope, s.Heads(old.Scope, old.Resource)
+	if len(heads) != 1 {
+		return len(heads) > 1 || s.Node.Eraser.WasErased(in.Space, in.ID, old.Resource)
+	}
+	doc, _ := s.Node.Reader.Document(in.Space, old.Resource)
+	return len(doc.Unseen) > 0 || slices.ContainsFunc(s.Node.Reader.Revisions(in.Space, old.Resource, heads[0]), func(r replicate.Revision) bool {
+		return len(r.Parents) > 1 || r.AfterGap
+	})
+}
+
 // awaitsCheck reports whether [Settler.CheckReplacements] has yet to change a document. In doubt it has.
 func (s Settler) awaitsCheck(ctx context.Context, file vault.Entry) bool {
 	return slices.ContainsFunc(s.Vault.Forerunners(vault.Doc{Scope: file.Scope, Resource: file.Resource}), func(old item.ResourceID) bool {
-		undoes, err := s.joiner(ctx, file.Scope, old).checkReplacement(file.Resource, file, false)
+		undoes, err := s.joiner(ctx, file.Scope, old).checkReplacement(vault.Doc{Scope: file.Scope, Resource: file.Resource}, file, false)
 		return undoes || err != nil && !isLost(err)
 	})
 }
 
 // firstReplacement returns the version that began the row of replacements which ends with one.
 // It reports false if a person has decided on one of them, by bringing it back after a deletion.
-func (j *joiner) firstReplacement(last item.ResourceID) (first vault.Revision, open bool, _ error) {
-	for _, resource := range slices.Insert(j.Vault.Forerunners(vault.Doc{Scope: j.scope, Resource: last}), 0, last) {
+func (j *joiner) firstReplacement(last vault.Doc) (first vault.Revision, open bool, _ error) {
+	for _, resource := range slices.Insert(j.Vault.Forerunners(last), 0, last.Resource) {
 		if resource == j.resource {
 			break
 		}
-		log, err := j.Vault.Log(j.scope, resource)
+		log, err := j.Vault.Log(last.Scope, resource)
 		if err != nil {
 			return first, false, err
 		}
@@ -74,12 +101,12 @@ func lastRevival(log []vault.Revision) (at time.Time) {
 }
 
 // checkReplacement reports whether a replacement, as it is now, undoes a removal. With mend, it first gives it the cuts that merge.
-func (j *joiner) checkReplacement(replacement item.ResourceID, now vault.Entry, mend bool) (undoes bool, _ error) {
+func (j *joiner) checkReplacement(replacement vault.Doc, now vault.Entry, mend bool) (undoes bool, _ error) {
 	first, open, err := j.firstReplacement(replacement)
 	if !open {
 		return false, err
 	}
-	hasMoved := now.Resource != replacement
+	hasMoved := now.Resource != replacement.Resource
 	if hasMoved {
 		if log, err := j.Vault.Log(now.Scope, now.Resource); err != nil || !lastRevival(log).IsZero() {
 			return false, err
