@@ -61,6 +61,8 @@ type wording struct {
 	fields  []string
 	masters masters
 	faint   faintness
+	// chart is that of the member that is being read.
+	chart *chart
 	// usedStrings is what [stringsInUse] returns, and strings counts those of the table so far.
 	usedStrings map[string]bool
 	strings     int
@@ -84,6 +86,9 @@ func (p part) reportUnshownWords(members []member, isBody func(name string) bool
 				}
 			})
 		} else if isBody(m.Name) {
+			if w.chart = nil; bytes.Contains(m.content, []byte("chartSpace")) || bytes.Contains(m.content, []byte("plot-area")) {
+				w.chart = chartOf(m.content)
+			}
 			scan(m.content, func(e *element) { w.read(m.Name, e) })
 			for len(w.fields) > 0 {
 				w.endField(m.Name)
@@ -126,6 +131,8 @@ func (w *wording) read(member string, e *element) {
 		}
 	}
 	switch faint := w.faint.hides(member, e); {
+	case w.chart != nil && w.chart.mayHide(e):
+		onText(func(text string) { w.keepCharted(member, text) })
 	case member == sharedStrings && !w.usedStrings[strconv.Itoa(w.strings-1)]:
 		onText(func(text string) { w.kept = append(w.kept, keptValue{member, "a string that no cell uses", text}) })
 	case strings.HasPrefix(member, "word/glossary/") && e.is("t"):

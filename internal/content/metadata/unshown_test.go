@@ -1,5 +1,7 @@
 package metadata
 
+import "fmt"
+
 // unshownExamples keep words outside their text. Those that the text lacks stay, and are asked about.
 func unshownExamples() (all []example) {
 	sheet := func(text, content string) string {
@@ -28,10 +30,28 @@ func unshownExamples() (all []example) {
 	field := func(code string) string {
 		return `<w:fldChar w:fldCharType="begin"/>` + code + `<w:fldChar w:fldCharType="end"/>`
 	}
+	chart := func(text, content string) string {
+		return story("<w:p><w:t>"+text+`</w:t></w:p><c:chart r:id="r0"/>`, related("chart charts/chart1.xml"), "word/charts/chart1.xml", "<c:chartSpace><c:chart>"+content+"</c:chart></c:chartSpace>")
+	}
+	plot := func(kind, holder, axis string) string {
+		return fmt.Sprintf(`<c:plotArea><c:%[1]sChart><c:ser><c:%[2]s><c:pt><c:v>Ben</c:v></c:pt></c:%[2]s><c:val><c:v>4.5</c:v></c:val></c:ser><c:axId val="1"/></c:%[1]sChart>%[3]s</c:plotArea>`, kind, holder, axis)
+	}
+	axis := func(setting string) string { return `<c:catAx><c:axId val="1"/>` + setting + "</c:catAx>" }
+	openChart := func(labels string) string {
+		return `<style:style style:name="x"><style:chart-properties chart:display-label="` + labels + `"/></style:style><chart:chart><chart:plot-area>` +
+			`<chart:axis chart:dimension="x" chart:style-name="x"/></chart:plot-area><table:table><text:p>Ben</text:p></table:table></chart:chart>`
+	}
 	for name, c := range map[string]struct {
 		file    func(text, content string) string
 		content string
 	}{
+		"a chart's deleted axis":         {chart, plot("bar", "cat", axis(`<c:delete val="1"/>`)) + "<c:legend/>"},
+		"a chart's bare axis":            {chart, plot("bar", "cat", axis(`<c:tickLblPos val="none"/>`))},
+		"a pie with no legend":           {chart, plot("pie", "cat", "")},
+		"a series with no legend":        {chart, plot("bar", "tx", axis(""))},
+		"a legend's deleted entry":       {chart, plot("bar", "tx", "") + `<c:legend><c:legendEntry><c:delete val="1"/></c:legendEntry></c:legend>`},
+		"a scatter chart's points":       {chart, plot("scatter", "xVal", "") + "<c:legend/>"},
+		"OpenDocument's bare axis":       {open, openChart("false")},
 		"a filter":                       {sheet, `<customFilter operator="notEqual" val="ben"/>`},
 		"a cell's drop-down":             {sheet, `<dataValidation type="list"><formula1>"source,Ben"</formula1></dataValidation>`},
 		"a formula":                      {sheet, `<f>IF(A1="Ben",1,2)</f>`},
@@ -57,6 +77,11 @@ func unshownExamples() (all []example) {
 			example{"a name on show and in " + name, c.file("Ben, a source", c.content), "", ""})
 	}
 	return append(all,
+		example{"a name on a chart's axis", chart("", plot("bar", "cat", axis(`<c:delete val="0"/>`))), "", ""},
+		example{"a name in a pie's legend", chart("", plot("pie", "cat", "")+"<c:legend/>"), "", ""},
+		example{"a series in a legend", chart("", plot("bar", "tx", "")+"<c:legend/>"), "", ""},
+		example{"a series that is the title", chart("", "<c:title/>"+plot("pie", "tx", "")), "", ""},
+		example{"a name on OpenDocument's axis", open("", openChart("true")), "", ""},
 		example{"fields of the layout", page("Text", field(`<w:instrText>TOC \o "1-3" \t "Heading,1"</w:instrText>`)+`<w:fldSimple w:instr="TITLE \* MERGEFORMAT"/>`), "", ""},
 		example{"a column of no width", sheet("", `<col width="0"/>`), "hidden", "hidden"},
 		example{"a row of no height", sheet("", `<row ht="0.05"/>`), "hidden", "hidden"},
