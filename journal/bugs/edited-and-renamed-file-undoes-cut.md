@@ -5,5 +5,5 @@
 - **Cause.** A folder knew a renamed file only by its number or its exact bytes.
 - **Fix.** A new file that has most of one which has just gone begins a replacement of that document, as `rm` and `put` do. A removal that arrives later reaches it, and one that has arrived holds it.
 - **Rejected.** Taking it for a rename. A second letter from the same template would then go to the first one's guests.
-- **What remains.** A file that is saved anew and dragged to another synced folder between two looks is not tied to its document. Nor is one whose words cannot be read, or one among over 64 that go at once.
+- **What remains.** See [similar files and drags](similar-or-dragged-files-undo-cuts.md).
 - **Tests.** `TestAFileThatWasEditedAndRenamedOfflineUndoesNoRemoval`, `TestAFileThatWasEditedAndRenamedIsHeldIfTheCutComesFirst`.
