@@ -88,3 +88,30 @@ func TestAnUnsentMessageOutlastsItsPageAndGoesWithItsSpace(t *testing.T) {
 	must(n.reporter.DeleteScope(t.Context(), client.DeleteScopeRequest{Scope: "Tip line"}))(t)
 	b.asksBeforeClosing(false)
 }
+
+func TestAnUnsentSuggestionStaysWithItsPassageAndKeepsItsOwnWords(t *testing.T) {
+	t.Parallel()
+	n, ctx, doc := newNewsroom(t), t.Context(), testnet.Doc(commented)
+	named := n.editor.Write(commented, "Marabel told us. The port paid.", client.Saved)
+	n.reporter.AwaitIntroduction(n.editor, "Courier")
+	b := open(t, n.reporter)
+	b.click("dredging.md")
+	b.selectText("Marabel told", 0)
+	b.click("Comment on this")
+	b.click("Suggest other words")
+	b.set("replacement", "Marabel assured")
+	b.press(kb.Escape)
+	b.seeIn(".comments", "Marabel assured")
+
+	b.selectText("port paid", 0)
+	b.click("Comment on this")
+	b.typeIn("dialog [name=text]", "How much")
+	b.submit("Comment")
+	awaitThread(t, n.editor, func(t client.Thread) bool { return t.Text == "How much" && t.Suggestion == nil })
+	b.seeIn(".comments", "Marabel assured")
+
+	n.editor.Write(commented, "A source told us. The port paid.", client.Saved)
+	must(n.editor.Erase(ctx, client.EraseRequest{Doc: doc, Version: named.Version}))(t)
+	b.seeIn(".comments", "[...] assured")
+	b.seeNo("body", "Marabel")
+}

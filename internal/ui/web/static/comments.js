@@ -10,13 +10,14 @@ import { mentions } from './mention.js';
 import { Passages } from './passages.js';
 import { aboutAccess, fromStore, isMe, listen, live, may, scopeOf, update } from './store.js';
 import { button, checkbox, dialog, field, onSubmit, toast } from './ui.js';
-import { unfinished, unfinishedAt } from './unfinished.js';
+import { newComment, unfinished, unfinishedAt } from './unfinished.js';
 import { count, explain, stateChip, subject, when } from './words.js';
 
 /**
  * @typedef {{ comment: string, author: string, author_name?: string, written: string, text: string, state: string }} Comment
  * @typedef {{ status: 'open' | 'outdated' | 'accepted' | 'declined', original: string, replacement: string }} Suggestion
  * @typedef {Comment & { replies: Comment[], passage?: import('./passages.js').Passage, detached?: boolean, was?: string, resolved?: boolean, suggestion?: Suggestion, guest?: string, guest_left?: boolean }} Thread
+ * @typedef {import('./unfinished.js').Unfinished} Unfinished
  * @typedef {{ kind: string, scope?: string, resource?: string }} PeerEvent
  */
 
@@ -84,7 +85,7 @@ export class CommentPanel {
         this.passages.show(new Map(loaded.threads.flatMap((t) => (t.passage && !t.resolved ? [[t.comment, t.passage]] : []))));
       },
     });
-    fromStore(signal, () => this.#setDown, () => this.#draw());
+    fromStore(signal, () => this.#setDown.map((begun) => begun.words).join(), () => this.#draw());
     let timer = 0;
     listen(signal, (/** @type {PeerEvent} */ e) => {
       if (e.kind !== 'in_sync' && (e.resource !== at.resource || this.#all.length === 0)) return;
@@ -110,10 +111,9 @@ export class CommentPanel {
     return unfinished().filter(({ place }) => place.resource === this.#at.resource);
   }
 
-  /** The words of a new comment whose dialog was closed. */
+  /** The new comments whose dialogs were closed. */
   get #setDown() {
-    const { text, words } = unfinishedAt(this.#at);
-    return text.isConnected ? '' : words;
+    return this.#unfinished.filter(({ place, text }) => !place.thread && !text.isConnected);
   }
 
   /** @param {string} thread */
@@ -161,7 +161,7 @@ export class CommentPanel {
     const flip = () => ((this.#showResolved = !this.#showResolved), this.#draw());
     fill(this.el, this.#heading(),
       locked && banner('note', 'Some comments are still locked. They open as soon as a colleague is online.'),
-      this.#setDown && this.#reminder(),
+      this.#setDown.map((begun) => this.#reminder(begun)),
       inSight.map((t) => this.#thread(t)),
       stranded.map((comment) => h('section.thread', h('small', 'The thread that you were answering has been erased.'), this.#replyForm({ comment }))),
       inSight.length === 0 && h('p.muted', 'No open comments.', this.#writable && ' Select some words to comment on them.'),
@@ -173,10 +173,10 @@ export class CommentPanel {
     if (refocus) refocus(this.el);
   }
 
-  #reminder() {
-    const begun = unfinishedAt(this.#at);
-    return h('section.thread', h('small', 'You have not sent this comment.', begun.quote && ' Select its passage again before you continue.'), h('p', { dir: 'auto' }, begun.words),
-      h('.actions', this.#writable && button('Continue', () => this.#begin()), button('Discard', () => begun.discard())));
+  /** @param {Unfinished} begun */
+  #reminder(begun) {
+    return h('section.thread', h('small', 'You have not sent this comment.', (begun.quote || begun.lostQuote) && ' Select its passage again before you continue.'), h('p', { dir: 'auto' }, begun.words),
+      h('.actions', this.#writable && button('Continue', () => this.#begin(begun)), button('Discard', () => begun.discard())));
   }
 
   /** @param {Thread} t */
@@ -255,11 +255,12 @@ export class CommentPanel {
     return this.#replies.get(thread);
   }
 
-  async #begin() {
+  /** @param {Unfinished} [continued] Without it, only what was begun on the same words is taken up again. */
+  async #begin(continued) {
     const passage = this.passages.selection;
     let onPassage = Boolean(passage);
     const quotation = passage && h('.quotation', h('span', named(passage.quote)));
-    const begun = unfinishedAt(this.#at);
+    const begun = continued ?? this.#setDown.find((one) => !one.lostQuote && one.quote === (passage?.quote ?? '')) ?? newComment(this.#at);
     const [comment, words, suggests] = [sendingOnCtrlEnter(begun.text, { rows: 4 }), sendingOnCtrlEnter(begun.wording), begun.suggests];
     const suggested = field('Your wording', words, 'A writer accepts or declines it. Leave it empty to suggest a cut.');
     const suggest = (/** @type {{ target: { checked: boolean } }} */ { target: { checked } }) => {

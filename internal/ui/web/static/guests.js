@@ -14,8 +14,17 @@ import { baseName, count, docHref, levels, personName } from './words.js';
  * @typedef {{group: string, person: string, name?: string, level: 'read' | 'comment' | 'write', until?: string, held_back?: boolean}} Share
  */
 
-/** @type {(doc: Doc, terms: {who: string, level: string, until?: string}) => Promise<any>} */
-const send = (doc, terms) => withConsent(({ confirmed, answers }) => call('share', { doc: ref(doc), ...terms, confirmed, answers }));
+/**
+ * @param {Doc} doc
+ * @param {{who: string, level: string, until?: string}} terms
+ * @param {Share} [shown] The share that the user was told of. Their answer does not count once a colleague has ended or changed it.
+ * @returns {Promise<any>}
+ */
+const send = (doc, terms, shown) => withConsent(async ({ confirmed, answers }) => {
+  const isShown = (/** @type {Share} */ now) => now.group === shown?.group && now.level === shown.level && now.until === shown.until;
+  if (shown && !(await call('shares', ref(doc))).some(isShown)) throw new Error('this share has just been ended or changed; cancel, and look at it again');
+  return call('share', { doc: ref(doc), ...terms, confirmed, answers });
+});
 
 /**
  * @param {Doc} doc
@@ -51,7 +60,7 @@ export async function shareDocument(doc, erased) {
     ],
     submit: async (form) => {
       const until = form.last_day === lastDayOf(present?.until) ? present?.until : endOf(form.last_day);
-      return (await send(doc, { who: form.who === 'card' ? form.card : form.who, level: form.level, until })) ?? {};
+      return (await send(doc, { who: form.who === 'card' ? form.card : form.who, level: form.level, until }, present)) ?? {};
     },
   });
   if (!shared?.link) return;
@@ -80,7 +89,7 @@ export function guestBanners(signal, doc) {
       share.held_back && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
       share.held_back && !may('admin', doc.scope) && ' An admin can send it.',
     ],
-    share.held_back && may('admin', doc.scope) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until })),
+    share.held_back && may('admin', doc.scope) && button('Review', () => send(doc, { who: share.person, level: share.level, until: share.until }, share)),
     may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share)));
   live({
     signal,

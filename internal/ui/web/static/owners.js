@@ -111,7 +111,7 @@ const summary = (change) => [
  * @param {Ownership} o
  * @param {string} title
  * @param {unknown} body
- * @param {(form: Record<string, string>) => object} wanted
+ * @param {(form: Record<string, string>) => {add?: string[], remove?: string[], trustees?: Quorum}} wanted
  */
 async function propose(o, title, body, wanted) {
   const asked = await dialog({
@@ -124,7 +124,14 @@ async function propose(o, title, body, wanted) {
   const done = asked && await dialog({
     title, action: 'Go ahead', danger: true,
     body: [summary(asked.change), recoveryField('It is your approval, if you are one of those who decide. It is not kept.', { required: false })],
-    submit: ({ recovery }) => call('owners/propose', { ...asked.request, recovery }),
+    async submit({ recovery }) {
+      const { add = [], trustees } = asked.request;
+      const [now, offered] = await Promise.all([call('owners/propose', { ...asked.request, dry_run: true }), candidates(o)]);
+      if (h('', summary(now)).textContent !== h('', summary(asked.change)).textContent || [...add, ...(trustees?.people ?? [])].some((id) => !offered.some(([other]) => other === id))) {
+        throw new Error('the people of this space have changed since you were asked; cancel, and begin again');
+      }
+      return call('owners/propose', { ...asked.request, recovery });
+    },
   });
   if (done?.record) await showApplied(done);
   else if (done) {
