@@ -8,6 +8,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/latecuts"
+	"harborline/internal/app/publication"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
@@ -29,6 +30,12 @@ func TestACopyLosesWhatAnOfflineColleagueHadCut(t *testing.T) {
 		"nothing else": func(*colleagues) (string, string) { return copied, "" },
 		"the copy is edited": func(n *colleagues) (string, string) {
 			n.ana.Write(copied, tipNamed+more, client.Saved)
+			return copied, more
+		},
+		"its first version is erased": func(n *colleagues) (string, string) {
+			first := n.stat(n.ana, copied).Version
+			n.ana.Write(copied, tipNamed+more, client.Saved)
+			must(n.ana.Erase(n.Context(), eraseOf(copied, first)))(n.T)
 			return copied, more
 		},
 		"the copy is moved": func(n *colleagues) (string, string) {
@@ -225,4 +232,21 @@ func TestWithoutHostsACopyLosesARemovedWritersWords(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPublicationComesDownIfItHadLateWork(t *testing.T) {
+	c := newAdmins(t)
+	story := located(t, c.ben, "news:story.md").Doc()
+	until(t, "Ben to publish", func() bool {
+		return errorOf(c.ben.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc("news:story.md"), Wait: client.Replicated})) == nil
+	})
+	c.ana.AwaitText("news/@public:story.md", draft)
+	c.lateEditReachesBen(func() { // As if a bundle had brought her edit just before he published.
+		sent := sentOf(t, c.ben, "news:story.md")
+		sent.Version = currentVersion(t, c.ben, "news:story.md")
+		must(0, c.ben.Running.Door.LateCuts.Watch(sent))(t)
+	})
+	until(t, "the withdrawal", func() bool {
+		return !slices.ContainsFunc(c.ben.Running.Publishing.Publications().Copies(story), publication.Copy.Up)
+	})
 }

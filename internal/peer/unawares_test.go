@@ -7,6 +7,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
@@ -19,6 +20,10 @@ func (c *colleagues) lateEditReachesBen(ben func()) client.Written {
 }
 
 func (c *colleagues) lateWriteReachesBen(doc, text string, ben func()) client.Written {
+	return c.lateWorkReachesBen(doc, text, func() client.Written { return c.cat.Write(doc, text, client.Local) }, ben)
+}
+
+func (c *colleagues) lateWorkReachesBen(doc, text string, cat func() client.Written, ben func()) client.Written {
 	in, check := located(c.T, c.ana, "news:story.md").Scope, func(err error) { must(0, err)(c.T) }
 	c.cat.Stop()
 	c.ben.Stop()
@@ -26,7 +31,8 @@ func (c *colleagues) lateWriteReachesBen(doc, text string, ben func()) client.Wr
 	c.ana.Stop()
 	c.host.Stop()
 
-	late := c.cat.Start().Write(doc, text, client.Local)
+	c.cat.Start()
+	late := cat()
 	it, blobs, err := c.cat.Running.Guests.Node.Reader.Load(in.Space, must(item.ParseID(late.Version))(c.T))
 	check(err)
 	c.cat.Stop()
@@ -93,6 +99,29 @@ func TestADeletionOnTopOfALateEditStands(t *testing.T) {
 	c.lateEditReachesBen(func() { deletion = must(c.ben.Remove(t.Context(), testnet.Doc("news:story.md"), local))(t) })
 	c.awaitSetAside(deletion.Version)
 	c.awaitTexts(c.ana)
+}
+
+func TestARestoreOnTopOfALateEditStands(t *testing.T) {
+	c, doc := newColleagues(t), testnet.Doc("news:story.md")
+	c.lateEditReachesBen(func() {
+		late := c.stat(c.ben, doc.String()).Version
+		must(c.ben.Remove(t.Context(), doc, local))(t)
+		must(c.ben.Restore(t.Context(), doc, late, local))(t)
+		c.ben.Write(doc.String(), bothEdit, client.Local)
+	})
+	c.awaitTexts(c.ana, bensEdit)
+}
+
+func TestACutInTheCopyOfALateMoveReachesTheOriginal(t *testing.T) {
+	const here, there = "news:story.md", "news:moved.md"
+	c := newColleagues(t)
+	c.begin(tipNamed)
+	c.lateWorkReachesBen(there, tipNamed, func() client.Written {
+		from := located(t, c.cat, here)
+		begun := vault.Write{Path: "moved.md", New: true, Action: document.MovedHere, Origin: from.Resource}
+		return client.Written{Version: must(c.cat.Running.Guests.Vault.Put(t.Context(), from.Scope, begun, strings.NewReader(tipNamed)))(t).Version.String()}
+	}, func() { c.ben.Write(there, tipCut, client.Local) })
+	c.ana.AwaitText(here, tipBlanked)
 }
 
 func TestALateEditDoesNotFollowAMove(t *testing.T) {

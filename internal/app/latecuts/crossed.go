@@ -30,6 +30,9 @@ func (w *Watcher) Crossed(ctx context.Context, docs []vault.Doc) bool {
 // isCopy reports whether this device has begun a document with a text since that was sent, and before a time if that is set.
 // Of a text that has been erased, only the size is known.
 func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent, until time.Time) bool {
+	if text.Copy != (vault.Doc{}) {
+		return doc == text.Copy
+	}
 	v := w.Catalog.Vault
 	first, err := v.Stat(doc.Scope, doc.Resource, ancestry.Of(&w.Catalog.Node.Reader, doc.Scope.Space, doc.Resource).Oldest())
 	if err != nil || first.Author != w.Settler.Device || first.Written.Before(text.At) || !until.IsZero() && first.Written.After(until) {

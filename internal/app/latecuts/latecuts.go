@@ -36,18 +36,20 @@ const (
 	// clockSlack is how far ahead that colleague's clock may be.
 	clockSlack = 5 * time.Minute
 	// lookEvery is the least time between two looks, and retryAfter how long one that was too early or has failed is put off.
-	lookEvery, retryAfter = 500 * time.Millisecond, 3 * time.Second
+	lookEvery, retryAfter = 500 * time.Millisecond, 2 * time.Second
 	// vouchWithin is how long a dispute that no judge has made is given to end by itself.
 	vouchWithin = 10 * time.Second
 	// writtenWithin is how long a copy is searched for. It is noted before it is written.
 	writtenWithin = 10 * time.Minute
 )
 
-// Sent is a text that has been copied or published. It does not say where, since that can be another identity's space.
+// Sent is a text that has been copied or published. It says where only if that is not another identity's space.
 type Sent struct {
 	settle.Taken
 	Size   int64 `json:"size,omitempty"`
 	Public bool  `json:"public,omitempty"`
+	// Copy is the document that was made of it. Without that, its copies are known by their first versions.
+	Copy vault.Doc `json:"copy,omitzero"`
 	// Editions are the public versions that a publication wrote.
 	Editions []item.ID `json:"editions,omitempty"`
 	// Mended is set once late work has been taken out of its copies, and Withdrawn once a cut has ended its publication.
@@ -101,12 +103,12 @@ func NewWatcher() *Watcher {
 	}
 }
 
-// Watch durably notes some texts. A publication takes the place of its story's earlier one.
+// Watch durably notes some texts, or notes them anew. A publication takes the place of its story's earlier one.
 func (w *Watcher) Watch(texts ...Sent) error {
 	err := w.Table.Edit(func(all map[item.ResourceID][]Sent) error {
 		for _, text := range texts {
 			others := slices.DeleteFunc(slices.Clone(all[text.Original.Resource]), func(old Sent) bool {
-				return old.Public && text.Public
+				return old.Public && text.Public || old.key() == text.key()
 			})
 			all[text.Original.Resource] = append(others, text)
 		}
@@ -204,7 +206,7 @@ func (w *Watcher) lookAt(ctx context.Context, text Sent, note func(func(*Sent)))
 	if text.Cut.IsZero() && w.wasCut(ctx, text) {
 		note(func(s *Sent) { s.Cut = time.Now() })
 	}
-	if !text.Mended && !text.Public {
+	if !text.Mended {
 		if mended, err := w.mendLateWork(ctx, text); err != nil {
 			return err
 		} else if mended {
@@ -298,7 +300,7 @@ func (w *Watcher) Problems(space authority.SpaceID) (lines []string) {
 			} else if slices.ContainsFunc(publication.NewRegister(w.Catalog).Copies(trail.Last()), publication.Copy.Up) {
 				lines = append(lines, fmt.Sprintf("%s, as you published it on %s, %s; look at it, and publish it again or withdraw it", story, day, news))
 			} else if text.Withdrawn {
-				lines = append(lines, fmt.Sprintf("%s is no longer public: as you published it on %s, it had what a colleague has taken out, and their cut reached this device only afterwards; look at it, and publish it again", story, day))
+				lines = append(lines, fmt.Sprintf("%s is no longer public: as you published it on %s, it had what a colleague has taken out, or a removed writer's late edit, and this device learned that only afterwards; look at it, and publish it again", story, day))
 			}
 		}
 	}

@@ -15,17 +15,19 @@ import (
 // errTooEarly is work that is put off until a scope is current, or a copy has been written.
 var errTooEarly = errors.New("it is too early to tell")
 
-// mendLateWork takes a removed writer's late work out of all that has been made of a text, and reports whether there was any.
+// mendLateWork takes a removed writer's late work out of all that has been made of a text, or withdraws it, and reports whether there was any.
 func (w *Watcher) mendLateWork(ctx context.Context, text Sent) (bool, error) {
-	late, sure := w.Settler.HasLateWork(ctx, text.Original, text.Version)
-	if !late {
+	late := w.Settler.LateWork(ctx, text.Original, text.Version)
+	if late == settle.NoLateWork || text.Public && late != settle.RuledLate {
 		delete(w.disputed, text.key())
 		return false, nil
 	} else if _, known := w.disputed[text.key()]; !known || !w.isCurrent(text.Original.Scope) {
 		w.disputed[text.key()] = time.Now()
 	}
-	if !sure && time.Since(w.disputed[text.key()]) < vouchWithin {
+	if late == settle.Doubted && time.Since(w.disputed[text.key()]) < vouchWithin {
 		return false, errTooEarly
+	} else if text.Public {
+		return true, w.withdraw(ctx, settle.MissedAll, text)
 	} else if _, err := w.Catalog.Vault.Stat(text.Original.Scope, text.Original.Resource, text.Version); err != nil {
 		return false, err
 	}
@@ -116,7 +118,9 @@ func (w *Watcher) offspring(ctx context.Context, text Sent, until time.Time) (co
 
 // copiesOf searches this identity's spaces for the documents that this device has begun with a text.
 func (w *Watcher) copiesOf(ctx context.Context, text Sent, until time.Time) (copies []vault.Doc, _ error) {
-	if found, known := w.copies[text.key()]; known {
+	if text.Copy != (vault.Doc{}) {
+		return []vault.Doc{text.Copy}, nil
+	} else if found, known := w.copies[text.key()]; known {
 		return found, nil
 	}
 	ctx = vault.WatchReads(ctx, w.Catalog.Vault)

@@ -42,15 +42,35 @@ func (j *joiner) lateWorkIn(version item.ID) (runs []lateRun) {
 	return runs
 }
 
-// HasLateWork reports whether a version has a removed writer's work in it that does not count.
-// That is sure once a judge has ruled it out or a writer has declined it. Another member's dispute may yet be ended by a vouch.
-func (s Settler) HasLateWork(ctx context.Context, doc vault.Doc, version item.ID) (has, sure bool) {
+// Lateness says whether a text has a removed writer's work in it that does not count.
+type Lateness uint8
+
+// The degrees of lateness.
+const (
+	NoLateWork Lateness = iota
+	// Doubted is disputed, though by no judge, so a vouch may be on its way.
+	Doubted
+	// RuledDisputed waits for a writer to choose.
+	RuledDisputed
+	// RuledLate has been found late, or been declined.
+	RuledLate
+)
+
+// LateWork returns that of a version.
+func (s Settler) LateWork(ctx context.Context, doc vault.Doc, version item.ID) Lateness {
 	runs, standings := s.joiner(ctx, doc.Scope, doc.Resource).lateWorkIn(version), s.Vault.Standings(doc.Scope, doc.Resource)
 	some := func(is standing.Standing) bool {
 		return slices.ContainsFunc(runs, func(run lateRun) bool { return standings.Of(run.last) == is })
 	}
-	sure = len(runs) > 0 && len(s.Node.Reader.RuledOut(doc.Scope.Space, doc.Resource)) > 0 || some(standing.Declined)
-	return sure || some(standing.Disputed), sure
+	switch ruled := len(runs) > 0 && len(s.Node.Reader.RuledOut(doc.Scope.Space, doc.Resource)) > 0; {
+	case some(standing.Declined), ruled && some(standing.Late):
+		return RuledLate
+	case !some(standing.Disputed):
+		return NoLateWork
+	case ruled:
+		return RuledDisputed
+	}
+	return Doubted
 }
 
 // MendCopy takes that work out of a document that began as a copy of the version. The earlier text must not take the place of disputed work, so such a copy waits whole.

@@ -41,6 +41,9 @@ type Missed struct {
 	whole bool
 }
 
+// MissedAll is for a text of which nothing may stay.
+var MissedAll = Missed{whole: true}
+
 // Any reports whether anything may have been lost.
 func (m Missed) Any() bool { return m.whole || len(m.cuts)+len(m.unbased) > 0 }
 
@@ -173,7 +176,7 @@ func (j *joiner) cutsFor(m Missed, first item.ID) (merge.Cuts, error) {
 		return nil, err
 	}
 	before, _, err := j.wording(began)
-	wasBase := j.Vault.ErasedAlong(j.Vault.Trail(m.taken.Original), m.taken.Version)
+	wasBase := len(began.Parents) == 0 && j.Vault.ErasedAlong(j.Vault.Trail(m.taken.Original), m.taken.Version)
 	for _, after := range m.unbased {
 		if cuts.Add(merge.NamesCutOf(before, after)); wasBase && !merge.IsAnotherText(before, after) {
 			cuts.Add(merge.CutsOf(before, after, false))

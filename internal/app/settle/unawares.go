@@ -90,12 +90,20 @@ func (j *joiner) redoOn(parent item.ID, r vault.Revision, log []vault.Revision) 
 func (j *joiner) ownChanges(parent item.ID, r vault.Revision) (_ *draft, whole bool, _ error) {
 	onto, errOnto := j.load(parent)
 	edit, errEdit := j.load(r.Version)
-	if err := errors.Join(errOnto, errEdit); err != nil || onto.Deleted {
+	if err := errors.Join(errOnto, errEdit); err != nil || onto.Deleted && (edit.Deleted || onto.Action == document.MovedAway) {
 		return nil, false, err
 	} else if edit.Deleted {
 		return edit, true, nil
 	}
 	base, _, err := j.join(r.Parents, 0)
+	if err == nil && onto.Deleted { // A restore goes on from the texts that the deletion and its repeat ended.
+		before, errBefore := j.deletedTexts(r.Parents, nil)
+		clean, errClean := j.deletedTexts([]item.ID{parent}, nil)
+		if err := errors.Join(errBefore, errClean); err != nil || !base.Deleted || len(before) == 0 || len(clean) == 0 {
+			return nil, false, err
+		}
+		base, onto = before[0], clean[0]
+	}
 	if err != nil || base.Deleted || !edit.Marks.Has(document.Mergeable) {
 		return nil, false, err
 	}
@@ -180,6 +188,36 @@ func (j *joiner) undoWhereMoved(moved vault.Entry) error {
 		return j.undoIn(there, moved.Version, j.lateWorkIn(moved.Version))
 	}
 	return nil
+}
+
+// cutWhereMovedFrom is for a document that a late move began. The original stands again, and must not undo what colleagues have cut here.
+func (j *joiner) cutWhereMovedFrom(log []vault.Revision) error {
+	if log[0].Action != document.MovedHere || log[0].Standing.Admitted() {
+		return nil
+	}
+	first, err := j.load(log[0].Version)
+	if err != nil {
+		return err
+	}
+	origin, err := j.Vault.Origin(first.Entry)
+	missed := Missed{cuts: merge.Cuts{}}
+	for _, r := range log {
+		if err != nil || !isOwnWork(r) || r.Deleted || len(r.Parents) == 0 {
+			continue
+		}
+		edit, errEdit := j.load(r.Version)
+		now, _, errNow := j.wording(edit)
+		cuts, errCuts := j.cutsOfStep(step{r.Parents[0], r.Version})
+		missed.cuts.Add(cuts)
+		missed.cuts.Spare(now)
+		err = cmp.Or(errEdit, errNow, errCuts)
+	}
+	for _, space := range j.Node.Spaces() {
+		if old, held := j.Node.Reader.Document(space, origin); held && err == nil && missed.Any() {
+			err = j.CutCopy(j.ctx, missed, vault.Doc{Scope: vault.Scope{Space: space, ID: old.Scope}, Resource: origin})
+		}
+	}
+	return err
 }
 
 // movedOutOfReach reports whether a history has another's dormant move, which is left to a device that can take the late work out at its other end.

@@ -233,7 +233,10 @@ func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched)
 	if vault.Unknown(err) {
 		return 0, err
 	}
-	moved := now.Action == document.MovedAway
+	j, moved := w.joiner(ctx, about.scope, about.resource), now.Action == document.MovedAway
+	if err := j.cutWhereMovedFrom(log); err != nil && !isLost(err) {
+		return 0, err
+	}
 	if !moved && slices.ContainsFunc(log, func(r vault.Revision) bool { return r.Standing == standing.Disputed }) {
 		return 0, nil
 	} else if !w.current(about.scope) {
@@ -246,7 +249,6 @@ func (w *Watcher) keepOwnWork(ctx context.Context, about subject, state watched)
 	if wait = w.othersDelay() - time.Since(state.changed); wait > 0 && !mine {
 		return wait, nil
 	}
-	j := w.joiner(ctx, about.scope, about.resource)
 	unkept, err := j.redo(log)
 	switch {
 	case len(unkept) == 0:

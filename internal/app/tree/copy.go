@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -38,12 +39,15 @@ type copying struct {
 	// made are the copies that are there already, by path.
 	made  map[string]schema.Document
 	asked *questions
+	// sent are the texts that have passed a door, by the path of their copy.
+	sent map[*door.Door]map[string]latecuts.Sent
 }
 
 // Copy makes new documents with the current content of some others. It copies nothing if any needs consent, or if a path has another text.
-// Nothing stored ties a copy to its original, so they may belong to different identities.
+// Nothing in a space ties a copy to its original, so they may belong to different identities.
 func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc, opts schema.WriteOptions) (out schema.Imported, err error) {
-	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}, asked: newQuestions(opts)}
+	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}, asked: newQuestions(opts),
+		sent: map[*door.Door]map[string]latecuts.Sent{}}
 	ctx = door.Begin(ctx, opts.Timeout)
 	if _, err := progress.NewWait(opts); err != nil {
 		return out, err
@@ -75,10 +79,26 @@ func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc,
 			}
 		}
 	}, opts)
+	c.noteCopies(out.Documents)
 	if out.Removed = all.Removed; describe.Failed(err) {
 		return out, err
 	}
 	return c.withMade(ctx, out)
+}
+
+// noteCopies tells this identity's watcher of late cuts which documents its texts became. It could not know one whose first version is erased.
+func (c copying) noteCopies(made []schema.Written) {
+	var texts []latecuts.Sent
+	for _, doc := range made {
+		text, sent := c.sent[c.target.Door][doc.Path]
+		if resource, err := item.ParseResourceID(doc.Resource); sent && err == nil {
+			text.Copy = vault.Doc{Scope: c.target.scope, Resource: resource}
+			texts = append(texts, text)
+		}
+	}
+	if watcher := c.target.Door.LateCuts; len(texts) > 0 {
+		watcher.Life.LogFailure("noting a copy", watcher.Watch(texts...))
+	}
 }
 
 // withMade adds the copies that were there already, and waits for them too.
@@ -178,7 +198,6 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 		return err
 	}
 	taken, planned := make(map[string]*schema.Document, len(there)), map[string]bool{}
-	sent := map[*door.Door][]latecuts.Sent{}
 	for i := range there {
 		taken[there[i].Path] = &there[i]
 	}
@@ -194,7 +213,10 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 				return err
 			}
 			way := c.sides[o.Scope].Door
-			sent[way] = append(sent[way], text.Sent(false))
+			if c.sent[way] == nil {
+				c.sent[way] = map[string]latecuts.Sent{}
+			}
+			c.sent[way][o.to] = text.Sent(false)
 		} else if text, err := c.pass(ctx, o, schema.Consent{Confirmed: true, KeepMetadata: c.opts.KeepMetadata}); err != nil { // It is only compared.
 			return err
 		} else if c.made[o.to] = *taken[o.to]; !c.target.has(*taken[o.to], text) {
@@ -202,9 +224,9 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 		}
 	}
 	err = c.asked.check(name)
-	for way, texts := range sent {
+	for way, texts := range c.sent {
 		if err == nil {
-			err = way.LateCuts.Watch(texts...)
+			err = way.LateCuts.Watch(slices.Collect(maps.Values(texts))...)
 		}
 	}
 	return err
