@@ -431,7 +431,7 @@ if __name__ == "__main__":
         print(f"--- seed {r.seed} {r.on}: {len(r.events)} requests, {len(r.faults)} faults, settled after {r.settled and round(r.settled - r.healed)} s", *r.broken[:1])
         for what, text in r.found: by[what].append(text)
         for what, findings in by.items():
-            first = {t.split()[0] + t.split()[2] * (t.split()[0] == "s"): t for t in reversed(findings)}
+            first = {"".join(t.split()[:3 if t.startswith("s ") else 1:2]): t for t in reversed(findings)}
             print(f"* {what}: {len(findings)} of {r.cases[what]}", list(first)[:12]); print("".join(f"     {t[:1100]}\n" for t in list(first.values())[:2]), end="")
         cases += r.cases; failed.update(w for w, _ in r.found); requests.update(e["op"] for e in r.events); faults.update(f["kind"] for f in r.faults)
     if len(args) > 1:
