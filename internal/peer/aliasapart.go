@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/alias"
+	"harborline/internal/app/home"
 	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -64,6 +65,29 @@ func (p *Peer) mayShow(key identity.DeviceID) error {
 }
 
 func (p *Peer) hidesAddress() bool { return p.home.Settings.Get().Proxy != "" }
+
+// caution has the everyday key call a peer under cover, unless this device would know of a guard on it. A confined one never would.
+// With no carrier to be had, it still calls a peer that it was given as its way into the network.
+func (p *Peer) caution(key identity.DeviceID) mesh.Caution {
+	settings, chain := p.home.Settings.Get(), p.device.Chain()
+	given := slices.ContainsFunc(settings.Peers, func(seed home.Peer) bool { return seed.Key == key })
+	switch {
+	case p.hidesAddress(), chain.BeganInBrowser(), p.wasShown(key):
+		return mesh.Openly
+	case chain.IsConfined() && (given || slices.Contains(settings.Cleared, key)), !chain.IsConfined() && p.knowsGuards():
+		return mesh.Openly
+	case given, len(settings.Peers) == 0:
+		return mesh.CoveredIfPossible
+	}
+	return mesh.Covered
+}
+
+// knowsGuards reports whether this computer has the guards that the person's others have made. A list that names no peer as shown is not yet theirs.
+func (p *Peer) knowsGuards() bool {
+	hasList := !p.home.Settings.Get().HasPast || p.mesh.HasKind(ownlist.ShownEntry)
+	others := p.mesh.OtherLists()
+	return others == mesh.NoLists || hasList && (others == mesh.ListsRead || len(p.mesh.Card().Unconfined()) <= 1)
+}
 
 // awaitGuards holds up the everyday key's first call of a host, which another device may have guarded meanwhile.
 func (p *Peer) awaitGuards(ctx context.Context, key identity.DeviceID) error {
@@ -174,6 +198,10 @@ func (p *Peer) hostsWithin(space authority.SpaceID, circle mesh.Circle, least me
 func (as *Aliases) exposures() (problems []string) {
 	if !as.everyday.Self.IsEveryday() {
 		return nil
+	}
+	if as.everyday.mesh.LacksCarrier() {
+		problems = append(problems, "this device cannot tell whether a community peer may see its address, and no other can carry its calls there, so mail or a space may wait: "+
+			"bring another of your computers online, or allow that peer with `harborline serve --peer CARD`")
 	}
 	circle := as.everyday.circle()
 	for _, q := range as.running() {

@@ -167,21 +167,3 @@ func TestAReplacedLinkStaysDeadWhenOnlyTheAliasesArePutBack(t *testing.T) {
 	rita.Start()
 	wantCode(t, joinPatiently(t, testnet.New(t, peer.InitOptions{Source: true}).Start(), old.Link), client.CodeForbidden)
 }
-
-func TestKnownIssueAConfinedDeviceCallsASourcesHost(t *testing.T) {
-	t.Parallel()
-	s := newFarSource(t)
-	newSpace(t, s.rita, "paper")
-	s.invite(t)
-	phone := testnet.New(t, peer.InitOptions{})
-	must(0, os.RemoveAll(phone.Config.Home))(t)
-	request := client.LinkDeviceRequest{Request: must(peer.RequestLink(phone.Config.Home))(t).String(), Spaces: []string{"paper"}}
-	must(peer.FinishLink(phone.Config.Home, must(s.rita.LinkDevice(t.Context(), request))(t).Answer, ""))(t)
-	network, far := phone.Start().Running.Devices.Mesh, must(mesh.ParseSeed(s.far.Self.Card))(t)
-	network.AddSeed(far)
-	c, err := network.Dial(t.Context(), far.Key)
-	if err != nil {
-		t.Fatalf("if this is fixed, make it an ordinary test, and take it out of the README's known issues: %v", err)
-	}
-	c.Close()
-}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline/internal/app/home"
 	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -13,7 +14,14 @@ import (
 // A community peer that saw an alias and the everyday key come from one address could tell whose source it hosts.
 
 // noteShown tells all of the person's devices that a community peer has seen the everyday identity.
-func (p *Peer) noteShown(key identity.DeviceID) { p.ownList.Publish(ownlist.ShownEntry, key, true) }
+func (p *Peer) noteShown(key identity.DeviceID) {
+	if p.ownList.Publish(ownlist.ShownEntry, key, true); !p.home.Settings.Get().HasPast {
+		p.life.LogFailure("noting the first connection", p.home.Settings.Update(func(s home.Settings) (home.Settings, error) {
+			s.HasPast = true
+			return s, nil
+		}))
+	}
+}
 
 // circle returns the community peers that an alias keeps away from, since they know the everyday identity.
 func (p *Peer) circle() mesh.Circle {

@@ -50,6 +50,7 @@ type Initialized struct {
 // Init makes a home in dir. It never replaces an identity.
 func Init(dir string, opts InitOptions) (Initialized, error) {
 	settings := home.Settings{Community: opts.Community, MembersOnly: opts.Community && !opts.OpenNetwork, Source: opts.Source, Peers: opts.Peers, Settings: opts.Settings}
+	settings.HasPast = opts.Recovery != nil
 	if opts.Community && opts.Source {
 		return Initialized{}, schema.Errorf(schema.CodeInvalid, "a community peer cannot be a source")
 	}

@@ -61,7 +61,7 @@ func seedHome(dir string, passphrase home.Passphrase, w devices.Welcome) (err er
 		return err
 	}
 	guarding := h.Settings.Update(func(s home.Settings) (home.Settings, error) {
-		s.Guarded = w.Guarded
+		s.Guarded, s.Cleared, s.HasPast = w.Guarded, w.Cleared, true
 		return s, nil
 	})
 	return errors.Join(guarding, devices.ConfirmDevices(h, w.Known...), kept.joined.Edit(func(joined map[authority.SpaceID]links.Link) error {

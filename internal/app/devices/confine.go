@@ -6,9 +6,11 @@ import (
 	"harborline/internal/app/catalog"
 	"harborline/internal/app/input"
 	"harborline/internal/app/links"
+	"harborline/internal/app/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
+	"harborline/internal/net/mesh"
 	"harborline/schema"
 )
 
@@ -24,7 +26,9 @@ func (s *Service) confine(w *Welcome, request identity.Request, req schema.LinkD
 	case req.Recovery != "":
 		return schema.Errorf(schema.CodeInvalid, "a device that gets only some spaces cannot be independent of this one").WithHint("leave the recovery code out")
 	case request.Phone && len(w.Seeds) == 0:
-		return schema.Errorf(schema.CodeUnavailable, "a phone needs a bridge, and this device knows none").WithHint("ask whoever runs your community peers")
+		return schema.Errorf(schema.CodeUnavailable, "a phone needs a bridge, and this device knows none that it may use").WithHint("ask whoever runs your community peers")
+	case len(w.Seeds) == 0 && s.hasNetwork():
+		return schema.Errorf(schema.CodeUnavailable, "this device knows no community peer that the new one may call").WithHint("ask whoever runs your community peers")
 	}
 	spaces, err := input.ResolveAll(req.Spaces, s.Names.Space) // A source's is an alias's, and unknown here.
 	if err != nil {
@@ -46,8 +50,37 @@ func (s *Service) confine(w *Welcome, request identity.Request, req schema.LinkD
 		}
 		geneses, w.Spaces = append(geneses, genesis), append(w.Spaces, s.Reach.LinkTo(space))
 	}
+	w.Cleared = s.toClear(w.Spaces)
 	if w.Certificate, err = s.Device.Confine(request, geneses); err != nil {
 		return schema.Errorf(schema.CodeInvalid, "%v", err)
 	}
 	return nil
+}
+
+func (s *Service) isGuarded(peer identity.DeviceID) bool {
+	return s.Mesh.Get(ownlist.Key(ownlist.GuardedEntry, peer)) != nil
+}
+
+// toClear returns the unguarded hosts of some spaces that are outside the directory, where no peer could carry a confined device's calls.
+func (s *Service) toClear(spaces []links.Link) (hosts []identity.DeviceID) {
+	directory := s.Mesh.Directory()
+	for _, link := range spaces {
+		for _, host := range link.Hosts {
+			if !s.isGuarded(host.Key) && !slices.ContainsFunc(directory, func(e mesh.Entry) bool { return e.Key == host.Key && !e.Down }) {
+				hosts = append(hosts, host.Key)
+			}
+		}
+	}
+	return codec.SortIDs(hosts)
+}
+
+// listAsShown keeps sources' spaces away from the peers that a confined device will call openly, since it cannot list those itself.
+func (s *Service) listAsShown(w Welcome) {
+	for _, seed := range w.Seeds {
+		s.OwnList.Publish(ownlist.ShownEntry, seed.Key, true)
+	}
+	for _, host := range w.Cleared {
+		s.OwnList.Publish(ownlist.ShownEntry, host, true)
+	}
+	s.Mesh.SaveProfile()
 }

@@ -35,6 +35,8 @@ type Welcome struct {
 	Known []identity.DeviceID `cbor:"6,keyasint,omitempty"`
 	// Guarded are the peers that it must not call. It cannot read the list until another device has heard from it.
 	Guarded []identity.DeviceID `cbor:"7,keyasint,omitempty"`
+	// Cleared are the hosts that a confined device may call openly, besides its Seeds.
+	Cleared []identity.DeviceID `cbor:"8,keyasint,omitempty"`
 }
 
 // IsLinkAnswer reports whether text is meant as the answer to a device's request.
@@ -57,7 +59,7 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 	if err := s.checkRoomForDevice(); err != nil {
 		return schema.LinkedDevice{}, err
 	}
-	w := Welcome{Name: s.Home.Settings.Get().Name, Seeds: s.Reach.SomeSeeds()}
+	w := Welcome{Name: s.Home.Settings.Get().Name, Seeds: s.Reach.SomeSeedsExcept(s.isGuarded)}
 	w.Known = slices.Concat(s.Home.Settings.Get().KnownDevices, s.Device.Chain().Devices())
 	confined := request.Phone || len(req.Spaces) > 0
 	if confined {
@@ -92,6 +94,9 @@ func (s *Service) Link(_ context.Context, req schema.LinkDeviceRequest) (schema.
 	}
 	if err := ConfirmDevices(s.Home, request.Device); err != nil {
 		return schema.LinkedDevice{}, err
+	}
+	if confined {
+		s.listAsShown(w)
 	}
 	out.Answer = codec.Armor(WelcomePrefix, sealed)
 	if request.Phone {

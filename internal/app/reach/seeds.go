@@ -24,9 +24,14 @@ func (s *Service) SomeSeeds() []links.Host {
 	if s.Self.IsAlias {
 		return s.seedsForSource()
 	}
-	picked := s.someBridges()
-	for _, seed := range s.SeedsOutside(nil) {
-		if len(picked) < links.MaxTicketSeeds && !slices.ContainsFunc(picked, func(h links.Host) bool { return h.Key == seed.Key && h.Address == seed.Address }) {
+	return s.SomeSeedsExcept(func(identity.DeviceID) bool { return false })
+}
+
+// SomeSeedsExcept is an everyday identity's SomeSeeds, without some peers.
+func (s *Service) SomeSeedsExcept(barred func(identity.DeviceID) bool) []links.Host {
+	picked := s.someBridges(barred)
+	for _, seed := range s.rankOutside(nil) {
+		if len(picked) < links.MaxTicketSeeds && !barred(seed.Key) && !slices.ContainsFunc(picked, func(h links.Host) bool { return h.Key == seed.Key && h.Address == seed.Address }) {
 			picked = append(picked, seed)
 		}
 	}
@@ -34,12 +39,12 @@ func (s *Service) SomeSeeds() []links.Host {
 }
 
 // someBridges picks bridges at random, for a newcomer who can reach nothing else. One that seems down is better than none.
-func (s *Service) someBridges() (picked []links.Host) {
+func (s *Service) someBridges(barred func(identity.DeviceID) bool) (picked []links.Host) {
 	directory := s.Mesh.Directory()
 	rand.Shuffle(len(directory), func(i, j int) { directory[i], directory[j] = directory[j], directory[i] })
 	slices.SortStableFunc(directory, func(a, b mesh.Entry) int { return cmp.Compare(a.DownFor, b.DownFor) })
 	for _, e := range directory {
-		if len(picked) < seedBridges && links.IsDialable(e.Bridge) && links.IsDialable(e.Address) {
+		if len(picked) < seedBridges && !barred(e.Key) && links.IsDialable(e.Bridge) && links.IsDialable(e.Address) {
 			picked = append(picked, links.Host{Key: e.Key, Address: e.Address, Bridge: e.Bridge})
 		}
 	}

@@ -94,12 +94,7 @@ func (m *Mesh) route(to Seed) string {
 
 // dialNamed connects with this device's key.
 func (m *Mesh) dialNamed(ctx context.Context, to Seed) (*wire.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, m.attempt())
-	defer cancel()
-	c, err := m.config.Endpoint.Dial(ctx, m.route(to), wire.Mesh, to.Key)
-	if err == nil && m.config.OnShown != nil {
-		m.config.OnShown(c.Peer())
-	}
+	c, _, err := m.dialAsDevice(ctx, to, wire.Mesh)
 	return c, err
 }
 

@@ -72,6 +72,10 @@ func (r *relay) carry(ctx context.Context, caller *wire.Conn, to Seed) {
 	if send(other, &request{Detoured: true}) != nil {
 		return
 	}
+	r.pumpBothWays(ctx, caller, other)
+}
+
+func (r *relay) pumpBothWays(ctx context.Context, caller, other *wire.Conn) {
 	var back sync.WaitGroup
 	back.Go(func() { r.pump(ctx, caller, other) })
 	r.pump(ctx, other, caller)

@@ -68,6 +68,12 @@ const (
 	splicesPerSec = 1
 )
 
+// Calls under cover.
+const (
+	carriersOfAKind = 3                // that are tried for one call, of those that know the device and of those that do not
+	uncarriedMemory = 30 * time.Second // for which the status tells of one that found none
+)
+
 // How a community peer finds out whether it can be dialled.
 const (
 	callersPerCheck = 3  // so that one peer's own trouble is not taken for this one's

@@ -17,6 +17,7 @@ type link struct {
 	mesh    *Mesh
 	home    Seed
 	conn    *wire.Conn
+	covered bool          // the home peer does not see this device's address
 	replies chan *reply   // closed when the connection ends
 	calling sync.Mutex    // one request at a time
 	outline atomic.Uint64 // the digest that the home peer last gave
@@ -42,7 +43,7 @@ func (m *Mesh) attach(ctx context.Context, home Seed, have []tag, splice bool) (
 	if err := m.passOverShunned(ctx, home); err != nil {
 		return nil, err
 	}
-	c, err := m.dialNamed(ctx, home)
+	c, covered, err := m.dialAsDevice(ctx, home, wire.Mesh)
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +52,21 @@ func (m *Mesh) attach(ctx context.Context, home Seed, have []tag, splice bool) (
 		c.Close()
 		return nil, err
 	}
-	l := &link{mesh: m, home: home, conn: c, replies: make(chan *reply, 1)}
+	l := &link{mesh: m, home: home, conn: c, covered: covered, replies: make(chan *reply, 1)}
 	l.outline.Store(uint64(r.Digest))
 	l.noteHeld(r.Holds...)
 	return l, nil
+}
+
+// hasOutlivedCover reports whether a link is under a cover that the device no longer needs.
+func (l *link) hasOutlivedCover() bool { return l.covered && l.mesh.caution(l.home.Key) == Openly }
+
+// dialBeside makes another connection to the home peer, with a throwaway key. It shows no more of the address than the link does.
+func (l *link) dialBeside(ctx context.Context) (*wire.Conn, error) {
+	if m := l.mesh; l.covered {
+		return m.config.Endpoint.DialCoveredAnonymously(ctx, l.home.target(), m.coverFor(l.home.Key))
+	}
+	return l.mesh.dialAnonymous(ctx, l.home)
 }
 
 func (l *link) close() { l.conn.Close() }
@@ -90,7 +102,7 @@ func (l *link) read(ctx context.Context) {
 			m.resident.wake.Ring()
 		}
 		if p.Call != nil && m.takesCalls() {
-			m.tasks.start(func(ctx context.Context) { m.takeCall(ctx, l.home, *p.Call) })
+			m.tasks.start(func(ctx context.Context) { m.takeCall(ctx, l, *p.Call) })
 		}
 		if (len(p.Parcels) > 0 || p.Drained) && !m.inbox.add(delivery{l, p, fresh}) {
 			return

@@ -36,7 +36,7 @@ func (r *resident) keepLookout(ctx context.Context, l *link) {
 	l.noticesOnly = true
 	m.tasks.start(func(ctx context.Context) { defer ended(); l.read(ctx) })
 	for await.Sleep(ctx, lookoutPings*m.timing.ping) == nil && l.ping(ctx) == nil {
-		if first := r.current(); first != nil && first.home.Key == l.home.Key {
+		if first := r.current(); first != nil && first.home.Key == l.home.Key || l.hasOutlivedCover() {
 			return
 		}
 	}

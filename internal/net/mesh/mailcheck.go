@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"harborline/internal/base/await"
@@ -55,6 +57,37 @@ func (m *Mesh) AwaitList(ctx context.Context, peer identity.DeviceID) error {
 	}
 	m.resident.wanted.Delete(peer)
 	return nil
+}
+
+// Lists says what a device has had of the lists that its person's other devices write.
+type Lists uint8
+
+// The states of those lists.
+const (
+	// ListsUnknown means that no home peer has answered, or only one that lacks them.
+	ListsUnknown Lists = iota
+	// NoLists means that a home peer has none, and that this device has never seen any.
+	NoLists
+	// ListsRead means that a home peer has some, and has sent them. They need not be sealed to this device.
+	ListsRead
+)
+
+// OtherLists reports on those lists.
+func (m *Mesh) OtherLists() Lists {
+	l := m.resident.current()
+	if l == nil || !l.listsRead() {
+		return ListsUnknown
+	}
+	m.profile.mu.Lock()
+	seen := slices.Collect(maps.Values(m.profile.state.Slots))
+	m.profile.mu.Unlock()
+	switch {
+	case slices.ContainsFunc(seen, l.holding):
+		return ListsRead
+	case len(seen) == 0 && slices.Contains(m.Homes(m.person()), l.home.Key):
+		return NoLists
+	}
+	return ListsUnknown
 }
 
 // checkList reports whether the wait for the list as of a time is over. If not, it asks for the search or the ping that is lacking.

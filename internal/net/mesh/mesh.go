@@ -83,8 +83,10 @@ type Config struct {
 	PublicUnder     func(prefix [2]byte) [][16]byte
 	// ShowRosters, if set, answers [Mesh.AskForRosters].
 	ShowRosters func(queries [][]byte) (pages [][]byte)
-	// OnShown, if set, is told of each community peer that has been shown this device's key.
+	// OnShown, if set, is told of each community peer that has been shown this device's key, other than under cover.
 	OnShown func(identity.DeviceID)
+	// Caution, if set, says how to call a community peer under this device's key. The default is [Openly].
+	Caution func(identity.DeviceID) Caution
 	// BeforeSync, if set, may delay or refuse each [Mesh.Dial] of a peer whose address is known.
 	BeforeSync func(context.Context, identity.DeviceID) error
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.
@@ -152,6 +154,7 @@ type Mesh struct {
 	listedOnce    sync.Once
 	seeds         seeds
 	refresher     refresher
+	uncarried     atomic.Pointer[uncarried] // the latest
 
 	profile  *profile
 	resident *resident

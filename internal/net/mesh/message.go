@@ -9,7 +9,7 @@ import (
 )
 
 // request asks a community peer for one thing; exactly one field is set. Each request gets one
-// reply, in order, except that after Answer, Detoured or Bridged the connection carries a splice.
+// reply, in order, except that after Answer, Detoured, Carry or Bridged the connection carries a splice.
 type request struct {
 	// Ping asks for the digest of the directory.
 	Ping *detail `cbor:"1,keyasint,omitempty"`
@@ -50,7 +50,9 @@ type request struct {
 	Detoured bool               `cbor:"21,keyasint,omitempty"`
 	// Rosters has queries, each for a page of one space's rosters. It is the only request that a detour carries.
 	Rosters [][]byte `cbor:"22,keyasint,omitempty"`
-	// Bridged says that the rest of the connection carries a caller of a bridge.
+	// Carry asks to be joined to a community peer for any protocol, as by a bridge.
+	Carry *identity.DeviceID `cbor:"24,keyasint,omitempty"`
+	// Bridged says that the rest of the connection carries a caller of a bridge, or one under cover.
 	Bridged bool `cbor:"30,keyasint,omitempty"`
 }
 

@@ -159,11 +159,11 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 }
 
 // better returns the peers that rank above a link's, unless it is to a true home peer: those pass
-// mail among themselves, so any one will do.
+// mail among themselves, so any one will do. A link that no longer needs its cover gives way to any other.
 func (r *resident) better(l *link) []Seed {
 	window := r.mesh.directory.view().window(r.mesh.person())
 	switch at := slices.IndexFunc(window, func(s Seed) bool { return s.Key == l.home.Key }); {
-	case at < 0:
+	case at < 0, l.hasOutlivedCover():
 		return window
 	case at < homeCount:
 		return nil

@@ -71,9 +71,7 @@ func (m *Mesh) Dial(ctx context.Context, key identity.DeviceID) (c *wire.Conn, e
 				return false
 			}
 		}
-		if c, err = m.config.Endpoint.Dial(ctx, address, wire.Sync, key); err == nil && m.config.OnShown != nil {
-			m.config.OnShown(key)
-		}
+		c, _, err = m.dialAsDevice(ctx, Seed{Key: key, Address: address}, wire.Sync)
 		return err == nil
 	}
 	if !try(m.Address(key)) && !try(m.seeds.address(key)) {

@@ -50,6 +50,9 @@ func (m *Mesh) serve(ctx context.Context, c *wire.Conn) {
 		case q.Detoured && attached == nil && m.config.ShowRosters != nil:
 			m.serveDetour(ctx, c)
 			return
+		case q.Carry != nil && attached == nil && !c.Spliced():
+			m.relay.carryCall(ctx, c, *q.Carry)
+			return
 		case q.Bridged && attached == nil:
 			m.serveBridged(ctx, c)
 			return

@@ -83,12 +83,12 @@ func (m *Mesh) ring(ctx context.Context, home Seed, target *spliceTarget) (*wire
 func (m *Mesh) takesCalls() bool { return m.config.Role == RoleDevice && m.config.OnSync != nil }
 
 // takeCall is the callee's side of a splice.
-func (m *Mesh) takeCall(ctx context.Context, home Seed, token callToken) {
+func (m *Mesh) takeCall(ctx context.Context, from *link, token callToken) {
 	defer m.calls.Add(-1)
 	if m.calls.Add(1) > splicesPerDevice {
 		return
 	}
-	carrier, err := m.dialAnonymous(ctx, home)
+	carrier, err := from.dialBeside(ctx)
 	if err != nil {
 		return
 	}

@@ -103,7 +103,7 @@ func (e *Endpoint) Dial(ctx context.Context, addr string, protocol Protocol, exp
 	if err := e.config.MayShow(expect); err != nil {
 		return nil, err
 	}
-	return e.dialListed(ctx, Target{expect, addr}, e.clientConfig(protocol, expect))
+	return e.dialListed(ctx, Target{expect, addr}, e.clientConfig(protocol, expect), Cover{})
 }
 
 // MayShow reports whether a peer may be dialled as this device.
@@ -112,20 +112,20 @@ func (e *Endpoint) MayShow(peer identity.DeviceID) bool { return e.config.MaySho
 // DialAnonymously opens a Mesh connection with a key that is used for nothing else. A zero expect
 // accepts whoever answers.
 func (e *Endpoint) DialAnonymously(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
-	return e.dialWithNewKey(ctx, addr, Mesh, expect)
+	return e.dialWithNewKey(ctx, Target{expect, addr}, Mesh, Cover{})
 }
 
 // DialAsOutsider is DialAnonymously for a Sync connection, on which only public documents can be had.
 func (e *Endpoint) DialAsOutsider(ctx context.Context, addr string, expect identity.DeviceID) (*Conn, error) {
-	return e.dialWithNewKey(ctx, addr, Sync, expect)
+	return e.dialWithNewKey(ctx, Target{expect, addr}, Sync, Cover{})
 }
 
-func (e *Endpoint) dialWithNewKey(ctx context.Context, addr string, protocol Protocol, expect identity.DeviceID) (*Conn, error) {
-	config, err := throwawayConfig(protocol, expect)
+func (e *Endpoint) dialWithNewKey(ctx context.Context, target Target, protocol Protocol, cover Cover) (*Conn, error) {
+	config, err := throwawayConfig(protocol, target.Key)
 	if err != nil {
 		return nil, err
 	}
-	return e.dialListed(ctx, Target{expect, addr}, config)
+	return e.dialListed(ctx, target, config, cover)
 }
 
 func throwawayConfig(protocol Protocol, expect identity.DeviceID) (*tls.Config, error) {

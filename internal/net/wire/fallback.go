@@ -38,11 +38,11 @@ type fallback struct {
 }
 
 // plan returns the bridges to try for a peer, in order, and the head start of the direct dial.
-func (f *fallback) plan(target Target) (bridges []string, wait time.Duration) {
+func (f *fallback) plan(target Target, cover Cover) (bridges []string, wait time.Duration) {
 	if f.known == nil {
 		return nil, 0
 	}
-	bridges = f.known()
+	bridges = slices.DeleteFunc(f.known(), func(bridge string) bool { return bridge == cover.OwnBridge })
 	rand.Shuffle(len(bridges), func(i, j int) { bridges[i], bridges[j] = bridges[j], bridges[i] })
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -87,8 +87,8 @@ type attempt struct {
 }
 
 // dialListed connects to a community peer. If that fails or is slow, it also tries a bridge.
-func (e *Endpoint) dialListed(ctx context.Context, target Target, config *tls.Config) (_ *Conn, err error) {
-	bridges, wait := e.fallback.plan(target)
+func (e *Endpoint) dialListed(ctx context.Context, target Target, config *tls.Config, cover Cover) (_ *Conn, err error) {
+	bridges, wait := e.fallback.plan(target, cover)
 	defer e.dials.time()(&err)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -111,7 +111,7 @@ func (e *Endpoint) dialListed(ctx context.Context, target Target, config *tls.Co
 			}
 		}()
 	}
-	c, err := e.dialDirectly(ctx, target.Address, config)
+	c, err := e.dialUnbridged(ctx, target.Address, config, cover)
 	if err == nil && e.fallback.known != nil {
 		e.fallback.note(target, attempt{conn: c})
 	}
