@@ -101,8 +101,6 @@ type KeptOff struct {
 	Device string `json:"device"`
 	// Devices are that one, and those whose keys depend on its key.
 	Devices []Device `json:"devices"`
-	// Lease is a long one that this device set, and that ends with it. Another of the owner's devices keeps it by setting it again.
-	Lease *Lease `json:"lease,omitempty"`
 	// Confirmation is set unless it was a dry run.
 	Confirmation *Confirmation `json:"confirmation,omitempty"`
 }

@@ -44,7 +44,10 @@ func (as *Aliases) KeepOff(ctx context.Context, req schema.KeepOffRequest) (out 
 	out = schema.KeptOff{Space: space.String(), Device: target.Device().String(), Devices: slices.DeleteFunc(everyday.List(), func(d schema.Device) bool {
 		return d.Device != target.Device().String() && !slices.ContainsFunc(chains, func(c identity.Chain) bool { return holder(c).String() == d.Device })
 	})}
-	if out.Lease = q.Devices.LeaseEndedBy(x); req.DryRun {
+	if err := q.Devices.CheckKeepsLease(x); err != nil {
+		return schema.KeptOff{}, err
+	}
+	if req.DryRun {
 		return out, nil
 	}
 	confirmation, err := q.Devices.Exclude(ctx, x, req.Waiting)

@@ -38,7 +38,7 @@ func TestTheStatusNamesNothingOfASpaceThatIsKeptOff(t *testing.T) {
 	}
 }
 
-func TestKnownIssueKeepingASpaceOffThisDeviceEndsTheLeaseThatItSet(t *testing.T) {
+func TestKeepingASpaceOffThisDeviceDoesNotEndTheLeaseThatItSet(t *testing.T) {
 	t.Parallel()
 	ctx, key, hosts := t.Context(), identity.NewRecovery(), testnet.Community(t, 3)
 	laptop := deviceOf(t, key, hosts)
@@ -47,12 +47,16 @@ func TestKnownIssueKeepingASpaceOffThisDeviceEndsTheLeaseThatItSet(t *testing.T)
 	laptop.Write("paper:story", "hers", client.Replicated)
 	desktop := independentOf(t, laptop, key)
 	desktop.AwaitText("paper:story", "hers")
-	if must(laptop.KeepOff(ctx, client.KeepOffRequest{Device: laptop.Self.Device, Space: "paper", DryRun: true}))(t).Lease == nil {
-		t.Error("she is not told beforehand")
+	for _, dryRun := range []bool{true, false} {
+		_, err := laptop.KeepOff(ctx, client.KeepOffRequest{Device: laptop.Self.Device, Space: "paper", DryRun: dryRun, Waiting: patiently})
+		if client.CodeOf(err) != client.CodeConflict || !strings.Contains(err.Error(), "lease") {
+			t.Fatalf("it ends with the error %v", err)
+		}
 	}
+	must(desktop.SetLease(ctx, client.LeaseRequest{Space: "paper", None: true, Waiting: patiently}))(t)
 	keepOffItself(t, laptop, "paper")
 	until(t, "the desktop to see that", func() bool { return desktop.Running.Devices.IsKeptOff(paper, laptop.Running.Self.Device.Chain()) })
-	if must(desktop.Lease(ctx, "paper"))(t).Seconds != int(authority.DefaultLease) {
-		t.Error("this is fixed: make it an ordinary test, and take it out of the README's known issues")
+	if lease := must(desktop.Lease(ctx, "paper"))(t); lease.Seconds != 0 {
+		t.Errorf("the lease is %+v", lease)
 	}
 }

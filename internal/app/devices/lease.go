@@ -35,11 +35,12 @@ func (s *Service) canTakeOverLease(space authority.SpaceID, leaving identity.Dev
 	return s.Catalog.Owns(space) && !s.Device.Chain().Contains(leaving)
 }
 
-// LeaseEndedBy returns the long lease that this device could not keep through an exclusion, if there is one.
-func (s *Service) LeaseEndedBy(x Exclusion) *schema.Lease {
+// CheckKeepsLease refuses an exclusion that would end a long lease, since a device that cuts itself cannot sign it again.
+func (s *Service) CheckKeepsLease(x Exclusion) error {
 	for _, key := range x.Keys {
-		if lease := s.leaseAtStake(x.Space, key.Device()); lease != nil && !s.canTakeOverLease(x.Space, key.Device()) {
-			return lease
+		if s.leaseAtStake(x.Space, key.Device()) != nil && !s.canTakeOverLease(x.Space, key.Device()) {
+			return schema.Errorf(schema.CodeConflict, "nothing was changed: the space's long lease would end with the device that set it").
+				WithHint("do this from another of your devices, or first have another device or owner set the lease again; to give it up, run `harborline space lease SPACE 60s`")
 		}
 	}
 	return nil

@@ -29,9 +29,6 @@ func (k deviceKeepOffCmd) Run(ctx context.Context, e *env, c *client.Client) err
 		for _, d := range review.Devices {
 			line("%s loses %s%s.", cmp.Or(when(d.This, "This device"), d.Name, short(d.Device)), k.Space, when(d.Device != review.Device, " too, because its key depends on that one's"))
 		}
-		if review.Lease != nil {
-			line("It set the lease of %s to %s, which ends. To keep that, first run `harborline space lease` on another of your devices.", k.Space, leaseLength(*review.Lease))
-		}
 	}
 	if k.DryRun {
 		return e.result(review, func() { describe(e.say) })

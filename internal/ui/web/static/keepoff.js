@@ -26,7 +26,7 @@ export async function keepOff(target) {
     submit: async (form) => {
       const request = { ...form, device: target.device };
       const review = await call('device/keep-off', { ...request, dry_run: true });
-      return { request, losing: review.devices, lease: review.lease };
+      return { request, losing: review.devices };
     },
   });
   if (!asked) return;
@@ -37,7 +37,6 @@ export async function keepOff(target) {
     danger: true,
     body: [
       others.map((/** @type {Device} */ d) => banner('warn', [named(d.this ? 'This device' : deviceName(d)), ' loses it too, because its key depends on that one’s.'])),
-      asked.lease && banner('warn', 'The long lease that it set ends. To keep that, first set it again on another of your devices.'),
       h('p', 'Getting it back there takes your recovery code. Do not carry the code with you. A phone never takes the code, and must be linked afresh.'),
     ],
     submit: () => call('device/keep-off', asked.request),
