@@ -160,6 +160,18 @@ func (c Card) Merge(other Card) Card {
 	return merged
 }
 
+// Without returns the card without a device.
+func (c Card) Without(chain Chain) Card {
+	c.Devices = slices.DeleteFunc(slices.Clone(c.Devices), func(other Chain) bool { return other == chain })
+	return c
+}
+
+// HasRoomFor reports whether the card can take a notice, and still retire all that it does.
+func (c Card) HasRoomFor(notice Retirement) bool {
+	merged := c.Merge(Card{Person: c.Person, Retirements: []Retirement{notice}})
+	return merged.Retired(notice.chain) && !slices.ContainsFunc(c.Retirements, func(r Retirement) bool { return !merged.Retired(r.chain) })
+}
+
 // trimNotices fits sorted notices on a card. The first to go are those that add
 // no retired key, which a retired device can mint without end.
 func trimNotices(notices []Retirement) []Retirement {

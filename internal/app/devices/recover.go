@@ -71,6 +71,9 @@ func (s *Service) Recover(ctx context.Context, req schema.RecoveryRequest) (sche
 		return schema.Recovered{}, schema.Errorf(schema.CodeUnavailable, "no community peer has given your list of spaces").
 			WithHint("check that you are online, and that the address or invitation is right; pass another with --peer")
 	}
+	if refusal := s.offCard(); refusal != nil {
+		return schema.Recovered{}, refusal.WithHint("run `harborline serve`, %s, and then run this again", refusal.Hint)
+	}
 	s.Vault.Recover(recovery)
 	var spaces []schema.RecoveredSpace
 	var keysDue time.Time
@@ -171,6 +174,9 @@ func (s *Service) recoverName() error {
 // that the old one has, and rings Restart. The new key also gets the spaces that were kept off the old one.
 func (s *Service) ReplaceKey(ctx context.Context, req schema.RecoveryRequest) (schema.Device, error) {
 	return s.ReplaceKeyAfter(ctx, req, func(recovery *identity.Recovery, _ *identity.Device) error {
+		if err := s.checkRoomForDevice(); err != nil {
+			return err
+		}
 		// Those spaces' keys are opened with the recovery code, and so must come while it is at hand.
 		bounded, cancel := s.Life.Bound(ctx, reach.AskTimeout)
 		defer cancel()

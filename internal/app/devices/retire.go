@@ -36,6 +36,10 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	if err != nil {
 		return schema.Retirement{}, err
 	}
+	if !s.Self.Card().HasRoomFor(notice) {
+		return schema.Retirement{}, schema.Errorf(schema.CodeTooLarge, "nothing was changed: your card has %d retirements, which is the most", identity.MaxCardRetirements).
+			WithHint("first retire a device that linked many of those, which frees their places; or have admins remove you, and start a new identity")
+	}
 	s.findOldGrants(ctx, req.Recovery)
 	if req.DryRun {
 		s.Life.Poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(s.Node.Spaces(), s.awaitsRecords) })
@@ -238,6 +242,9 @@ func (s *Service) RetirementProblems() (problems []string) {
 	}
 	if s.Contacts.IsRetired(s.Device.Chain()) {
 		return []string{"this device has been retired"}
+	}
+	if refusal := s.offCard(); refusal != nil {
+		problems = append(problems, refusal.Message+": "+refusal.Hint)
 	}
 	for _, d := range s.List() {
 		if d.New {

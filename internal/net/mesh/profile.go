@@ -143,12 +143,17 @@ func (p *profile) noteNotice(t tag) {
 	p.changed()
 }
 
-// mergeCard reports whether the card gained anything.
+// mergeCard reports whether the card changed. This device joins a card that lacks it only where it pushes no other off.
 func (p *profile) mergeCard(card identity.Card) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	before := p.card.Marshal()
-	p.card = mergeCards(p.card.Person, p.card, card)
+	before, own := p.card.Marshal(), p.mesh.config.Device
+	if !slices.Contains(card.Devices, own.Chain()) || !slices.Contains(p.card.Devices, own.Chain()) {
+		p.card, card = p.card.Without(own.Chain()), card.Without(own.Chain())
+	}
+	if p.card = mergeCards(own.Person(), p.card, card); len(p.card.Devices) < identity.MaxCardDevices {
+		p.card = mergeCards(own.Person(), p.card, own.Card())
+	}
 	return !bytes.Equal(before, p.card.Marshal())
 }
 
