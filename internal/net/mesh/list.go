@@ -12,7 +12,7 @@ import (
 
 // Each device publishes the whole list as it knows it, in a slot of its own, sealed to the person's
 // live devices and recovery key. Readers merge all the slots, so no writer can undo another's work.
-// A confined device neither reads the list nor adds to it.
+// A confined device neither reads the list nor adds to it. It keeps a list of its own there, which only it can open.
 
 const listDomain = "harborline mesh list"
 
@@ -68,6 +68,9 @@ func (h listHeader) slot() slot {
 }
 
 func listReaders(device *identity.Device, card identity.Card) []identity.EncryptionKey {
+	if device.Chain().IsConfined() {
+		return []identity.EncryptionKey{device.EncryptionKey()}
+	}
 	return slices.Concat([]identity.EncryptionKey{device.Chain().RecoveryKey()}, encryptionKeys(card.Unconfined()))
 }
 

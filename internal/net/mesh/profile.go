@@ -161,7 +161,7 @@ func (p *profile) mergeCard(card identity.Card) bool {
 // retired device wrote: a thief may have written it, but it may also be all that is left. See also [Mesh.Salvage].
 func (p *profile) mergeList(from parcel, recovery *identity.Recovery, report func(key string, value []byte)) {
 	header, sealed, err := verifyList(from.Person, from.Body)
-	if err != nil || header.chain.IsConfined() {
+	if err != nil || header.chain.IsConfined() && header.chain != p.mesh.config.Device.Chain() {
 		return
 	}
 	var list entries // stays empty if it is not sealed to this device; its writer will seal it again
@@ -267,7 +267,7 @@ func (p *profile) unpublished(held func(tag) bool) (parcels []parcel, err error)
 	device, s := p.mesh.config.Device, &p.state
 	readers := listReaders(device, p.card)
 	sum := digestOf(codec.Marshal(readers))
-	if len(s.List) > 0 && !device.Chain().IsConfined() && (s.Published == 0 || s.Readers != sum || !held(s.Published)) {
+	if len(s.List) > 0 && (s.Published == 0 || s.Readers != sum || !held(s.Published)) {
 		s.Version = nextSerial(s.Version)
 		list, err := sealList(device, readers, s.Writer, s.Version, s.List.fitted(p.mesh.isMinor))
 		if err != nil {
