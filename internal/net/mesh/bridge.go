@@ -23,14 +23,14 @@ func (m *Mesh) bridges() []string {
 	var live, gone []string
 	v := m.directory.view()
 	for _, l := range v.filter(func(l *listing) bool { return l.Advert.Bridge != "" }) {
-		if l.Gone {
-			gone = append(gone, l.Advert.Bridge)
-		} else {
+		if !l.Gone {
 			live = append(live, l.Advert.Bridge)
+		} else if !m.outcasts.has(l.key()) {
+			gone = append(gone, l.Advert.Bridge)
 		}
 	}
 	for _, seed := range m.seeds.all() {
-		if seed.Bridge != "" && v.find(seed.Key) == nil && !slices.Contains(live, seed.Bridge) && m.joinedThrough(seed, v) {
+		if seed.Bridge != "" && v.find(seed.Key) == nil && !m.outcasts.has(seed.Key) && !slices.Contains(live, seed.Bridge) && m.joinedThrough(seed, v) {
 			live = append(live, seed.Bridge)
 		}
 	}

@@ -153,6 +153,7 @@ type Mesh struct {
 	listed        chan struct{} // closed once the directory has an entry
 	listedOnce    sync.Once
 	seeds         seeds
+	outcasts      *outcasts
 	refresher     refresher
 	uncarried     atomic.Pointer[uncarried] // the latest
 
@@ -198,7 +199,7 @@ func Open(config Config) (_ *Mesh, err error) {
 	m.savedView = m.directory.view()
 	m.noteListed(m.savedView)
 	m.saveDirectory = m.saving(m.writeDirectory)
-	m.profile = openProfile(m)
+	m.profile, m.outcasts = openProfile(m), openOutcasts(m)
 	m.resident = &resident{mesh: m, wake: await.NewBell(), ready: make(chan struct{}), searching: rate.NewLimiter(rate.Every(m.timing.retry/2), homeCount)}
 	m.inbox = &inbox{mesh: m}
 	m.inbox.work = job{tasks: &m.tasks, work: m.inbox.drain}

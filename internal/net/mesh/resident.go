@@ -113,10 +113,15 @@ func (r *resident) stay(ctx context.Context, l *link) *link {
 	defer r.link.Store(nil)
 	defer l.close()
 
-	var moveAt, publishAt time.Time
+	var moveAt, publishAt, outcastsAt time.Time
+	var outcastsOf *view
 	pingAt := time.Now().Add(jitter(m.timing.ping))
 	moving := backoff{ceiling: m.timing.retry}
 	for !l.broken.Load() && l.followDirectory(ctx) == nil {
+		if v := m.directory.view(); v != outcastsOf || time.Now().After(outcastsAt) {
+			m.outcasts.learn(ctx, l.call)
+			outcastsOf, outcastsAt = v, time.Now().Add(lookoutPings*m.timing.ping)
+		}
 		if !time.Now().Before(pingAt) {
 			if l.ping(ctx) != nil {
 				break
