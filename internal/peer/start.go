@@ -88,6 +88,9 @@ func start(ctx context.Context, config Config) (*Peer, error) {
 		p.folders.Start(p.life.Ctx)
 		p.searching.Resume()
 	}
+	if p.Self.IsEveryday() || p.role == mesh.RoleCommunity {
+		p.life.Go(func(ctx context.Context) { p.Access.WatchRetirements(ctx, config.ReviewEvery) })
+	}
 	if p.Self.IsEveryday() {
 		p.life.Go(p.Aliases.tendAll)
 		p.life.Go(p.Aliases.blurTimes)
