@@ -21,8 +21,9 @@ func TestADeviceWithNoOtherBridgeTriesNoExpelledOne(t *testing.T) {
 		ok(t, member.Expel(outcast.id()))
 	}
 	eventually(t, "the device to drop the bridge", func() bool { return len(device.bridges()) == 0 })
+	config := device.Mesh.config
 	device.stop()
-	later := must(Open(device.config))(t)
+	later := must(Open(config))(t)
 	later.directory.edit(func(e *draft) { e.listings = slices.DeleteFunc(e.listings, func(l listing) bool { return l.Gone }) })
 	if len(later.bridges()) > 0 {
 		t.Error("it is back once the directory has forgotten it")
