@@ -1,8 +1,9 @@
-# Keeping a space off this device ends its long lease
+# Keeping a space off this device ended its long lease
 
-- **Found by** a tester, which is a model. It is not fixed.
-- **How it shows.** An owner sets a lease of 72 hours, and keeps the space off that same computer. The lease falls to 60 seconds. She is told beforehand, and can first set it on another device.
+- **Found by** a tester, which is a model.
+- **How it showed.** An owner set a lease of 72 hours, and kept the space off that same computer. The lease fell to 60 seconds.
 - **Cause.** Any cut of the signer ends a long lease, and a device that cuts itself cannot sign it again.
-- **What was tried.** An exclusion could leave a lease that it had seen, as it leaves grants. That changes what released rule sets answer, so it takes a new set. A later retirement must then still review that lease.
+- **Fix.** The command changes nothing until another device or owner has set the lease, or it has been shortened. Run from another device, it keeps the lease as before.
   If another device signed it again unasked, a thief could leave a lease that outlasts the retirement.
-- **Test.** `TestKnownIssueKeepingASpaceOffThisDeviceEndsTheLeaseThatItSet`.
+- **Cost.** A sole owner with one computer must give the lease up before she keeps the space off it.
+- **Test.** `TestKeepingASpaceOffThisDeviceDoesNotEndTheLeaseThatItSet`.
