@@ -240,7 +240,7 @@ func (as *Aliases) problems() (problems []string) {
 			}
 		}
 	}
-	problems = slices.Concat(problems, as.exposures(), as.everyday.openSourceProblems())
+	problems = slices.Concat(problems, as.exposures(), as.nestProblems(), as.everyday.openSourceProblems())
 	slices.Sort(problems)
 	return problems
 }

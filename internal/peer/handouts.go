@@ -85,6 +85,9 @@ func (p *Peer) guardProblems() []string {
 // AcceptLoss goes on without what the disk has lost of that record, of the store and of the home's other files, for every identity.
 func (p *Peer) AcceptLoss() error {
 	err := errors.Join(p.folders.AcceptLoss(), p.everyday().home.AcceptLoss())
+	if nest := p.everyday().Aliases.nest; nest != nil {
+		err = errors.Join(err, nest.AcceptLoss())
+	}
 	for _, r := range p.allHandouts() {
 		err = errors.Join(err, r.AcceptLoss())
 	}

@@ -181,7 +181,7 @@ func (p *Peer) inviteSourceAgain(req schema.SourceRequest) (schema.Invitation, e
 	if _, err := catalog.InGraph(p.node, space, func(g *authority.Graph) (none struct{}, _ error) {
 		if _, used := access.SourceOf(g); used {
 			return none, taken
-		} else if !g.IsOwner(p.device.ID()) || len(earlier) == 0 && !g.Retired(g.At(0).Chain()) {
+		} else if !g.IsOwner(p.device.ID()) || len(earlier) == 0 && g.At(0).Chain() != p.device.Chain() && !g.Retired(g.At(0).Chain()) {
 			return none, schema.Errorf(schema.CodeExists, "only the device that made the link can replace it").WithHint("use that device, or retire it if it is lost")
 		}
 		return none, nil

@@ -107,3 +107,12 @@ func (as *Aliases) rewriteShared() {
 func (as *Aliases) tendNest() {
 	as.everyday.life.LogFailure("tending the aliases' file", errors.Join(as.nest.Tend(), as.everyday.expectNest(as.nest)))
 }
+
+// nestProblems tells of an alias's tables that the disk has damaged.
+func (as *Aliases) nestProblems() []string {
+	if as.nest == nil || len(as.nest.SetAside()) == 0 {
+		return nil
+	}
+	return []string{"the disk has damaged this device's notes on a source's space, so an unused link may have ended, and an unfinished move or erasure there may be forgotten; " +
+		"`harborline source invite --replace` makes a new link; check the rest, and then run `harborline verify --accept-loss`"}
+}

@@ -38,10 +38,13 @@ func damageNest(t *testing.T, harm func(nest *home.Nest, table, inner string) er
 func TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(nest *home.Nest, table, inner string) error{
-		"table lost":    func(n *home.Nest, table, _ string) error { return n.Remove(table) },
-		"table zeroed":  func(n *home.Nest, table, _ string) error { return n.WriteFile(table, make([]byte, 99), osfile.Durable) },
-		"key lost":      func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.DeviceFile)) },
-		"settings lost": func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.SettingsFile)) },
+		"settings zeroed": zeroInner(home.SettingsFile),
+		"card zeroed":     zeroInner(home.CardFile),
+		"spaces zeroed":   zeroInner("spaces.json"),
+		"table lost":      func(n *home.Nest, table, _ string) error { return n.Remove(table) },
+		"table zeroed":    func(n *home.Nest, table, _ string) error { return n.WriteFile(table, make([]byte, 99), osfile.Durable) },
+		"key lost":        func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.DeviceFile)) },
+		"settings lost":   func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.SettingsFile)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +52,34 @@ func TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile(t *testing.T) {
 			host.Start()
 			rita.Start().AwaitText("tips:note", "only here")
 		})
+	}
+}
+
+func zeroInner(name string) func(*home.Nest, string, string) error {
+	return func(n *home.Nest, _, inner string) error {
+		return n.WriteFile(filepath.Join(inner, name), make([]byte, 99), osfile.Durable)
+	}
+}
+
+func TestAReporterIsToldOfALinkThatTheDiskHasDamagedAndCanReplaceIt(t *testing.T) {
+	t.Parallel()
+	rita, host := damageNest(t, zeroInner("invitations.json"))
+	host.Start()
+	told := warnsOf("an unused link may have ended")
+	for range 2 {
+		rita.Stop()
+		rita.Start().AwaitText("tips:note", "only here")
+		rita.AwaitStatus("to tell her", told)
+	}
+	var link string
+	testnet.Eventually(t, "a new link", func() error {
+		made, err := rita.InviteSource(t.Context(), client.SourceRequest{Replace: "tips"})
+		link = made.Link
+		return err
+	})
+	wantCode(t, joinPatiently(t, testnet.New(t, peer.InitOptions{Source: true}).Start(), link), "")
+	if must(0, rita.Running.AcceptLoss())(t); told(must(rita.Status(t.Context()))(t)) {
+		t.Error("she is still told")
 	}
 }
 

@@ -10,4 +10,4 @@
 
 **Tests.** `TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile`, `TestAnAliasThatNothingListsAnyMoreIsNotDestroyed`.
 
-**Found again** by another tester. A sector with an alias's `device.key` closed its space for good. The key is now written again from the table, as the case "key lost" of `TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile` shows. Damage to one of its other small files still closes it.
+**Found again** by another tester. A sector with an alias's `device.key` closed its space for good. The key is now written again from the table, as the case "key lost" of `TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile` shows.

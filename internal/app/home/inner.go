@@ -1,6 +1,7 @@
 package home
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -53,12 +54,68 @@ func (n *Nest) CreateHome(name string, c Contents) error {
 }
 
 // OpenHome is [Open] for an inner home. Its settings and files can be read at once.
-// One whose key the disk has lost or damaged is not found, so that [Nest.CreateHome] gives it that again.
+// One whose key or settings the disk has lost or damaged is not found, so that [Nest.CreateHome] gives it those again.
 func (n *Nest) OpenHome(name string) (*Home, error) {
 	if _, err := n.PersonOf(name); err != nil {
 		return nil, schema.Errorf(schema.CodeNotFound, "an inner home has no key: %v", err)
 	}
-	return n.home(name).open()
+	h, err := n.home(name).open()
+	if err != nil { // The outer home has shown that the format is known.
+		return nil, schema.Errorf(schema.CodeNotFound, "an inner home has no settings: %v", err)
+	}
+	return h, h.setAsideDamaged()
+}
+
+// damagedSuffix ends the name of an inner home's file that has been set aside.
+const damagedSuffix = ".damaged"
+
+// setAsideDamaged lets an inner home go on without its damaged tables, which nobody could repair inside the nest.
+func (h *Home) setAsideDamaged() error {
+	names, err := h.nest.List(h.dir)
+	for _, name := range names {
+		var failure error
+		if name == CardFile {
+			_, failure = Load[*identity.Card](h, name)
+		} else if filepath.Ext(name) == ".json" && name != SettingsFile {
+			_, failure = Load[json.RawMessage](h, name)
+		}
+		if schema.CodeOf(failure) != schema.CodeDamaged {
+			continue
+		}
+		content, err := h.nest.ReadFile(h.Path(name)) // A read that fails may work the next time.
+		if err == nil {
+			err = h.nest.WriteFile(h.Path(name+damagedSuffix), content, osfile.Durable)
+		}
+		if err == nil {
+			err = h.nest.Remove(h.Path(name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// SetAside returns the paths of the inner homes' files that have been set aside.
+func (n *Nest) SetAside() (paths []string) {
+	homes, _ := n.Homes() // Listing reads no disk.
+	for _, inner := range homes {
+		names, _ := n.List(n.home(inner).dir)
+		for _, name := range names {
+			if filepath.Ext(name) == damagedSuffix {
+				paths = append(paths, n.home(inner).Path(name))
+			}
+		}
+	}
+	return paths
+}
+
+// AcceptLoss goes on without those.
+func (n *Nest) AcceptLoss() (err error) {
+	for _, path := range n.SetAside() {
+		err = errors.Join(err, n.Remove(path))
+	}
+	return err
 }
 
 // PersonOf returns whose key an inner home has.
