@@ -69,8 +69,7 @@ func (p *Peer) hidesAddress() bool { return p.home.Settings.Get().Proxy != "" }
 // caution has the everyday key call a peer under cover, unless this device would know of a guard on it. A confined one never would.
 // With no carrier to be had, it still calls a peer that it was given as its way into the network.
 func (p *Peer) caution(key identity.DeviceID) mesh.Caution {
-	settings, chain := p.home.Settings.Get(), p.device.Chain()
-	given := slices.ContainsFunc(settings.Peers, func(seed home.Peer) bool { return seed.Key == key })
+	settings, chain, given := p.home.Settings.Get(), p.device.Chain(), p.wasGiven(key)
 	switch {
 	case p.hidesAddress(), chain.BeganInBrowser(), p.wasShown(key):
 		return mesh.Openly
@@ -82,9 +81,13 @@ func (p *Peer) caution(key identity.DeviceID) mesh.Caution {
 	return mesh.Covered
 }
 
+func (p *Peer) wasGiven(key identity.DeviceID) bool {
+	return slices.ContainsFunc(p.home.Settings.Get().Peers, func(seed home.Peer) bool { return seed.Key == key })
+}
+
 // knowsGuards reports whether this computer has the guards that the person's others have made. A list that names no peer as shown is not yet theirs.
 func (p *Peer) knowsGuards() bool {
-	hasList := !p.home.Settings.Get().HasPast || p.mesh.HasKind(ownlist.ShownEntry)
+	hasList := !p.home.Settings.Get().HasPast || len(slices.DeleteFunc(ownlist.Shown(p.mesh), p.mesh.HasLeft)) > 0
 	others := p.mesh.OtherLists()
 	return others == mesh.NoLists || hasList && (others == mesh.ListsRead || len(p.mesh.Card().Unconfined()) <= 1)
 }
@@ -200,8 +203,11 @@ func (as *Aliases) exposures() (problems []string) {
 		return nil
 	}
 	if as.everyday.mesh.LacksCarrier() {
-		problems = append(problems, "this device cannot tell whether a community peer may see its address, and no other can carry its calls there, so mail or a space may wait: "+
-			"bring another of your computers online, or allow that peer with `harborline serve --peer CARD`")
+		remedy := "bring another of your computers online, or allow that peer with `harborline serve --peer CARD`"
+		if as.everyday.device.Chain().IsConfined() {
+			remedy = "if this lasts, link it afresh"
+		}
+		problems = append(problems, "this device cannot tell whether a community peer may see its address, and no other can carry its calls there, so mail or a space may wait: "+remedy)
 	}
 	circle := as.everyday.circle()
 	for _, q := range as.running() {

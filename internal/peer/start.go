@@ -360,6 +360,7 @@ func (p *Peer) openMesh(settings home.Settings, listener net.Listener) (err erro
 	} else if p.role == mesh.RoleDevice {
 		config.OnShown, config.Shunned, config.BeforeSync = p.noteShown, p.unawareHosts, p.awaitGuards
 		config.Caution = p.caution
+		config.KnowsDevice = func(key identity.DeviceID) bool { return p.wasShown(key) || p.wasGiven(key) }
 		config.UseBridges = settings.Proxy == "" // One that carried an alias too could tell whose it is.
 	}
 	if config.Bridge, err = p.openBridge(settings.Bridge); err != nil {

@@ -46,10 +46,15 @@ func ListedSpace(key string) (authority.SpaceID, bool) {
 }
 
 // Guarded returns the peers that have a [GuardedEntry].
-func Guarded(m *mesh.Mesh) (peers []identity.DeviceID) {
+func Guarded(m *mesh.Mesh) []identity.DeviceID { return peersWith(m, GuardedEntry) }
+
+// Shown returns those that have a [ShownEntry].
+func Shown(m *mesh.Mesh) []identity.DeviceID { return peersWith(m, ShownEntry) }
+
+func peersWith(m *mesh.Mesh, kind string) (peers []identity.DeviceID) {
 	for key := range m.List() {
-		id, guarded := strings.CutPrefix(key, GuardedEntry+"/")
-		if peer, err := identity.ParseDeviceID(id); guarded && err == nil {
+		id, ofKind := strings.CutPrefix(key, kind+"/")
+		if peer, err := identity.ParseDeviceID(id); ofKind && err == nil {
 			peers = append(peers, peer)
 		}
 	}

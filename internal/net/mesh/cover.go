@@ -74,6 +74,7 @@ func (m *Mesh) dialCovered(ctx context.Context, to Seed, protocol wire.Protocol)
 		return nil, err
 	}
 	c.Close()
+	m.awaitDirectory(ctx)
 	return m.config.Endpoint.DialCovered(ctx, to.target(), protocol, m.coverFor(to.Key))
 }
 
@@ -103,10 +104,10 @@ func (m *Mesh) carriersFor(peer identity.DeviceID) (_ []Seed, all bool) {
 	for _, i := range rand.Perm(len(v.listings)) {
 		switch l := &v.listings[i]; {
 		case l.Gone || l.key() == peer || !m.config.Endpoint.MayShow(l.key()):
-		case m.caution(l.key()) == Covered:
-			others = append(others, l.seed())
-		default:
+		case m.config.KnowsDevice(l.key()):
 			known = append(known, l.seed())
+		default:
+			others = append(others, l.seed())
 		}
 	}
 	some := slices.Concat(known[:min(len(known), carriersOfAKind)], others[:min(len(others), carriersOfAKind)])

@@ -87,6 +87,8 @@ type Config struct {
 	OnShown func(identity.DeviceID)
 	// Caution, if set, says how to call a community peer under this device's key. The default is [Openly].
 	Caution func(identity.DeviceID) Caution
+	// KnowsDevice goes with Caution, and says which peers see this device's address anyway. They are the first to carry its calls.
+	KnowsDevice func(identity.DeviceID) bool
 	// BeforeSync, if set, may delay or refuse each [Mesh.Dial] of a peer whose address is known.
 	BeforeSync func(context.Context, identity.DeviceID) error
 	// Avoid, if set, says which community peers to propose as hosts last, or not at all.

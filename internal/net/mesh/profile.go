@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -318,18 +317,6 @@ func (m *Mesh) Get(key string) []byte {
 		return e.visible()
 	}
 	return nil
-}
-
-// HasKind reports whether the person's list has a key that starts so.
-func (m *Mesh) HasKind(prefix string) bool {
-	m.profile.mu.Lock()
-	defer m.profile.mu.Unlock()
-	for key := range m.profile.state.List {
-		if strings.HasPrefix(key, prefix) {
-			return true
-		}
-	}
-	return false
 }
 
 // List returns a copy of the person's list.

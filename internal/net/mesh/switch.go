@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"harborline/internal/identity"
 )
 
 var errLeftNetwork = errors.New("that peer is of a network which this device has left")
@@ -30,6 +32,14 @@ func (m *Mesh) SwitchTo(ctx context.Context, seeds []Seed) bool {
 	}
 	_ = m.bootstrap(ctx) // the resident tries again
 	return true
+}
+
+// HasLeft reports whether a peer is of a network that [Mesh.SwitchTo] has left in this run.
+func (m *Mesh) HasLeft(peer identity.DeviceID) bool {
+	d := m.directory
+	d.editing.Lock()
+	defer d.editing.Unlock()
+	return d.left != nil && d.left.find(peer) != nil
 }
 
 // leaveFor empties the directory if it lists none of another's peers. From then on it follows no peer that it did list.
