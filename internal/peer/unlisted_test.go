@@ -37,8 +37,10 @@ func TestARetirementReachesASpaceThatNoHomePeerHeardOf(t *testing.T) {
 			network := new(testnet.Network)
 			defer network.Silence(wire.Mesh)()
 			laptop.Config.Network = network
-			wantCode(t, joinPatiently(t, laptop.Start(), editor.Share(laptop, "paper", client.Read).Link), "")
+			wantCode(t, joinPatiently(t, laptop.Start(), editor.Share(laptop, "paper", client.Write).Link), "")
 			laptop.AwaitText("paper:story", "his")
+			laptop.Write("paper:hers", "saved in time", client.Saved)
+			editor.AwaitText("paper:hers", "saved in time")
 			lost, space := laptop.Running.Self.Device.ID(), must(authority.ParseSpaceID(made.Space))(t)
 			laptop.Stop()
 
@@ -47,6 +49,10 @@ func TestARetirementReachesASpaceThatNoHomePeerHeardOf(t *testing.T) {
 			card := must(identity.ParseCard(laptop.Self.Card))(t)
 			must(0, desktop.Running.Devices.ExtendCard(identity.Card{Retirements: []identity.Retirement{must(key.Retire(card.Devices[0]))(t)}}))(t)
 			until(t, "the laptop to be locked out", func() bool { return !watcher.Running.Admits(space, lost) && !editor.Running.Admits(space, lost) })
+			newcomer := testnet.Device(t, "Nia", hosts...)
+			editor.Share(newcomer, "paper", client.Read)
+			newcomer.AwaitText("paper:hers", "saved in time")
+			editor.AwaitText("paper:hers", "saved in time")
 		})
 	}
 }
