@@ -104,16 +104,18 @@ func TestASealedHomeDoesNotShowWhichSpacesAreSources(t *testing.T) {
 	slow.Test(t)
 	_, reporter, source, _ := withSource(t)
 	space, alias := ask[[]client.Space](reporter, "space", "list")[0].Space, ask[[]client.Space](source, "space", "list")[0].Owners[0]
+	const name = "tips-from-the-harbour" // Ciphertext has any four letters now and then.
+	reporter.run("space", "rename", "tips", name)
 	passphrase := savedOnWindows(t, "several plain words")
 	reporter.run("device", "passphrase", "--new-file", passphrase)
-	reporter.reads("tips:tip", "a tip")
+	reporter.reads(name+":tip", "a tip")
 	stop(reporter)
-	reporter.neverSaw(space, alias, source.Person, "tips")
+	reporter.neverSaw(space, alias, source.Person, name)
 	must(t, filepath.WalkDir(reporter.Home, func(path string, _ os.DirEntry, err error) error {
 		if strings.Contains(path, space[:8]) || strings.Contains(path, alias[:8]) {
 			t.Errorf("the name %s shows it", path)
 		}
 		return err
 	}))
-	reporter.serve("--passphrase-file", passphrase).reads("tips:tip", "a tip")
+	reporter.serve("--passphrase-file", passphrase).reads(name+":tip", "a tip")
 }

@@ -48,7 +48,14 @@ func TestARetirementReachesASpaceThatNoHomePeerHeardOf(t *testing.T) {
 			desktop := testnet.New(t, peer.InitOptions{Recovery: key}, hosts...).Start()
 			card := must(identity.ParseCard(laptop.Self.Card))(t)
 			must(0, desktop.Running.Devices.ExtendCard(identity.Card{Retirements: []identity.Retirement{must(key.Retire(card.Devices[0]))(t)}}))(t)
+			if watcher == editor {
+				must(desktop.AddContact(t.Context(), "Ed", editor.Self.Card))(t)
+			}
 			until(t, "the laptop to be locked out", func() bool { return !watcher.Running.Admits(space, lost) && !editor.Running.Admits(space, lost) })
+			if watcher == editor {
+				desktop.AwaitText("paper:story", "his")
+				return
+			}
 			newcomer := testnet.Device(t, "Nia", hosts...)
 			editor.Share(newcomer, "paper", client.Read)
 			newcomer.AwaitText("paper:hers", "saved in time")

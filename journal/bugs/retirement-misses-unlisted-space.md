@@ -3,7 +3,8 @@
 - **Found by** a tester, which is a model, by reading. A test with real peers then showed it.
 - **How it showed.** A laptop joined a space while its home peers were out of reach, and was lost. It was retired, and the space went on admitting it.
 - **Cause.** Only the person's own devices brought a retirement into a space, and none knew of this one.
-- **Fix.** A space's hosts, or without hosts its members, read the cards of its people in turn and pass on any retirement (`WatchRetirements`).
+- **Fix.** A space's hosts, or without hosts its members, read the cards of its people in turn (`WatchRetirements`). A host passes on any retirement. A member sends the person a notice of the space, and their device does the rest.
+  A member who passed it on herself disputed all that the device had written.
 - **Cost.** Up to four look-ups every 30 s on each such peer. So a host with 1,000 people takes about two hours for a round.
 - **What no design removes.** `device retire` cannot wait for a space that nothing names, nor review whom the device let in there. Nothing ties an alias that was never listed to its reporter, so its key is not retired.
 - **Test.** `TestARetirementReachesASpaceThatNoHomePeerHeardOf`.

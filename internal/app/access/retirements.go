@@ -3,7 +3,6 @@ package access
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harborline/internal/authority"
@@ -14,10 +13,19 @@ import (
 
 // A lost device may be in a space that none of its person's other devices has heard of. They can only put its retirement
 // on their card. So a space's hosts, or without hosts its members, read the cards of its people in turn.
+// A host passes the retirement on. A member only tells the person of the space: with no hosts to
+// vouch for the device's work, all of it would be disputed unless the person's own device makes the cut.
+
+// reminder is a space without hosts whose person has been told that a retired device is still in it.
+type reminder struct {
+	space  authority.SpaceID
+	device identity.DeviceID
+}
 
 // WatchRetirements looks up a few cards at each interval, and brings their retirements into the spaces. It returns when ctx ends.
 func (s *Service) WatchRetirements(ctx context.Context, every time.Duration) {
 	var due []identity.PersonID
+	reminded := map[reminder]bool{}
 	for await.Sleep(ctx, every) == nil {
 		if !s.Reach.Mesh.Status().Attached {
 			continue
@@ -30,7 +38,7 @@ func (s *Service) WatchRetirements(ctx context.Context, every time.Duration) {
 		due = due[len(next):]
 		for _, person := range next {
 			if card, _ := s.Reach.Mesh.LookupCard(ctx, person); len(card.Retirements) > 0 { // The next round asks again.
-				s.relayRetirements(card)
+				s.relayRetirements(card, reminded)
 			}
 		}
 	}
@@ -56,14 +64,21 @@ func (s *Service) watchedPeople() (people []identity.PersonID) {
 	return codec.SortIDs(people)
 }
 
-func (s *Service) relayRetirements(card identity.Card) {
+func (s *Service) relayRetirements(card identity.Card, reminded map[reminder]bool) {
 	for _, space := range s.Node.Spaces() {
-		var owed bool
+		var owed, isHost bool
 		_ = s.Node.Graph(space, func(g *authority.Graph) { // One that has not arrived has no devices.
-			owed = s.watches(g) && slices.ContainsFunc(g.Devices(card.Person), card.Retired)
+			isHost = g.IsHost(s.Device.ID())
+			for _, chain := range g.Devices(card.Person) {
+				if r := (reminder{space, chain.Device()}); s.watches(g) && card.Retired(chain) && !reminded[r] {
+					owed, reminded[r] = true, !isHost
+				}
+			}
 		})
-		if owed {
+		if owed && isHost {
 			s.Life.LogFailure("passing on a retirement", s.Ledger.Change(space, func(g *authority.Graph) ([]*authority.Record, error) { return g.RelayNotices(card) }))
+		} else if owed {
+			s.Life.LogFailure("telling of a retired device's space", s.Joining.NotifyGrant(card, space))
 		}
 	}
 }
