@@ -28,7 +28,7 @@ func (w *Watcher) Crossed(ctx context.Context, docs []vault.Doc) bool {
 }
 
 // isCopy reports whether this device has begun a document with a text since that was sent, and before a time if that is set.
-// Of a text that has been erased, only the size is known.
+// Of a text that has been erased, only the size is known. An empty one tells nothing, and a move of the original is no copy.
 func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent, until time.Time) bool {
 	if text.Copy != (vault.Doc{}) {
 		return doc == text.Copy
@@ -39,8 +39,6 @@ func (w *Watcher) isCopy(ctx context.Context, doc vault.Doc, text Sent, until ti
 		return false
 	}
 	sent, err := v.Stat(text.Original.Scope, text.Original.Resource, text.Version)
-	if err != nil {
-		return first.Size == text.Size
-	}
-	return w.Settler.SameBytes(ctx, sent, first)
+	alike := err != nil && first.Size == text.Size || err == nil && w.Settler.SameBytes(ctx, sent, first)
+	return alike && first.Size > 0 && !slices.Contains(v.Trail(text.Original).Docs, doc)
 }

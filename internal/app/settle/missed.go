@@ -141,7 +141,7 @@ func (j *joiner) crosses(edit *draft, t Taken) bool {
 	}
 	switch {
 	case edit.Action == document.Accepted: // It is carried here from a document that this one was made of. Further along the trail, that is the original.
-		return len(edit.Parents) == 1 && j.resource == t.Original.Resource
+		return len(edit.Parents) == 1 && j.resource == t.Original.Resource && !j.onlyLaterEditsFollow(t)
 	case edit.Author == j.Device && edit.Action != document.Mirrored:
 		return false
 	case edit.Written.Before(t.At):
@@ -152,6 +152,32 @@ func (j *joiner) crosses(edit *draft, t Taken) bool {
 		parent, err := j.load(id)
 		return err != nil || parent.Time.Before(edit.Time)
 	})
+}
+
+// onlyLaterEditsFollow reports whether edits have crossed the move that began this document, and all are known to be later than a taken text.
+// The version that carries one here does not have its date.
+func (j *joiner) onlyLaterEditsFollow(t Taken) (later bool) {
+	first, err := j.load(j.history.Oldest())
+	if err != nil {
+		return false
+	}
+	origin, errOrigin := j.Vault.Origin(first.Entry)
+	found, _ := j.Node.Reader.Document(j.scope.Space, origin)
+	old := j.joiner(j.ctx, vault.Scope{Space: j.scope.Space, ID: found.Scope}, origin)
+	log, err := j.Vault.Log(old.scope, origin)
+	end := slices.IndexFunc(log, func(r vault.Revision) bool { return r.Action == document.MovedAway })
+	if errOrigin != nil || err != nil || end < 0 {
+		return false
+	}
+	for _, r := range log {
+		if r.Deleted || old.history.Includes([]item.ID{log[end].Version}, []item.ID{r.Version}) {
+			continue
+		} else if edit, err := old.load(r.Version); err != nil || r.Action == document.Accepted || old.crosses(edit, t) {
+			return false
+		}
+		later = true
+	}
+	return later
 }
 
 // changes reports whether a person has changed the content in a step.

@@ -2,7 +2,7 @@
 """In spaces without hosts, Ben saves an edit by Cat and edits on top. 12 s later Ann, offline, removes Cat and comes back at once. Nobody restarts.
 Right (removing.md): it counts, since a writer had it in time and met the remover before any restart. In about half of the runs it is still disputed 65 s later.
 Likely cause, from reading: if the versions arrive ahead of the word of the witness, `worthKeeping` drops that, since his edit supports hers. --control: Ben does not edit."""
-import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/lib")
+import os, sys; sys.dont_write_bytecode = True; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../lib")
 from api import *
 from partition import *
 CONTROL = "--control" in sys.argv
