@@ -90,6 +90,66 @@ linters:
             - {pkg: harborline/client, desc: imports point down}
             - {pkg: harborline/internal/ui, desc: imports point down}
             - {pkg: harborline/internal/peer, desc: imports point down}
+        app-local:
+          files: ["**/internal/app/local/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/lookup, desc: imports point down}
+            - {pkg: harborline/internal/app/spaces, desc: imports point down}
+            - {pkg: harborline/internal/app/merging, desc: imports point down}
+            - {pkg: harborline/internal/app/guard, desc: imports point down}
+            - {pkg: harborline/internal/app/people, desc: imports point down}
+            - {pkg: harborline/internal/app/publishing, desc: imports point down}
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-lookup:
+          files: ["**/internal/app/lookup/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/spaces, desc: imports point down}
+            - {pkg: harborline/internal/app/merging, desc: imports point down}
+            - {pkg: harborline/internal/app/guard, desc: imports point down}
+            - {pkg: harborline/internal/app/people, desc: imports point down}
+            - {pkg: harborline/internal/app/publishing, desc: imports point down}
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-spaces:
+          files: ["**/internal/app/spaces/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/merging, desc: imports point down}
+            - {pkg: harborline/internal/app/guard, desc: imports point down}
+            - {pkg: harborline/internal/app/people, desc: imports point down}
+            - {pkg: harborline/internal/app/publishing, desc: imports point down}
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-merging:
+          files: ["**/internal/app/merging/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/guard, desc: imports point down}
+            - {pkg: harborline/internal/app/people, desc: imports point down}
+            - {pkg: harborline/internal/app/publishing, desc: imports point down}
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-guard:
+          files: ["**/internal/app/guard/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/people, desc: imports point down}
+            - {pkg: harborline/internal/app/publishing, desc: imports point down}
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-people:
+          files: ["**/internal/app/people/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/publishing, desc: imports point down}
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-publishing:
+          files: ["**/internal/app/publishing/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/documents, desc: imports point down}
+            - {pkg: harborline/internal/app/status, desc: imports point down}
+        app-documents:
+          files: ["**/internal/app/documents/**", "!$test"]
+          deny:
+            - {pkg: harborline/internal/app/status, desc: imports point down}
         layer-content:
           files: ["**/internal/content/**", "!$test"]
           deny:
@@ -210,7 +270,7 @@ linters:
         path: '^internal/(sync/replicate/|content/vault/standing\.go$)'
         text: its standing
       - linters: [forbidigo]
-        path: '^internal/(app/door|content/vault)/'
+        path: '^internal/(app/guard/door|content/vault)/'
         text: through the door
       # Only a switch on a standing has to name every value, so that a new one cannot be overlooked. This lets off those that miss no "standing.X".
       - linters: [exhaustive]

@@ -14,22 +14,22 @@ var droppedRead = regexp.MustCompile(`\b_ :?= (.*([vV]ault(\(\))?|\bv)\.(Notes|S
 
 // droppedReads is how many each package may have. The numbers only go down.
 var droppedReads = map[string]int{
-	"app/accesslog":   1,
-	"app/catalog":     6,
-	"app/comments":    2,
-	"app/documents":   4,
-	"app/erasing":     5,
-	"app/folder":      6,
-	"app/guests":      6,
-	"app/inbox":       1,
-	"app/leftovers":   7,
-	"app/moves":       6,
-	"app/neighbours":  1,
-	"app/publication": 9,
-	"app/publishing":  7,
-	"app/search":      1,
-	"app/settle":      12,
-	"content/vault":   1,
+	"app/people/accesslog":     1,
+	"app/lookup/catalog":       6,
+	"app/documents/comments":   2,
+	"app/documents":            4,
+	"app/documents/erasing":    5,
+	"app/documents/foldersync": 6,
+	"app/people/guests":        6,
+	"app/documents/inbox":      1,
+	"app/merging/leftovers":    7,
+	"app/merging/moves":        6,
+	"app/spaces/neighbours":    1,
+	"app/lookup/publication":   9,
+	"app/publishing":           7,
+	"app/documents/search":     1,
+	"app/merging/resolve":      12,
+	"content/vault":            1,
 }
 
 func TestNoNewCodeDropsTheErrorOfARead(t *testing.T) {

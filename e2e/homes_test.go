@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/authority"
 	"harborline/tools/slow"
 )

@@ -39,7 +39,7 @@ a new `1.md` from an editor's backup and save. Where a renumbering leaves a file
 | After, two runs | 54 s; 52 s | 112 MB | 0 |
 
 That is one device and one host on a 32-core virtual machine shared with other work, at load averages of 3 and 33 before, and 82 and 134 after.
-Each file still takes a signed version of its own. `go test ./internal/app/folder -run MeasureARename -v -rename-files N` times a rename through to a second device.
+Each file still takes a signed version of its own. `go test ./internal/app/documents/foldersync -run MeasureARename -v -rename-files N` times a rename through to a second device.
 
 ## Is this a backup?
 

@@ -1,6 +1,6 @@
 # Text goes to new readers through one door
 
-Publishing, sharing, copying, moving and granting without history each had checks of their own, and each missed some way in which a colleague takes a name out. `internal/app/door` now has the only one. [The manual](../docs/reporters/publishing.md#before-a-text-goes-to-new-readers) gives its three rules.
+Publishing, sharing, copying, moving and granting without history each had checks of their own, and each missed some way in which a colleague takes a name out. `internal/app/guard/door` now has the only one. [The manual](../docs/reporters/publishing.md#before-a-text-goes-to-new-readers) gives its three rules.
 
 Only `Door.Clear` makes a `Cleared` that has content. The writes of a publication, a share and a move take that type, and a copy reads from it. The vault lies below the door, so the linter keeps others from calling its `Copy`.
 

@@ -46,7 +46,7 @@ An erased version takes its edits with it. Editors that have them go on, and the
 
 A CRDT never reports a conflict, so it would make "was not convicted" too. Making every concurrent change to a sentence a conflict
 would stop people typing together. What differs is whether they could see each other, so each save says whether its peer was offline,
-when its first edit was made, and whether it revised a sentence or wrote on. The rules are at `judge` in `internal/app/typing`.
+when its first edit was made, and whether it revised a sentence or wrote on. The rules are at `judge` in `internal/app/merging/typing`.
 A CRDT also makes one correction twice if two people made it apart, so such revisions are merged as texts even when they do not clash.
 
 The 3 and 15 seconds are judgement, not measurement. A clock that is more than 15 seconds slow turns typing together in one

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/settle"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -309,7 +309,7 @@ func TestAnEditThatCrossedALostEntryIsNotPassedOver(t *testing.T) {
 
 		var got []string
 		for range 2 {
-			w.must(settle.Settler{Vault: n.ada.vault, Node: n.ada.node, Device: theirs.entry.Author}.Recover(t.Context(), last.entry.Scope, last.entry.Resource))
+			w.must(resolve.Settler{Vault: n.ada.vault, Node: n.ada.node, Device: theirs.entry.Author}.Recover(t.Context(), last.entry.Scope, last.entry.Resource))
 			n.ada.settle()
 		}
 		listing, err := n.ada.vault.ListUnder(last.entry.Scope, "story")

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/ancestry"
+	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"

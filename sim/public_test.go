@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/follow"
+	"harborline/internal/app/publishing/readpublic"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/public"
@@ -49,7 +49,7 @@ func (o outsider) ReadFrame() ([]byte, error) {
 }
 
 func (o outsider) read(resource item.ResourceID) ([]byte, error) {
-	edition, err := follow.Ask(gate.NewPort(o), resource, item.ID{})
+	edition, err := readpublic.Ask(gate.NewPort(o), resource, item.ID{})
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func TestOutsiderGetsTheCurrentPublicVersionAndNothingElse(t *testing.T) {
 	n.converge(5 * time.Second)
 	o = visit(n.hosts[0])
 	o.findsAbsent(t, "a withdrawn document", story.entry.Resource)
-	if edition, err := follow.Ask(gate.NewPort(o), story.entry.Resource, story.entry.Version); err != nil || !edition.Deleted {
+	if edition, err := readpublic.Ask(gate.NewPort(o), story.entry.Resource, story.entry.Version); err != nil || !edition.Deleted {
 		t.Errorf("a follower is not told of the withdrawal: %v", err)
 	}
 }

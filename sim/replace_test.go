@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/repair"
+	"harborline/internal/app/spaces/replacehosts"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -19,8 +19,8 @@ import (
 // community runs a keeper on every community peer of a world, and stands in for their directories.
 type community struct {
 	*space
-	waits   repair.Waits
-	keepers map[*peer]*repair.Keeper
+	waits   replacehosts.Waits
+	keepers map[*peer]*replacehosts.Keeper
 	// lostAt says since when one peer has not reached another.
 	lostAt  map[[2]*peer]time.Time
 	leaving map[*peer]bool
@@ -29,12 +29,12 @@ type community struct {
 	providers  map[*peer]mesh.Provider
 }
 
-var testWaits = repair.Waits{Usual: 20 * time.Minute, Urgent: time.Minute}
+var testWaits = replacehosts.Waits{Usual: 20 * time.Minute, Urgent: time.Minute}
 
 const reviewEvery = 30 * time.Second
 
 // grantPolicy lets some of a space's hosts replace each other, and starts the keepers.
-func (s *space) grantPolicy(want int, waits repair.Waits, replaceable ...*peer) *community {
+func (s *space) grantPolicy(want int, waits replacehosts.Waits, replaceable ...*peer) *community {
 	_, err := s.change(s.owner, func(g *authority.Graph) ([]*authority.Record, error) {
 		policy := authority.Policy{Hosts: want}
 		for _, p := range replaceable {
@@ -46,7 +46,7 @@ func (s *space) grantPolicy(want int, waits repair.Waits, replaceable ...*peer) 
 		return []*authority.Record{r}, err
 	})
 	s.w.must(err)
-	c := &community{s, waits, map[*peer]*repair.Keeper{}, map[[2]*peer]time.Time{}, map[*peer]bool{}, "", map[*peer]mesh.Provider{}}
+	c := &community{s, waits, map[*peer]*replacehosts.Keeper{}, map[[2]*peer]time.Time{}, map[*peer]bool{}, "", map[*peer]mesh.Provider{}}
 	c.look()
 	return c
 }
@@ -57,7 +57,7 @@ func (c *community) look() {
 			continue
 		}
 		if k := c.keepers[p]; k == nil || k.Node != p.node {
-			c.keepers[p] = &repair.Keeper{Device: p.device, Log: slog.New(slog.DiscardHandler), Network: directory{c, p}, Node: p.node, Now: p.clock, Waits: c.waits, Every: reviewEvery}
+			c.keepers[p] = &replacehosts.Keeper{Device: p.device, Log: slog.New(slog.DiscardHandler), Network: directory{c, p}, Node: p.node, Now: p.clock, Waits: c.waits, Every: reviewEvery}
 		}
 		c.keepers[p].Look(c.w.t.Context())
 		if p.settle(); p.graphs[c.id] != nil {
@@ -337,7 +337,7 @@ func playRepairing(t *testing.T, seed uint64) {
 	r := newSchedule(t, seed, 2, long)
 	w := r.w
 	r.hosts = append(r.hosts, w.host("spare0"), w.host("spare1"))
-	c := r.grantPolicy(2+int(seed%3), repair.Waits{Usual: 30 * time.Second, Urgent: 10 * time.Second}, r.hosts[1:]...) // Devices find the rest through the first.
+	c := r.grantPolicy(2+int(seed%3), replacehosts.Waits{Usual: 30 * time.Second, Urgent: 10 * time.Second}, r.hosts[1:]...) // Devices find the rest through the first.
 	r.alsoAct = func() {
 		if w.rand.IntN(10) == 0 {
 			host := pick(w, r.hosts[1:])

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/settle"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/sync/item"
 )
 
@@ -49,7 +49,7 @@ func TestThinnedSavesGoOnceTheWorkOnThemIsMerged(t *testing.T) {
 	if w.run(10 * time.Second); !d.bert.has(d.id, base) {
 		t.Fatal("he has dropped the save before the merge")
 	}
-	w.must(settle.Settler{Node: d.bert.node, Vault: d.bert.vault, Device: d.bert.id}.Merge(t.Context(), in, resource))
+	w.must(resolve.Settler{Node: d.bert.node, Vault: d.bert.vault, Device: d.bert.id}.Merge(t.Context(), in, resource))
 	d.bert.settle()
 	w.within(15*time.Second, "he drops it", func() bool { return !d.bert.has(d.id, base) })
 	d.converge(10 * time.Second)

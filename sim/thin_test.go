@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/settle"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/slow"
@@ -142,7 +142,7 @@ func TestWorkOnAThinnedSaveIsMergedMonthsLater(t *testing.T) {
 	}
 	d.w.within(30*time.Second, "both sides have met", func() bool { return apart.isSaved() && y.last.reaches(d.bert)() })
 	in, resource := apart.entry.Scope, apart.entry.Resource
-	d.w.must(settle.Settler{Node: d.bert.node, Vault: d.bert.vault, Device: d.bert.id}.Merge(t.Context(), in, resource))
+	d.w.must(resolve.Settler{Node: d.bert.node, Vault: d.bert.vault, Device: d.bert.id}.Merge(t.Context(), in, resource))
 	d.bert.settle()
 	d.converge(60 * time.Second)
 	merged, err := d.ann.vault.Stat(in, resource, item.ID{})

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/ancestry"
-	"harborline/internal/app/settle"
+	"harborline/internal/app/merging/ancestry"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/authority"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
@@ -219,7 +219,7 @@ func (s *space) checkReviewKeepsColleaguesWork() {
 	last := slices.DeleteFunc(slices.Clone(waiting), func(wr *write) bool {
 		return slices.ContainsFunc(waiting, func(later *write) bool { return follows(later, wr.entry.Version) })
 	})
-	reviewer := settle.Settler{Vault: owner.vault, Node: owner.node, Device: owner.id}
+	reviewer := resolve.Settler{Vault: owner.vault, Node: owner.node, Device: owner.id}
 	for _, wr := range last {
 		in, resource := wr.entry.Scope, wr.entry.Resource
 		for _, v := range slices.Backward(owner.node.Reader.History(s.id, resource)) {

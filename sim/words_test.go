@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline/internal/app/settle"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/slow"
@@ -69,7 +69,7 @@ func (y *wordplay) edit(by *peer) {
 }
 
 func (y *wordplay) join(by *peer) {
-	s := settle.Settler{Node: by.node, Vault: by.vault, Device: by.id}
+	s := resolve.Settler{Node: by.node, Vault: by.vault, Device: by.id}
 	if heads := s.Heads(y.doc.Scope, y.doc.Resource); len(heads) > 1 {
 		y.w.must(s.Join(y.w.t.Context(), y.doc.Scope, y.doc.Resource, heads))
 		by.settle()

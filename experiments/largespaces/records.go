@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 )

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/alias"
-	"harborline/internal/app/home"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/alias"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"

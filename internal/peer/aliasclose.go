@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/ownlist"
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/sync/replicate"
 	"harborline/schema"
 )

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync"
 
-	"harborline/internal/app/alias"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/devices"
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/alias"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/people/devices"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/replicate"
@@ -131,7 +131,7 @@ func (as *Aliases) retireEverywhere(ctx context.Context, req schema.RetireReques
 			out.Spaces = append(out.Spaces, space)
 		}
 		if failure != nil && !req.DryRun {
-			err = errors.Join(err, schema.Errorf(describe.Error(failure).Code, "the device is retired, but not yet from the source's space %s: %v", as.nameOf(kept), failure).
+			err = errors.Join(err, schema.Errorf(apitypes.Error(failure).Code, "the device is retired, but not yet from the source's space %s: %v", as.nameOf(kept), failure).
 				WithHint("run this again, with --recovery-file FILE"))
 		}
 	}
@@ -322,5 +322,5 @@ func (as *Aliases) Retire(ctx context.Context, req schema.RetireRequest) (schema
 		}
 		err = schema.Errorf(schema.CodeTimeout, "retired on this device, but not yet confirmed in: %s", input.Clip(strings.Join(out.Pending, ", "))).WithHint("%s", hint)
 	}
-	return out, describe.DoneHere(err)
+	return out, apitypes.DoneHere(err)
 }

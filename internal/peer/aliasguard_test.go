@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/ownlist"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"

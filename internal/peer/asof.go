@@ -1,7 +1,7 @@
 package peer
 
 import (
-	"harborline/internal/app/arrival"
+	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/authority"
 	"harborline/internal/sync/freshness"
 	"harborline/schema"
@@ -13,7 +13,7 @@ var Unarrived = schema.Freshness{Reason: "this peer did not have the space when 
 // RecordsAsOf says, without waiting, how current the records of a scope's space are. With no scope it speaks for every space.
 func (p *Peer) RecordsAsOf(scope string) schema.Freshness {
 	return p.oldest(scope, func(q *Peer, space authority.SpaceID) freshness.Report {
-		return q.node.Freshness(space, arrival.RecordsOnly)
+		return q.node.Freshness(space, awaitsync.RecordsOnly)
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/peer"
 	"harborline/internal/sync/store"
 	"harborline/tools/crashfs"

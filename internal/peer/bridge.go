@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"harborline/internal/app/home"
-	"harborline/internal/app/links"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/links"
 	"harborline/internal/net/mesh"
 	"harborline/internal/net/wire"
 	"harborline/schema"

@@ -1,6 +1,6 @@
 package peer
 
-import "harborline/internal/app/bundles"
+import "harborline/internal/app/spaces/bundles"
 
 // Bundles returns what carries spaces in files.
 func (p *Peer) Bundles() bundles.Service {

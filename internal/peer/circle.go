@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"harborline/internal/app/home"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"

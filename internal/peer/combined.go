@@ -7,15 +7,15 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
 	"harborline/internal/app/documents"
-	"harborline/internal/app/input"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/moves"
-	"harborline/internal/app/progress"
-	"harborline/internal/app/publication"
-	"harborline/internal/app/unsaved"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/unsaved"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/moves"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/sync/item"
@@ -46,7 +46,7 @@ func gather[T any](c Combined, scope string, ask func(*Peer) ([]T, error)) ([]T,
 // awaitAliases waits, as a list of spaces does, while spaces may yet appear.
 func (c Combined) awaitAliases() {
 	c.Arrival.AwaitSpaces()
-	c.life.Poll(c.life.Ctx, arrival.JoinWait, func() bool { return !c.Aliases.changing() })
+	c.life.Poll(c.life.Ctx, awaitsync.JoinWait, func() bool { return !c.Aliases.changing() })
 }
 
 // Identity returns the everyday identity, with the aliases' IDs.
@@ -245,7 +245,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	} else if err != nil {
 		return moved, err
 	}
-	batch := progress.NewBatch(opts)
+	batch := awaitsave.NewBatch(opts)
 	if !moves.IsAlone(receiver.node, receiver.device.ID(), target) { // No record of the move may tie the two identities, so nothing finishes it later.
 		if _, err := receiver.Progress.Await(ctx, to.Scope, moved.Version, schema.WriteOptions{Timeout: opts.Timeout}); err != nil {
 			return moved, schema.Errorf(schema.CodeInDoubt, "the document has been copied to %q, but the copy is not saved yet, so it also stays where it was", input.Clip(to.String())).
@@ -269,7 +269,7 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	moved.Takedown = removed.Takedown
 	copied, err := item.ParseID(moved.Version)
 	batch.Note(err)
-	moved.State = progress.Weaker(batch.Await(ctx, receiver.Progress, target.Space, copied), c.Documents.Moves().Await(ctx, at.Doc(), batch))
+	moved.State = awaitsave.Weaker(batch.Await(ctx, receiver.Progress, target.Space, copied), c.Documents.Moves().Await(ctx, at.Doc(), batch))
 	moved.Trouble = batch.Trouble
 	return moved, c.Guests.ConfirmEnds(ctx, at.Doc(), opts, c.Publishing.ConfirmTakedown(ctx, moved.Takedown, opts, opts.Explain(moved.State, moved.Trouble)))
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/tools/testnet"
 )
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/invitations"
-	"harborline/internal/app/links"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/links"
+	"harborline/internal/app/local/ownlist"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"

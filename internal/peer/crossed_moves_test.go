@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/leftovers"
-	"harborline/internal/app/moves"
+	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/app/merging/moves"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"

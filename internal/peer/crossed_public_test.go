@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

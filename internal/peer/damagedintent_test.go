@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/home"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/content/vault"
 	"harborline/tools/crashfs"
 	"harborline/tools/testnet"

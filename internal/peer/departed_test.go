@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/note"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/note"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/note"
-	"harborline/internal/app/records"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/note"
+	"harborline/internal/app/spaces/records"
 	"harborline/internal/authority"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/authority"
 	"harborline/internal/peer"
 	"harborline/tools/crashfs"

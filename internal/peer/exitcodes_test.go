@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/lookup/publication"
 	"harborline/tools/crashfs"
 	"harborline/tools/testnet"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/note"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/note"
 	"harborline/internal/authority"
 )
 

@@ -1,8 +1,8 @@
 package peer
 
 import (
-	"harborline/internal/app/alias"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/alias"
+	"harborline/internal/app/local/ownlist"
 )
 
 // DropAliasTerms leaves the aliases as release 0.6.0 kept them.

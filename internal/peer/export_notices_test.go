@@ -1,7 +1,7 @@
 package peer
 
 import (
-	"harborline/internal/app/joining"
+	"harborline/internal/app/spaces/joining"
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"

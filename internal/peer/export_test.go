@@ -1,7 +1,7 @@
 package peer
 
 import (
-	"harborline/internal/app/catalog"
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 )

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/links"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/links"
+	"harborline/internal/app/local/ownlist"
 	"harborline/tools/testnet"
 )
 

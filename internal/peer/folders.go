@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/app/audience"
-	"harborline/internal/app/events"
-	"harborline/internal/app/folder"
-	"harborline/internal/app/moves"
+	"harborline/internal/app/documents/foldersync"
+	"harborline/internal/app/guard/audience"
+	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/merging/moves"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/schema"
@@ -16,11 +16,11 @@ import (
 
 func (p *Peer) openFolders() (err error) {
 	p.disclosure.Synced = p.findSynced
-	p.folders, err = folder.Open(folder.Config{
+	p.folders, err = foldersync.Open(foldersync.Config{
 		Options: p.config.Folders, Home: p.home, Logs: p.logs, Guard: p.disclosure.Guard(),
-		Holder: func(space authority.SpaceID) folder.Holder {
+		Holder: func(space authority.SpaceID) foldersync.Holder {
 			q := p.holder(space)
-			return folder.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault, Door: q.Door}
+			return foldersync.Holder{Device: q.device.ID(), Node: q.node, Vault: q.vault, Door: q.Door}
 		},
 		Moves: func(space authority.SpaceID) moves.Service { return p.holder(space).Documents.Moves() },
 		CheckNew: func(scope vault.Scope) error {

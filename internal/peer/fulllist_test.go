@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/ownlist"
 	"harborline/internal/identity"
 	"harborline/tools/testnet"
 )

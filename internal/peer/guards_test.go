@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/describe"
+	"harborline/internal/app/local/apitypes"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
@@ -72,7 +72,7 @@ func TestANameMustBeVisible(t *testing.T) {
 
 func TestErrorsFromBelowShowShortIDs(t *testing.T) {
 	id := strings.Repeat("ab", 32)
-	got := describe.Error(errors.New("version " + id + " of " + id + ": open /store/" + id)).Message
+	got := apitypes.Error(errors.New("version " + id + " of " + id + ": open /store/" + id)).Message
 	if want := "version abababababab of abababababab: open /store/" + id; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}

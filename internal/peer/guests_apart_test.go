@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/guests"
+	"harborline/internal/app/people/guests"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/settle"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
@@ -189,7 +189,7 @@ func TestAnEditThatCrossedAMoveIsNotShownToAGuestThere(t *testing.T) {
 		text, _ := s.editor.ReadAll(ctx, there, "")
 		return len(moved.LeftBehind) > 0 || strings.Contains(string(text), "Ines")
 	})
-	settler := settle.Settler{Vault: shares.Vault, Node: shares.Node, Device: shares.Device.ID()}
+	settler := resolve.Settler{Vault: shares.Vault, Node: shares.Node, Device: shares.Device.ID()}
 	must(0, settler.Follow(ctx, old.Scope, old.Resource, func(vault.Entry) bool { return true }))(t)
 	if text := must(s.editor.ReadAll(ctx, there, ""))(t); strings.Contains(string(text), "Ines") {
 		t.Errorf("the shared document has become %q", text)

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"harborline/internal/app/handouts"
-	"harborline/internal/app/home"
+	"harborline/internal/app/guard/handouts"
+	"harborline/internal/app/local/home"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/net/mesh"

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/folder"
-	"harborline/internal/app/handouts"
-	"harborline/internal/app/home"
+	"harborline/internal/app/documents/foldersync"
+	"harborline/internal/app/guard/handouts"
+	"harborline/internal/app/local/home"
 	"harborline/tools/testnet"
 )
 
@@ -163,7 +163,7 @@ func TestTheGuardKnowsTheFilesOfANarrowerFolderWhetherOrNotTheyAreSent(t *testin
 		wantCode(t, err, client.CodeHeld)
 	}
 
-	must(0, os.Remove(filepath.Join(narrow, folder.MarkerName)))(t) // which pauses the folder, so that it sends nothing more
+	must(0, os.Remove(filepath.Join(narrow, foldersync.MarkerName)))(t) // which pauses the folder, so that it sends nothing more
 	for name, text := range texts {
 		for _, dir := range []string{narrow, wide} {
 			must(0, os.WriteFile(filepath.Join(dir, "new-"+name), []byte("Unsent. "+text), 0o600))(t)

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/merging/revival"
 	"harborline/internal/peer"
 	"harborline/internal/sync/store"
 	"harborline/tools/crashfs"

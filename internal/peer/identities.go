@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -68,7 +68,7 @@ func (p *Peer) For(scope string) (*Peer, error) {
 		if len(holders) > 0 || coming {
 			look(p)
 		}
-		return coming && len(holders) == 0 && time.Since(asked) < arrival.JoinWait
+		return coming && len(holders) == 0 && time.Since(asked) < awaitsync.JoinWait
 	})
 	switch len(holders) {
 	case 0:
@@ -95,7 +95,7 @@ func (p *Peer) ForGrant(id string) *Peer {
 // awaitsItsSpace reports whether an alias has just started, and cannot name its space yet.
 func (p *Peer) awaitsItsSpace() bool {
 	space := p.cover.space
-	return time.Since(p.life.Started) < arrival.JoinWait && p.catalog.ScopeNames(space)[space.Root()] == ""
+	return time.Since(p.life.Started) < awaitsync.JoinWait && p.catalog.ScopeNames(space)[space.Root()] == ""
 }
 
 func (p *Peer) isOwnAlias(person identity.PersonID) bool { return p.Aliases.peerOf(person) != nil }

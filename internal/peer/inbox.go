@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/unsaved"
+	"harborline/internal/app/local/unsaved"
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/authority"
 	"harborline/schema"
 )

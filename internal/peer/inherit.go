@@ -6,11 +6,11 @@ import (
 	"errors"
 	"time"
 
-	"harborline/internal/app/alias"
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/owners"
+	"harborline/internal/app/local/alias"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/people/owners"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -57,7 +57,7 @@ func (as *Aliases) inherit(ctx context.Context, estate owners.Estate, w schema.W
 }
 
 func unfinishedTakeover(cause error) error {
-	return schema.Errorf(schema.CodeUnavailable, "the takeover has begun, and is not finished: %s", describe.Error(cause).Message).
+	return schema.Errorf(schema.CodeUnavailable, "the takeover has begun, and is not finished: %s", apitypes.Error(cause).Message).
 		WithHint("run this again with the same shares, when the space's hosts are in reach")
 }
 
@@ -72,7 +72,7 @@ func (p *Peer) enter(ctx context.Context, estate owners.Estate, w schema.Waiting
 		status, _ := p.node.SpaceStatus(space)
 		return status.Freshness.State.Current() && p.catalog.KnowsNames(space) && p.vault.Locked(catalog.RootOf(space)) == 0
 	}
-	if p.life.Poll(ctx, cmp.Or(time.Duration(w.Timeout), arrival.JoinWait), reads); !reads() {
+	if p.life.Poll(ctx, cmp.Or(time.Duration(w.Timeout), awaitsync.JoinWait), reads); !reads() {
 		return schema.Errorf(schema.CodeUnavailable, "the space has not all arrived from its hosts").WithHint("run this again, with a longer --timeout if it is large")
 	}
 	return nil
@@ -80,7 +80,7 @@ func (p *Peer) enter(ctx context.Context, estate owners.Estate, w schema.Waiting
 
 // heirTo runs this person's alias for a space, which it makes if there is none.
 func (as *Aliases) heirTo(ctx context.Context, space authority.SpaceID) (*Peer, identity.Card, error) {
-	as.everyday.life.Poll(ctx, arrival.ListPatience, as.everyday.Self.Registered.Load) // for this person's other devices
+	as.everyday.life.Poll(ctx, awaitsync.ListPatience, as.everyday.Self.Registered.Load) // for this person's other devices
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	if q := as.everyday.holder(space); q != as.everyday {

@@ -4,9 +4,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"harborline/internal/app/home"
-	"harborline/internal/app/input"
-	"harborline/internal/app/self"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/self"
 	"harborline/internal/identity"
 	"harborline/schema"
 )

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/app/access"
-	"harborline/internal/app/alias"
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/input"
-	"harborline/internal/app/invitations"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/alias"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/ownlist"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/people/access"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
@@ -37,7 +37,7 @@ func (as *Aliases) invite(ctx context.Context, req schema.SourceRequest) (_ sche
 	if err := cmp.Or(as.everyday.Self.CheckManagesDevices(), as.everyday.Self.CheckMeetsSources(), as.checkRoom(req.Name), badTicket); err != nil {
 		return schema.Invitation{}, err
 	}
-	as.everyday.life.Poll(ctx, arrival.ListPatience, as.everyday.Self.Registered.Load) // for the directory, and this person's other devices
+	as.everyday.life.Poll(ctx, awaitsync.ListPatience, as.everyday.Self.Registered.Load) // for the directory, and this person's other devices
 	made, keys, err := alias.New(as.pickSeed(), as.everyday.Self.Card().Unconfined())
 	if err != nil {
 		return schema.Invitation{}, err
@@ -100,7 +100,7 @@ func (as *Aliases) foundSpace(ctx context.Context, kept *keptAlias, req schema.S
 		return authority.SpaceID{}, err
 	}
 	if len(req.Hosts) > 0 { // One may be of another network, where the person's other devices would not look for the alias's list.
-		q.life.Poll(ctx, arrival.JoinWait, q.Self.Registered.Load)
+		q.life.Poll(ctx, awaitsync.JoinWait, q.Self.Registered.Load)
 	}
 	made, err := q.Spaces.CreateWith(ctx, schema.SpaceRequest{Name: req.Name, Hosts: req.Hosts}, func(hosts []identity.Card) error {
 		if req.Confirmed {
@@ -113,7 +113,7 @@ func (as *Aliases) foundSpace(ctx context.Context, kept *keptAlias, req schema.S
 	}
 	space, err := authority.ParseSpaceID(made.Space)
 	// After a restart, the hosts would take this key's word for the space only together with the alias's other keys.
-	q.life.Poll(ctx, arrival.JoinWait, func() bool {
+	q.life.Poll(ctx, awaitsync.JoinWait, func() bool {
 		status, _ := q.node.SpaceStatus(space)
 		return status.Unsaved == 0 && len(status.Pending) == 0 && status.Freshness.State.Current()
 	})

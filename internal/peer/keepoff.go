@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/alias"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/devices"
+	"harborline/internal/app/local/alias"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/people/devices"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/schema"
@@ -51,13 +51,13 @@ func (as *Aliases) KeepOff(ctx context.Context, req schema.KeepOffRequest) (out 
 		return out, nil
 	}
 	confirmation, err := q.Devices.Exclude(ctx, x, req.Waiting)
-	if describe.Failed(err) {
+	if apitypes.Failed(err) {
 		return schema.KeptOff{}, err
 	}
 	if out.Confirmation = &confirmation; err == nil && !req.NoWait && slices.ContainsFunc(out.Devices, func(d schema.Device) bool { return d.This }) {
 		err = q.awaitEmptied(ctx, space)
 	}
-	return out, describe.DoneHere(err)
+	return out, apitypes.DoneHere(err)
 }
 
 // TakeOwnKey is [devices.Service.ReplaceKey] for a device that is about to retire the one that linked it.

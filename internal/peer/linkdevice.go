@@ -3,11 +3,11 @@ package peer
 import (
 	"errors"
 
-	"harborline/internal/app/contacts"
-	"harborline/internal/app/devices"
-	"harborline/internal/app/home"
-	"harborline/internal/app/input"
-	"harborline/internal/app/links"
+	"harborline/internal/app/local/contacts"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/links"
+	"harborline/internal/app/people/devices"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/schema"

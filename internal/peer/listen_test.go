@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/identity"
 	"harborline/internal/net/wire"
 	"harborline/internal/ui/cluster"

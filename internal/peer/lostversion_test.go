@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/input"
 	"harborline/internal/authority"
 	"harborline/internal/peer"
 	"harborline/internal/sync/item"

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/latecuts"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/copyredact"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
@@ -84,7 +84,7 @@ func TestAnOfflineCopyLosesACutWhoseBaseWasErased(t *testing.T) {
 }
 
 // sentOf returns what a peer has noted of the first copy or publication of a document.
-func sentOf(t *testing.T, p *testnet.Peer, doc string) latecuts.Sent {
+func sentOf(t *testing.T, p *testnet.Peer, doc string) copyredact.Sent {
 	return p.Running.Door.LateCuts.Table.Get()[located(t, p, doc).Resource][0]
 }
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"strings"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/input"
-	"harborline/internal/app/invitations"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

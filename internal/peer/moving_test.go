@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/moves"
+	"harborline/internal/app/merging/moves"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/peer"

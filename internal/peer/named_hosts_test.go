@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/note"
-	"harborline/internal/app/records"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/note"
+	"harborline/internal/app/spaces/records"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/tools/testnet"

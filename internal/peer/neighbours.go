@@ -3,7 +3,7 @@ package peer
 import (
 	"context"
 
-	"harborline/internal/app/neighbours"
+	"harborline/internal/app/spaces/neighbours"
 	"harborline/internal/base/metered"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/base/await"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store"

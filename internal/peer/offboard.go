@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/authority"
 	"harborline/internal/net/mesh"
 	"harborline/schema"
@@ -56,7 +56,7 @@ func (c Combined) Offboard(ctx context.Context, req schema.OffboardRequest) (sch
 // awaitMail waits until this device has heard of the spaces that the person's other devices have listed.
 func (c Combined) awaitMail(ctx context.Context) (mail mesh.Mail) {
 	if asked := time.Now(); c.mesh.Status().Peers > 0 {
-		c.life.Poll(ctx, arrival.JoinWait, func() bool {
+		c.life.Poll(ctx, awaitsync.JoinWait, func() bool {
 			mail = c.mesh.CheckMail(asked)
 			return mail != mesh.MailAwaited
 		})

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/input"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"

@@ -3,48 +3,49 @@ package peer
 import (
 	"time"
 
-	"harborline/internal/app/access"
-	"harborline/internal/app/accesslog"
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/budget"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/comments"
-	"harborline/internal/app/contacts"
-	"harborline/internal/app/devices"
-	"harborline/internal/app/disclosure"
 	"harborline/internal/app/documents"
-	"harborline/internal/app/door"
-	"harborline/internal/app/erasing"
-	"harborline/internal/app/events"
-	"harborline/internal/app/following"
-	"harborline/internal/app/guests"
-	"harborline/internal/app/handouts"
-	"harborline/internal/app/health"
-	"harborline/internal/app/hosting"
-	"harborline/internal/app/inbox"
-	"harborline/internal/app/invitations"
-	"harborline/internal/app/joining"
-	"harborline/internal/app/latecuts"
-	"harborline/internal/app/lifetime"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/moves"
-	"harborline/internal/app/naming"
-	"harborline/internal/app/operator"
-	"harborline/internal/app/owners"
-	"harborline/internal/app/ownlist"
-	"harborline/internal/app/progress"
+	"harborline/internal/app/documents/comments"
+	"harborline/internal/app/documents/erasing"
+	"harborline/internal/app/documents/foldersync"
+	"harborline/internal/app/documents/inbox"
+	"harborline/internal/app/documents/retention"
+	"harborline/internal/app/documents/search"
+	"harborline/internal/app/documents/search/sealeddir"
+	"harborline/internal/app/guard/disclosure"
+	"harborline/internal/app/guard/door"
+	"harborline/internal/app/guard/handouts"
+	"harborline/internal/app/local/budget"
+	"harborline/internal/app/local/contacts"
+	"harborline/internal/app/local/lifetime"
+	"harborline/internal/app/local/ownlist"
+	"harborline/internal/app/local/self"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/naming"
+	"harborline/internal/app/merging/copyredact"
+	"harborline/internal/app/merging/moves"
+	"harborline/internal/app/merging/trails"
+	"harborline/internal/app/people/access"
+	"harborline/internal/app/people/accesslog"
+	"harborline/internal/app/people/devices"
+	"harborline/internal/app/people/guests"
+	"harborline/internal/app/people/invitations"
+	"harborline/internal/app/people/owners"
 	"harborline/internal/app/publishing"
-	"harborline/internal/app/reach"
-	"harborline/internal/app/records"
-	"harborline/internal/app/repair"
-	"harborline/internal/app/retention"
-	"harborline/internal/app/search"
-	"harborline/internal/app/search/sealeddir"
-	"harborline/internal/app/self"
+	"harborline/internal/app/publishing/following"
 	"harborline/internal/app/spaces"
+	"harborline/internal/app/spaces/dial"
+	"harborline/internal/app/spaces/findhosts"
+	"harborline/internal/app/spaces/hosting"
+	"harborline/internal/app/spaces/joining"
+	"harborline/internal/app/spaces/records"
+	"harborline/internal/app/spaces/replacehosts"
 	"harborline/internal/app/status"
-	"harborline/internal/app/successors"
-	"harborline/internal/app/trails"
+	"harborline/internal/app/status/health"
+	"harborline/internal/app/status/operator"
 	"harborline/internal/authority"
 	"harborline/internal/sync/connect"
 	"harborline/schema"
@@ -58,8 +59,8 @@ type parts struct {
 	catalog     *catalog.Catalog
 	Events      *events.Service
 	Contacts    *contacts.Book
-	reach       *reach.Service
-	Arrival     *arrival.Waiter
+	reach       *dial.Service
+	Arrival     *awaitsync.Waiter
 	Joining     *joining.Service
 	Names       *naming.Resolver
 	ledger      *records.Ledger
@@ -71,9 +72,9 @@ type parts struct {
 	Owners      *owners.Service
 	Spaces      *spaces.Service
 	finder      *locate.Finder
-	Progress    *progress.Tracker
+	Progress    *awaitsave.Tracker
 	disclosure  *disclosure.Checker
-	lateCuts    *latecuts.Watcher
+	lateCuts    *copyredact.Watcher
 	Door        *door.Door
 	Publishing  *publishing.Service
 	Documents   *documents.Service
@@ -93,8 +94,8 @@ type parts struct {
 	Status      *status.Reporter
 	Monitor     *health.Monitor
 	Drain       *operator.Drain
-	keeper      *repair.Keeper
-	successors  *successors.Finder
+	keeper      *replacehosts.Keeper
+	successors  *findhosts.Finder
 
 	handouts    *handouts.Record
 	searchIndex *sealeddir.Dir
@@ -114,8 +115,8 @@ func newParts(guestPauseSlack time.Duration) parts {
 		catalog:     new(catalog.Catalog),
 		Events:      new(events.Service),
 		Contacts:    new(contacts.Book),
-		reach:       new(reach.Service),
-		Arrival:     new(arrival.Waiter),
+		reach:       new(dial.Service),
+		Arrival:     new(awaitsync.Waiter),
 		Joining:     new(joining.Service),
 		Names:       new(naming.Resolver),
 		ledger:      new(records.Ledger),
@@ -127,9 +128,9 @@ func newParts(guestPauseSlack time.Duration) parts {
 		Owners:      new(owners.Service),
 		Spaces:      new(spaces.Service),
 		finder:      new(locate.Finder),
-		Progress:    new(progress.Tracker),
+		Progress:    new(awaitsave.Tracker),
 		disclosure:  new(disclosure.Checker),
-		lateCuts:    latecuts.NewWatcher(),
+		lateCuts:    copyredact.NewWatcher(),
 		Door:        new(door.Door),
 		Publishing:  new(publishing.Service),
 		Documents:   new(documents.Service),
@@ -144,8 +145,8 @@ func newParts(guestPauseSlack time.Duration) parts {
 		Status:      new(status.Reporter),
 		Monitor:     new(health.Monitor),
 		Drain:       new(operator.Drain),
-		keeper:      new(repair.Keeper),
-		successors:  new(successors.Finder),
+		keeper:      new(replacehosts.Keeper),
+		successors:  new(findhosts.Finder),
 	}
 }
 
@@ -173,12 +174,12 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Self: p.Self, OwnList: everyday.ownList, MeansEverydaySelf: p.meansEverydaySelf,
 		Table: kept.contacts,
 	}
-	*p.reach = reach.Service{
+	*p.reach = dial.Service{
 		Device: p.device, Dialer: dialer, Home: p.home, Joined: kept.joined, Log: p.log, Mesh: p.mesh,
 		Node: p.node, Role: p.role,
 		Life: p.life, Self: p.Self, Catalog: p.catalog, Contacts: p.Contacts, Circle: p.circle, DialObstacle: p.endpoint.Obstacle,
 	}
-	*p.Arrival = arrival.Waiter{
+	*p.Arrival = awaitsync.Waiter{
 		Cancelled: kept.cancelled, Home: p.home, Mesh: p.mesh, Node: p.node, Role: p.role, Store: p.store,
 		Vault: p.vault,
 		Life:  p.life, Self: p.Self, Catalog: p.catalog,
@@ -210,11 +211,11 @@ func (p *Peer) wireParts(kept tables) {
 		Life: p.life, Catalog: p.catalog, Contacts: p.Contacts, Reach: p.reach, Names: p.Names, Ledger: p.ledger,
 		Self: p.Self, Circle: p.circle, OwnersKey: p.ownersKey,
 	}
-	waits := repair.WaitsOf(p.config.ReplaceAfter)
-	*p.keeper = repair.Keeper{
+	waits := replacehosts.WaitsOf(p.config.ReplaceAfter)
+	*p.keeper = replacehosts.Keeper{
 		Device: p.device, Log: p.log, Network: p.mesh, Node: p.node, Now: time.Now, Waits: waits, Every: min(p.config.ReviewEvery, max(waits.Urgent, time.Second)),
 	}
-	*p.successors = successors.Finder{
+	*p.successors = findhosts.Finder{
 		Device: p.device, Joined: kept.joined, Life: p.life, Mesh: p.mesh, Node: p.node, Shunned: p.shunned,
 		Every: p.config.ReviewEvery / 6, Patience: waits.Urgent,
 		Hosted: func() []authority.SpaceID { return p.home.Settings.Get().Hosted },
@@ -247,12 +248,12 @@ func (p *Peer) wireParts(kept tables) {
 		Node: p.node, Vault: p.vault,
 		Life: p.life, Catalog: p.catalog, Names: p.Names,
 	}
-	*p.Progress = progress.Tracker{
+	*p.Progress = awaitsave.Tracker{
 		Counters: p.counters, Node: p.node,
 		Life: p.life, Names: p.Names,
 	}
 	*p.disclosure = disclosure.Checker{
-		Handed: p.allHandouts, HasLoss: p.guardHasLoss, IsAlias: p.Self.IsAlias,
+		Handed: p.allHandouts, HasLoss: p.guardHasLoss, IsLeftover: foldersync.IsLeftover, IsAlias: p.Self.IsAlias,
 		Device: p.device, Node: p.node, Role: p.role, Vault: p.vault, Catalog: p.catalog, Names: p.Names,
 		Who:    p.Access.Who,
 		Holder: func(space authority.SpaceID) *disclosure.Checker { return p.holder(space).disclosure },

@@ -12,14 +12,14 @@ import (
 	"net/netip"
 	"time"
 
-	"harborline/internal/app/events"
-	"harborline/internal/app/folder"
-	"harborline/internal/app/home"
-	"harborline/internal/app/metrics"
-	"harborline/internal/app/moves"
-	"harborline/internal/app/neighbours"
-	"harborline/internal/app/settle"
-	"harborline/internal/app/upkeep"
+	"harborline/internal/app/documents/foldersync"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/metrics"
+	"harborline/internal/app/local/upkeep"
+	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/merging/moves"
+	"harborline/internal/app/merging/resolve"
+	"harborline/internal/app/spaces/neighbours"
 	"harborline/internal/base/await"
 	"harborline/internal/base/bootmem"
 	"harborline/internal/content/vault"
@@ -76,7 +76,7 @@ type Config struct {
 	FS      store.FS
 	Memory  bootmem.Note
 	// Folders lets a test stand between synced folders and their disk.
-	Folders folder.Options
+	Folders foldersync.Options
 	// ArchiveBatch lets a test have old versions archived before there are thousands.
 	ArchiveBatch int
 	// TypingSlack lets a test on a slow machine have edits count as made together for this much longer.
@@ -121,8 +121,8 @@ type Peer struct {
 	vault      *vault.Vault
 	mesh       *mesh.Mesh
 	neighbours *neighbours.Service
-	folders    *folder.Manager
-	settling   *settle.Watcher
+	folders    *foldersync.Manager
+	settling   *resolve.Watcher
 	departures moves.Departures
 
 	watchers *events.Watchers

@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"strings"
 
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/input"
 	"harborline/internal/net/wire"
 	"harborline/schema"
 )

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/access"
+	"harborline/internal/app/people/access"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
 	"harborline/internal/peer"

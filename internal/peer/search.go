@@ -3,9 +3,9 @@ package peer
 import (
 	"context"
 
-	"harborline/internal/app/home"
-	"harborline/internal/app/search"
-	"harborline/internal/app/search/sealeddir"
+	"harborline/internal/app/documents/search"
+	"harborline/internal/app/documents/search/sealeddir"
+	"harborline/internal/app/local/home"
 	"harborline/internal/content/vault"
 	"harborline/schema"
 )

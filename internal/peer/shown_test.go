@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/ownlist"
+	"harborline/internal/app/local/ownlist"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"

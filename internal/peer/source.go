@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/home"
-	"harborline/internal/app/invitations"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/store/scratchfs"

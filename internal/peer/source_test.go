@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/note"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/note"
 )
 
 func TestASourcesSpaceHasNoAddressesEvenAfterARenaming(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/invitations"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
 	"harborline/internal/peer"

@@ -11,16 +11,16 @@ import (
 	"sync"
 	"time"
 
-	"harborline/internal/app/comments"
-	"harborline/internal/app/events"
-	"harborline/internal/app/home"
-	"harborline/internal/app/lifetime"
-	"harborline/internal/app/metrics"
-	"harborline/internal/app/operator"
-	"harborline/internal/app/self"
-	"harborline/internal/app/settle"
-	"harborline/internal/app/typing"
-	"harborline/internal/app/upkeep"
+	"harborline/internal/app/documents/comments"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/lifetime"
+	"harborline/internal/app/local/metrics"
+	"harborline/internal/app/local/self"
+	"harborline/internal/app/local/upkeep"
+	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/merging/resolve"
+	"harborline/internal/app/merging/typing"
+	"harborline/internal/app/status/operator"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/base/bootmem"
@@ -379,9 +379,9 @@ func (p *Peer) hostsFor(owners []identity.PersonID) bool {
 }
 
 // newSettleWatcher returns what settles this device's work in the background.
-func (p *Peer) newSettleWatcher() *settle.Watcher {
+func (p *Peer) newSettleWatcher() *resolve.Watcher {
 	current := func(in vault.Scope) bool { return p.node.Freshness(in.Space, in.ID).State.Current() }
-	return settle.NewWatcher(p.settler(), current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
+	return resolve.NewWatcher(p.settler(), current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
 }
 
 // serveCaller syncs with a peer that dialled this one, until the connection ends.
@@ -390,6 +390,6 @@ func (p *Peer) serveCaller(port *gate.Port) {
 	p.node.Serve(port)
 }
 
-func (p *Peer) settler() settle.Settler {
-	return typing.Combining(settle.Settler{Vault: p.vault, Node: p.node, Device: p.device.ID()}, p.config.TypingSlack)
+func (p *Peer) settler() resolve.Settler {
+	return typing.Combining(resolve.Settler{Vault: p.vault, Node: p.node, Device: p.device.ID()}, p.config.TypingSlack)
 }

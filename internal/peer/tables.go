@@ -1,15 +1,15 @@
 package peer
 
 import (
-	"harborline/internal/app/contacts"
-	"harborline/internal/app/home"
-	"harborline/internal/app/invitations"
-	"harborline/internal/app/joining"
-	"harborline/internal/app/latecuts"
-	"harborline/internal/app/links"
-	"harborline/internal/app/moves"
+	"harborline/internal/app/local/contacts"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/links"
+	"harborline/internal/app/local/self"
+	"harborline/internal/app/merging/copyredact"
+	"harborline/internal/app/merging/moves"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/app/publishing"
-	"harborline/internal/app/self"
+	"harborline/internal/app/spaces/joining"
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -26,7 +26,7 @@ type tables struct {
 	departures  home.Table[item.ResourceID, moves.Departure]
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	unreleased  home.Table[item.ResourceID, publishing.Unreleased]
-	sent        latecuts.Table
+	sent        copyredact.Table
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -42,7 +42,7 @@ func loadTables(h *home.Home) (t tables, err error) {
 	if t.unreleased, err = home.LoadTable[item.ResourceID, publishing.Unreleased](h, "unreleased.json"); err != nil {
 		return t, err
 	}
-	if t.sent, err = home.LoadTable[item.ResourceID, []latecuts.Sent](h, "sent.json"); err != nil {
+	if t.sent, err = home.LoadTable[item.ResourceID, []copyredact.Sent](h, "sent.json"); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/folder"
+	"harborline/internal/app/documents/foldersync"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
@@ -43,8 +43,8 @@ func TestAFileWhoseClashIsUndecidedReachesNobodyNew(t *testing.T) {
 				if held, is := errors.AsType[*client.Error](err); want != (is && held.Disclosure != nil && slices.ContainsFunc(held.Disclosure.Warnings, isClash)) {
 					t.Errorf("sharing gives %v", err)
 				}
-				files, _ := folder.ExportNames(must(n.ana.List(ctx, "news", client.ListOptions{Undecided: true}))(t), func(path string) string { return path })
-				if want == slices.ContainsFunc(files, func(f folder.Export) bool { return f.Name == doc.Path }) {
+				files, _ := foldersync.ExportNames(must(n.ana.List(ctx, "news", client.ListOptions{Undecided: true}))(t), func(path string) string { return path })
+				if want == slices.ContainsFunc(files, func(f foldersync.Export) bool { return f.Name == doc.Path }) {
 					t.Errorf("an export has %+v", files)
 				}
 			}

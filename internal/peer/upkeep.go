@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"harborline/internal/app/access"
-	"harborline/internal/app/leftovers"
-	"harborline/internal/app/trails"
+	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/app/merging/trails"
+	"harborline/internal/app/people/access"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/invitations"
+	"harborline/internal/app/people/invitations"
 	"harborline/tools/testnet"
 )
 

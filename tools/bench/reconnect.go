@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/base/await"
 	"harborline/internal/peer"
 	"harborline/internal/sync/gate"

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"

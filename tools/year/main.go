@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"harborline/internal/app/repair"
+	"harborline/internal/app/spaces/replacehosts"
 )
 
 func main() {
 	hosts := flag.Int("hosts", 5, "hosts of each space")
 	usual := flag.String("usual", "24h", "the usual waits to try, separated by commas")
-	urgent := flag.Duration("urgent", repair.DefaultWaits.Urgent, "the urgent wait")
+	urgent := flag.Duration("urgent", replacehosts.DefaultWaits.Urgent, "the urgent wait")
 	outage := flag.Duration("outage", 2*time.Hour, "the mean length of an outage")
 	years := flag.Int("years", 10, "how many years to play, each with another seed")
 	providerDown := flag.Duration("provider-down", 0, "how long a provider with 40% of the peers is down, from the middle of the year; 5000h is for good")
@@ -30,7 +30,7 @@ func main() {
 			return
 		}
 		s := cooperative
-		s.hosts, s.waits, s.outage = *hosts, repair.Waits{Usual: wait, Urgent: min(*urgent, wait)}, *outage
+		s.hosts, s.waits, s.outage = *hosts, replacehosts.Waits{Usual: wait, Urgent: min(*urgent, wait)}, *outage
 		if *providerDown > 0 {
 			s.providers, s.blind, s.providerDown, s.writeOffAfter = unevenProviders, *blind, *providerDown, *writeOff
 		}

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/repair"
+	"harborline/internal/app/spaces/replacehosts"
 	"harborline/internal/net/mesh"
 )
 
@@ -24,7 +24,7 @@ const (
 // scenario is a network and its settings.
 type scenario struct {
 	peers, spaces, owners, hosts int
-	waits                        repair.Waits
+	waits                        replacehosts.Waits
 	// A peer is down for this share of the time, in outages of this mean length. So many leave each month, and others join in their place.
 	downShare, leaveShare float64
 	outage                time.Duration
@@ -39,7 +39,7 @@ type scenario struct {
 	providerDown, writeOffAfter time.Duration
 }
 
-var cooperative = scenario{peers: 350, spaces: 9000, owners: 3000, hosts: 5, waits: repair.DefaultWaits,
+var cooperative = scenario{peers: 350, spaces: 9000, owners: 3000, hosts: 5, waits: replacehosts.DefaultWaits,
 	downShare: 0.03, leaveShare: 0.03, outage: 2 * time.Hour, meanBytes: 2e12 / 9000, length: 12 * month}
 
 // unevenProviders leaves a tenth of the peers on their own.
@@ -231,7 +231,7 @@ func (n *network) noteCrowds() {
 		}
 	}
 	for i, p := range down {
-		if repair.WentDownWithMany(downFor[i], downFor, len(n.members), n.waits) {
+		if replacehosts.WentDownWithMany(downFor[i], downFor, len(n.members), n.waits) {
 			p.withManyUntil = n.now + n.waits.Urgent
 		}
 	}
@@ -282,29 +282,29 @@ func (n *network) review(sp *space) {
 	}
 }
 
-func (n *network) describe(sp *space) repair.Space {
-	described := repair.Space{Want: n.hosts}
+func (n *network) describe(sp *space) replacehosts.Space {
+	described := replacehosts.Space{Want: n.hosts}
 	for _, p := range append(slices.Clip(sp.hosts), sp.learner) {
 		if p == nil {
 			continue
 		}
-		h := repair.Host{Learner: p == sp.learner, For: n.now - p.since, Provider: p.provider, WrittenOff: p.writtenOff}
+		h := replacehosts.Host{Learner: p == sp.learner, For: n.now - p.since, Provider: p.provider, WrittenOff: p.writtenOff}
 		binary.BigEndian.PutUint64(h.ID[:], p.key)
 		if p.down {
-			h.Condition, h.WithMany = repair.Silent, n.now < p.withManyUntil
+			h.Condition, h.WithMany = replacehosts.Silent, n.now < p.withManyUntil
 		} else if h.Learner && n.now < sp.filled {
-			h.Condition, h.For = repair.Filling, n.now-sp.recruited
+			h.Condition, h.For = replacehosts.Filling, n.now-sp.recruited
 		}
 		described.Hosts = append(described.Hosts, h)
 	}
 	return described
 }
 
-func (n *network) take(sp *space, step repair.Step) {
+func (n *network) take(sp *space, step replacehosts.Step) {
 	switch step.Action {
-	case repair.Promote:
+	case replacehosts.Promote:
 		sp.hosts, sp.learner = append(sp.hosts, sp.learner), nil
-	case repair.Dismiss:
+	case replacehosts.Dismiss:
 		gone := sp.learner
 		if i := slices.IndexFunc(sp.hosts, func(p *peer) bool { return p.key == binary.BigEndian.Uint64(step.Peer[:]) }); i >= 0 {
 			gone = sp.hosts[i]

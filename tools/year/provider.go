@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"harborline/internal/app/repair"
+	"harborline/internal/app/spaces/replacehosts"
 	"harborline/internal/net/mesh"
 )
 
@@ -50,5 +50,5 @@ func (n *network) recruit(sp *space) *peer {
 	for i, p := range ranked {
 		entries[i].Key[0], entries[i].Provider = byte(i), p.provider
 	}
-	return ranked[n.describe(sp).Prefer(entries, repair.Recruit, n.waits)[0].Key[0]]
+	return ranked[n.describe(sp).Prefer(entries, replacehosts.Recruit, n.waits)[0].Key[0]]
 }

@@ -11,22 +11,22 @@ import (
 	"strings"
 	"time"
 
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/disclosure"
-	"harborline/internal/app/disclosure/revival"
-	"harborline/internal/app/door"
-	"harborline/internal/app/guests"
-	"harborline/internal/app/handouts"
-	"harborline/internal/app/home"
-	"harborline/internal/app/lifetime"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/moves"
-	"harborline/internal/app/naming"
-	"harborline/internal/app/progress"
+	"harborline/internal/app/guard/disclosure"
+	"harborline/internal/app/guard/door"
+	"harborline/internal/app/guard/handouts"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/lifetime"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/naming"
+	"harborline/internal/app/merging/moves"
+	"harborline/internal/app/merging/resolve"
+	"harborline/internal/app/merging/revival"
+	"harborline/internal/app/merging/trails"
+	"harborline/internal/app/people/guests"
 	"harborline/internal/app/publishing"
-	"harborline/internal/app/settle"
-	"harborline/internal/app/trails"
 	"harborline/internal/base/await"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -44,7 +44,7 @@ type Service struct {
 	Home     *home.Home
 	Node     *replicate.Node
 	Role     mesh.Role
-	Settling *settle.Watcher
+	Settling *resolve.Watcher
 	Pinned   *trails.Watcher
 	Moving   *moves.Open
 	Vault    *vault.Vault
@@ -53,10 +53,10 @@ type Service struct {
 
 	Life       *lifetime.Lifetime
 	Catalog    *catalog.Catalog
-	Arrival    *arrival.Waiter
+	Arrival    *awaitsync.Waiter
 	Names      *naming.Resolver
 	Finder     *locate.Finder
-	Progress   *progress.Tracker
+	Progress   *awaitsave.Tracker
 	Disclosure *disclosure.Checker
 	Door       *door.Door
 	Publishing *publishing.Service
@@ -112,7 +112,7 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 
 // listUnlocked lists the live documents. One may have become locked since the wait for keys, and would then be missing or old.
 func (s *Service) listUnlocked(in vault.Scope, opts schema.ListOptions) ([]vault.Entry, error) {
-	ctx, cancel := context.WithTimeout(s.Life.Ctx, arrival.JoinWait)
+	ctx, cancel := context.WithTimeout(s.Life.Ctx, awaitsync.JoinWait)
 	defer cancel()
 	for {
 		looked := time.Now()

@@ -3,8 +3,8 @@ package documents
 import (
 	"bytes"
 
-	"harborline/internal/app/handouts"
-	"harborline/internal/app/locate"
+	"harborline/internal/app/guard/handouts"
+	"harborline/internal/app/lookup/locate"
 	"harborline/schema"
 )
 

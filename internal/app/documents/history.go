@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/locate"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/locate"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/standing"
@@ -67,10 +67,10 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 		}
 		author := authorOf(r.Author)
 		versions = append(versions, schema.Version{
-			Version: r.Version.String(), Resource: resource, Scope: scope, Parents: describe.IDs(r.Parents),
+			Version: r.Version.String(), Resource: resource, Scope: scope, Parents: apitypes.IDs(r.Parents),
 			Path: r.Path, Size: r.Size, Time: r.Written, Modified: r.Time, Author: author, AuthorName: names[author], Device: r.Author.String(),
 			Action: actionNames[r.Action], Typed: r.Typed, Spell: spells[i].String(),
-			State: describe.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
+			State: apitypes.State(s.Node.Writes.State(at.Scope.Space, r.Version)), Deleted: r.Deleted,
 			Current: r.Version == current.Version && !current.Locked && len(current.Disputed) == 0, SetAside: r.Standing.SetAside(), Disputed: r.Standing == standing.Disputed, Locked: r.Locked,
 			LeftBehind: slices.Contains(current.LeftBehind, r.Version), AfterGap: r.AfterGap, Damaged: r.Damaged,
 			CrossedDeletion: slices.Contains(current.LeftBehind, r.Version) && current.Action != document.MovedAway,

@@ -12,10 +12,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"harborline/internal/app/audience"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/disclosure/revival"
-	"harborline/internal/app/progress"
+	"harborline/internal/app/guard/audience"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/merging/revival"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -26,7 +26,7 @@ import (
 // Import writes many files as bulk traffic, then waits for them all. A file
 // that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it may undo something and the user has not agreed to that.
 func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
-	wait, err := progress.NewWait(opts)
+	wait, err := awaitsave.NewWait(opts)
 	if err != nil {
 		return schema.Imported{}, err
 	}
@@ -51,7 +51,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 	done := func(entry vault.Entry) {
 		mu.Lock()
 		defer mu.Unlock()
-		versions, out.Documents = append(versions, entry.Version), append(out.Documents, describe.Written(entry))
+		versions, out.Documents = append(versions, entry.Version), append(out.Documents, apitypes.Written(entry))
 	}
 	leaveOut := func(file schema.LeftOut) {
 		mu.Lock()
@@ -77,7 +77,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 		if len(versions) == 0 {
 			return schema.Imported{}, err
 		}
-		stopped := *describe.Error(err)
+		stopped := *apitypes.Error(err)
 		stopped.Message = fmt.Sprintf("the import stopped after %d of its files, which stay: %s", len(versions), stopped.Message)
 		return schema.Imported{}, &stopped
 	}
@@ -87,7 +87,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 		}
 	}
 	if err := s.Progress.AwaitAll(ctx, in.Space, wait, versions, reached); err != nil {
-		out.Trouble = describe.Error(err).Message
+		out.Trouble = apitypes.Error(err).Message
 	}
 	slices.SortStableFunc(out.Documents, func(a, b schema.Written) int { return cmp.Compare(a.Path, b.Path) })
 	return out, opts.Explain(out.State, out.Trouble)

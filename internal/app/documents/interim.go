@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/ancestry"
+	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

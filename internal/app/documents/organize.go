@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 
-	"harborline/internal/app/door"
-	"harborline/internal/app/leftovers"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/moves"
-	"harborline/internal/app/progress"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/guard/door"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/app/merging/moves"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -20,7 +20,7 @@ import (
 
 // alter is write for an operation on a document that exists, or once did.
 func (s *Service) alter(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, op func(context.Context, locate.Document) (vault.Entry, error)) (schema.Written, error) {
-	ctx = progress.Patient(ctx, opts.Timeout)
+	ctx = awaitsave.Patient(ctx, opts.Timeout)
 	return s.write(ctx, doc, opts, false, func(_ vault.Scope, w vault.Write) (vault.Entry, error) {
 		at, err := s.Finder.Find(doc)
 		if err != nil {
@@ -62,7 +62,7 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	} else if locate.IsBlank(to.Path) {
 		return schema.Written{}, locate.ErrBlankPath()
 	}
-	if _, err := progress.NewWait(opts); err != nil {
+	if _, err := awaitsave.NewWait(opts); err != nil {
 		return schema.Written{}, err
 	}
 	var takedown *schema.Takedown
@@ -95,11 +95,11 @@ func (s *Service) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if err != nil {
 		return out, err
 	}
-	batch, ended := progress.NewBatch(opts), schema.Replicated
+	batch, ended := awaitsave.NewBatch(opts), schema.Replicated
 	if written.Scope != original.Scope {
 		ended = s.Moves().Await(ctx, original, batch)
 	}
-	out.State = progress.Weaker(ended, batch.Await(ctx, s.Progress, written.Scope.Space, written.Version))
+	out.State = awaitsave.Weaker(ended, batch.Await(ctx, s.Progress, written.Scope.Space, written.Version))
 	out.Takedown, out.Trouble = takedown, batch.Trouble
 	return out, s.Guests.ConfirmEnds(ctx, original, opts, s.Publishing.ConfirmTakedown(ctx, takedown, opts, opts.Explain(out.State, out.Trouble)))
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"harborline/internal/app/disclosure/revival"
+	"harborline/internal/app/merging/revival"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"

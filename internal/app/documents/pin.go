@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 
-	"harborline/internal/app/describe"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/trails"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/trails"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/replicate"
@@ -26,7 +26,7 @@ func (s *Service) Pin(ctx context.Context, req schema.PinRequest) (schema.Docume
 	unsaved := s.Node.Sync(ctx)
 	s.Pinned.Review(at.Scope.Space)
 	doc, err := s.Stat(req.Doc)
-	return doc, describe.DoneHere(cmp.Or(unsaved, err))
+	return doc, apitypes.DoneHere(cmp.Or(unsaved, err))
 }
 
 // MovePins passes on the pins of a space's documents that have moved. It is a [trails.Job].

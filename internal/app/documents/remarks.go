@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/comments"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/locate"
+	"harborline/internal/app/documents/comments"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/locate"
 	"harborline/internal/content/standing"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -37,7 +37,7 @@ func (s *Service) remarksToReview(in vault.Scope, margin item.ResourceID, names 
 		waiting = append(waiting, schema.Version{
 			Version: r.ID.String(), Resource: subject.String(), Scope: in.ID.String(), Path: path, Spell: r.ID.String(),
 			Comment: words, Size: int64(len(words)), Time: r.Written, Author: author, AuthorName: names[author], Device: r.Author.String(),
-			State: describe.State(s.Node.Writes.State(in.Space, r.ID)), SetAside: true, Disputed: r.Standing == standing.Disputed,
+			State: apitypes.State(s.Node.Writes.State(in.Space, r.ID)), SetAside: true, Disputed: r.Standing == standing.Disputed,
 		})
 	}
 	slices.SortStableFunc(waiting, func(a, b schema.Version) int { return b.Time.Compare(a.Time) })

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/describe"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/typing"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/typing"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -96,7 +96,7 @@ func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Ty
 	typed.Document = s.Finder.DescribeDocument(story.Current, authorOf)
 	if typed.Document.Moved && len(typed.Base) == 1 { // What matters to the editor is how safe its own text is.
 		own, _ := item.ParseID(typed.Base[0]) // the story wrote it
-		typed.Document.State = describe.State(s.Node.Writes.State(at.Scope.Space, own))
+		typed.Document.State = apitypes.State(s.Node.Writes.State(at.Scope.Space, own))
 	}
 	for _, c := range story.Conflicts(ctx, req) {
 		typed.Conflicts = append(typed.Conflicts, schema.TypedConflict{Kept: c.Kept.String(), Other: c.Of.String(), Copy: s.Finder.DescribeDocument(c.Document, authorOf)})

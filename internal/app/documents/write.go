@@ -8,11 +8,11 @@ import (
 	"io"
 	"slices"
 
-	"harborline/internal/app/audience"
-	"harborline/internal/app/door"
-	"harborline/internal/app/input"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/progress"
+	"harborline/internal/app/guard/audience"
+	"harborline/internal/app/guard/door"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/locate"
 	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
@@ -44,7 +44,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 	if content, err = readFirst(content, opts.Size); err != nil {
 		return schema.Written{}, err
 	}
-	ctx = progress.Patient(ctx, opts.Timeout)
+	ctx = awaitsave.Patient(ctx, opts.Timeout)
 	if in, err := s.Names.Scope(doc.Scope); err == nil && doc.Resource == "" && opts.Base == "" { // The write reports a bad scope.
 		if err := s.Moves().Vacate(ctx, in, doc.Path); err != nil {
 			return schema.Written{}, locate.About(doc, err)
@@ -80,7 +80,7 @@ func readFirst(content io.Reader, size int64) (io.Reader, error) {
 
 // Commit is Put for content that the application cut into chunks itself.
 func (s *Service) Commit(ctx context.Context, doc schema.Doc, pieces []schema.Piece, opts schema.WriteOptions) (schema.Written, error) {
-	ctx = progress.Patient(ctx, opts.Timeout)
+	ctx = awaitsave.Patient(ctx, opts.Timeout)
 	openEnded := slices.ContainsFunc(pieces, func(piece schema.Piece) bool { return piece.Count < 0 })
 	return s.writeText(ctx, doc, opts, openEnded, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
 		var base []vault.ChunkInfo
@@ -137,7 +137,7 @@ func expand(pieces []schema.Piece, baseChunks int) ([]vault.Chunk, error) {
 // write checks the conditions in opts, lets store write the version, and
 // waits. With pin, store is told the parent even if opts name none.
 func (s *Service) write(ctx context.Context, doc schema.Doc, opts schema.WriteOptions, pin bool, store func(vault.Scope, vault.Write) (vault.Entry, error)) (schema.Written, error) {
-	wait, err := progress.NewWait(opts)
+	wait, err := awaitsave.NewWait(opts)
 	if err != nil {
 		return schema.Written{}, err
 	}
@@ -145,7 +145,7 @@ func (s *Service) write(ctx context.Context, doc schema.Doc, opts schema.WriteOp
 	if err != nil {
 		return schema.Written{}, err
 	}
-	entry, err := s.writeIn(progress.Patient(ctx, opts.Timeout), in, doc, opts, pin, store)
+	entry, err := s.writeIn(awaitsave.Patient(ctx, opts.Timeout), in, doc, opts, pin, store)
 	if errors.Is(err, vault.ErrForbidden) {
 		err = cmp.Or(s.Names.RequireNow(in, authority.Write), err)
 	}

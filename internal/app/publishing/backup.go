@@ -1,6 +1,6 @@
 package publishing
 
-import "harborline/internal/app/home"
+import "harborline/internal/app/local/home"
 
 var _ home.Revocable[Unreleased] = Unreleased{}
 

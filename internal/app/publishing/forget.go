@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/publication"
-	"harborline/internal/app/trails"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/trails"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

@@ -8,7 +8,7 @@ import (
 	"encoding/json"
 	"strings"
 
-	"harborline/internal/app/publication"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"harborline/internal/app/publication"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/content/vault"
 	"harborline/schema"
 )

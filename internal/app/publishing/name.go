@@ -4,7 +4,7 @@ import (
 	"path"
 	"slices"
 
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/input"
 	"harborline/internal/content/vault"
 	"harborline/schema"
 )

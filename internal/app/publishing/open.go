@@ -5,8 +5,8 @@ import (
 	"context"
 	"maps"
 
-	"harborline/internal/app/input"
-	"harborline/internal/app/progress"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/awaitsave"
 	"harborline/internal/sync/item"
 	"harborline/schema"
 )
@@ -34,7 +34,7 @@ func (s *Service) awaitDeferred(ctx context.Context, resource item.ResourceID, u
 	if opts.Wait != schema.Pending && opts.Wait != schema.Local {
 		var made schema.Published
 		var err error
-		batch := progress.NewBatch(opts)
+		batch := awaitsave.NewBatch(opts)
 		s.Life.Poll(ctx, cmp.Or(opts.Timeout, schema.DefaultTimeout), func() bool {
 			made, err = s.resume(ctx, *u, batch.Options())
 			return err == nil || isRefusal(err) || schema.CodeOf(err) == schema.CodeInDoubt || !isOpen()

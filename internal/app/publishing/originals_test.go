@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/internal/app/merging/trails"
 	"harborline/internal/app/publishing"
-	"harborline/internal/app/trails"
 	"harborline/tools/testnet"
 )
 

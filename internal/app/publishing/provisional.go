@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/describe"
-	"harborline/internal/app/door"
-	"harborline/internal/app/publication"
-	"harborline/internal/app/trails"
+	"harborline/internal/app/guard/door"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/trails"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
@@ -67,7 +67,7 @@ func (s *Service) isUntouched(ctx context.Context, link publication.Link, public
 	answer := schema.Consent{Confirmed: true, KeepMetadata: true, Answers: u.Question} // The copy has been cleaned already.
 	text, err := s.clearNow(door.Begin(ctx, 0), door.Exit{From: u.Original, Version: source, Seen: u.Seen, To: public.Scope, Publishing: true, Consent: answer})
 	if err != nil {
-		if code := describe.DocumentError(err).Code; (code == schema.CodeConflict || code == schema.CodeNotFound) && !s.hasMoved(u.Original) {
+		if code := apitypes.DocumentError(err).Code; (code == schema.CodeConflict || code == schema.CodeNotFound) && !s.hasMoved(u.Original) {
 			err = nil
 		}
 		return false, err

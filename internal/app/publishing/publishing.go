@@ -12,21 +12,21 @@ import (
 	"sync"
 	"time"
 
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/disclosure"
-	"harborline/internal/app/door"
-	"harborline/internal/app/home"
-	"harborline/internal/app/input"
-	"harborline/internal/app/lifetime"
-	"harborline/internal/app/links"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/moves"
-	"harborline/internal/app/naming"
-	"harborline/internal/app/progress"
-	"harborline/internal/app/publication"
-	"harborline/internal/app/reach"
-	"harborline/internal/app/trails"
+	"harborline/internal/app/guard/disclosure"
+	"harborline/internal/app/guard/door"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/lifetime"
+	"harborline/internal/app/local/links"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/naming"
+	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/moves"
+	"harborline/internal/app/merging/trails"
+	"harborline/internal/app/spaces/dial"
 	"harborline/internal/authority"
 	"harborline/internal/base/await"
 	"harborline/internal/content/document"
@@ -47,10 +47,10 @@ type Service struct {
 
 	Life       *lifetime.Lifetime
 	Catalog    *catalog.Catalog
-	Reach      *reach.Service
+	Reach      *dial.Service
 	Names      *naming.Resolver
 	Finder     *locate.Finder
-	Progress   *progress.Tracker
+	Progress   *awaitsave.Tracker
 	Disclosure *disclosure.Checker
 	Door       *door.Door
 	Moving     *moves.Open
@@ -94,7 +94,7 @@ func (s *Service) Publish(ctx context.Context, req schema.PublishRequest) (schem
 // publish is Publish, or with resumed set the repetition of a deferred one.
 func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resumed *resumption) (out schema.Published, err error) {
 	wait := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
-	if _, err := progress.NewWait(wait); err != nil {
+	if _, err := awaitsave.NewWait(wait); err != nil {
 		return out, err
 	}
 	from, version, err := s.Finder.FindVersion(req.Doc, req.Version)
@@ -197,7 +197,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		err = s.answer(intent, made)
 	}
 	if err != nil && !s.undo(intent, made) {
-		return out, schema.Errorf(schema.CodeInDoubt, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), describe.Error(err).Message).
+		return out, schema.Errorf(schema.CodeInDoubt, "%q was not published properly, and the public may see it until that is undone: %s", input.Clip(req.Doc.String()), apitypes.Error(err).Message).
 			WithHint("free some disk space if that is short, and withdraw it if `harborline publish list` then shows it")
 	}
 	return out, locate.About(req.Doc, err)
@@ -206,10 +206,10 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 // awaitCopies waits for what a publication wrote, but not for a version that a withdrawal has erased meanwhile.
 // It returns the first of the others, which it describes in out with the weakest of their states.
 func (s *Service) awaitCopies(ctx context.Context, opts schema.WriteOptions, made []edition, out *schema.Published) (first vault.Entry, _ error) {
-	batch, found := progress.NewBatch(opts), false
+	batch, found := awaitsave.NewBatch(opts), false
 	for _, e := range made {
 		var state schema.State
-		wait, err := progress.NewWait(batch.Options())
+		wait, err := awaitsave.NewWait(batch.Options())
 		if err == nil {
 			err = s.Progress.AwaitAll(ctx, e.Scope.Space, wait, []item.ID{e.Version}, func(_ int, reached schema.State) { state = reached })
 		}
@@ -219,8 +219,8 @@ func (s *Service) awaitCopies(ctx context.Context, opts schema.WriteOptions, mad
 			first, found, out.Publication = e.Entry, true, s.describePublication(e.Entry)
 			out.State = state
 		}
-		if out.State = progress.Weaker(out.State, state); ctx.Err() == nil && err != nil && out.State == schema.Pending {
-			out.Trouble = describe.Error(err).Message // It waits for the disk, as its undoing would.
+		if out.State = awaitsave.Weaker(out.State, state); ctx.Err() == nil && err != nil && out.State == schema.Pending {
+			out.Trouble = apitypes.Error(err).Message // It waits for the disk, as its undoing would.
 		} else if err != nil {
 			return first, err
 		}
@@ -397,7 +397,7 @@ func (s *Service) describePublication(entry vault.Entry) schema.Publication {
 	return schema.Publication{
 		Link:     links.Public{Resource: entry.Resource, Hosts: s.Reach.HostsLink(space).Hosts}.String(),
 		Resource: entry.Resource.String(), Version: entry.Version.String(), Scope: entry.Scope.ID.String(),
-		Path: entry.Path, Size: entry.Size, State: describe.State(state),
+		Path: entry.Path, Size: entry.Size, State: apitypes.State(state),
 	}
 }
 

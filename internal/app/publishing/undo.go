@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/app/home"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/base/osfile"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/input"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"harborline/internal/app/publication"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/schema"

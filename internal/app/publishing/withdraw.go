@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/describe"
-	"harborline/internal/app/input"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/progress"
-	"harborline/internal/app/publication"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/awaitsave"
+	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/lookup/publication"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -26,7 +26,7 @@ func (s *Service) Withdraw(ctx context.Context, req schema.WithdrawRequest) (sch
 		return schema.Written{}, err
 	}
 	opts := schema.WriteOptions{Wait: req.Wait, Timeout: time.Duration(req.Timeout)}
-	wait, err := progress.NewWait(opts)
+	wait, err := awaitsave.NewWait(opts)
 	if err != nil {
 		return schema.Written{}, err
 	}
@@ -84,7 +84,7 @@ func neverWritten(name string, space authority.SpaceID, heard bool) schema.Writt
 // AfterTakeDown returns what to report of an error in a request that began by taking down a document's public copies, one of which was up.
 // A recall or a withdrawal stands, whatever becomes of the rest.
 func (s *Service) AfterTakeDown(doc vault.Doc, err error) error {
-	if !describe.Failed(err) {
+	if !apitypes.Failed(err) {
 		return err
 	}
 	register := s.Publications()
@@ -92,7 +92,7 @@ func (s *Service) AfterTakeDown(doc vault.Doc, err error) error {
 	if len(copies) == 0 || slices.ContainsFunc(copies, func(c publication.Copy) bool { return c.Up() && !register.Recalled(c.Link) }) {
 		return err
 	}
-	return describe.Partly("the public copy comes down", err)
+	return apitypes.Partly("the public copy comes down", err)
 }
 
 // withdrawAll withdraws some copies, and recalls any that this device has not heard of.

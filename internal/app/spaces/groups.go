@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"harborline/internal/app/describe"
-	"harborline/internal/app/input"
-	"harborline/internal/app/note"
-	"harborline/internal/app/records"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/note"
+	"harborline/internal/app/spaces/records"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -58,7 +58,7 @@ func (s *Service) CreateGroup(ctx context.Context, req schema.ScopeRequest) (sch
 	named := note.Name{Path: s.namePath(group, s.Catalog.ScopeNames(group.Space)[group.Space.Root()], name)}
 	err = s.Life.Insist("naming a group", func() error { return s.Catalog.WriteNote(group, named) })
 	s.Upkeep.Mark(group.Space)
-	return s.Catalog.DescribeScope(group), describe.DoneHere(cmp.Or(err, s.Node.Sync(ctx)))
+	return s.Catalog.DescribeScope(group), apitypes.DoneHere(cmp.Or(err, s.Node.Sync(ctx)))
 }
 
 // namePath returns the path for a scope's name note.
@@ -102,14 +102,14 @@ func (s *Service) Rename(ctx context.Context, req schema.RenameRequest) (schema.
 		renamed := s.Catalog.NameNote(below)
 		renamed.Path, renamed.Revision = path, renamed.Revision+1
 		if err := s.Catalog.WriteNote(below, renamed); err != nil && begun {
-			return schema.Scope{}, schema.Errorf(schema.CodeTimeout, "renamed, but those who are only in some of its groups still see the old name: %s", describe.Error(err).Message).
+			return schema.Scope{}, schema.Errorf(schema.CodeTimeout, "renamed, but those who are only in some of its groups still see the old name: %s", apitypes.Error(err).Message).
 				WithHint("put that right, and rename it again")
 		} else if err != nil {
 			return schema.Scope{}, err
 		}
 		begun = true
 	}
-	return s.Catalog.DescribeScope(scope), describe.DoneHere(s.Node.Sync(ctx))
+	return s.Catalog.DescribeScope(scope), apitypes.DoneHere(s.Node.Sync(ctx))
 }
 
 // Scopes lists the scopes of a space, parents first; or of every space if space is empty.

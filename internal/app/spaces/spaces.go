@@ -6,21 +6,21 @@ import (
 	"context"
 	"slices"
 
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/home"
-	"harborline/internal/app/hosting"
-	"harborline/internal/app/input"
-	"harborline/internal/app/joining"
-	"harborline/internal/app/lifetime"
-	"harborline/internal/app/naming"
-	"harborline/internal/app/note"
-	"harborline/internal/app/ownlist"
-	"harborline/internal/app/reach"
-	"harborline/internal/app/records"
-	"harborline/internal/app/self"
-	"harborline/internal/app/upkeep"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/input"
+	"harborline/internal/app/local/lifetime"
+	"harborline/internal/app/local/ownlist"
+	"harborline/internal/app/local/self"
+	"harborline/internal/app/local/upkeep"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/naming"
+	"harborline/internal/app/lookup/note"
+	"harborline/internal/app/spaces/dial"
+	"harborline/internal/app/spaces/hosting"
+	"harborline/internal/app/spaces/joining"
+	"harborline/internal/app/spaces/records"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -40,8 +40,8 @@ type Service struct {
 	Life    *lifetime.Lifetime
 	Self    *self.Self
 	Catalog *catalog.Catalog
-	Reach   *reach.Service
-	Arrival *arrival.Waiter
+	Reach   *dial.Service
+	Arrival *awaitsync.Waiter
 	Joining *joining.Service
 	Names   *naming.Resolver
 	Ledger  *records.Ledger
@@ -58,7 +58,7 @@ type Service struct {
 func (s *Service) Create(ctx context.Context, req schema.SpaceRequest) (schema.Space, error) {
 	made, err := s.CreateWith(ctx, req, nil)
 	if made.Space != "" {
-		err = describe.DoneHere(err)
+		err = apitypes.DoneHere(err)
 	}
 	return made, err
 }
@@ -228,8 +228,8 @@ func (s *Service) List() []schema.Space {
 func (s *Service) describeSpace(space authority.SpaceID) schema.Space {
 	out := schema.Space{Space: space.String(), Name: s.Catalog.ScopeNames(space)[space.Root()], Link: s.Reach.LinkTo(space).String()}
 	_ = s.Node.Graph(space, func(g *authority.Graph) {
-		out.Owners, out.Hosts = describe.IDs(g.Owners()), describe.IDs(g.Hosts())
-		out.Level = describe.Level(g.DeviceLevel(s.Device.ID(), space.Root()))
+		out.Owners, out.Hosts = apitypes.IDs(g.Owners()), apitypes.IDs(g.Hosts())
+		out.Level = apitypes.Level(g.DeviceLevel(s.Device.ID(), space.Root()))
 	})
 	return out
 }

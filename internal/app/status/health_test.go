@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"testing"
 
-	"harborline/internal/app/lifetime"
+	"harborline/internal/app/local/lifetime"
 	"harborline/internal/sync/store"
 	"harborline/schema"
 	"harborline/tools/crashfs"

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"harborline/internal/app/describe"
+	"harborline/internal/app/local/apitypes"
 	"harborline/schema"
 )
 
@@ -78,7 +78,7 @@ func (r *Reporter) WriteMetrics(w io.Writer) {
 		if r.Arrival.IsCancelled(status.Space) {
 			continue
 		}
-		states[describe.SyncState(status.State)]++
+		states[apitypes.SyncState(status.State)]++
 		unsaved, damaged = unsaved+status.Unsaved, damaged+len(status.Incomplete)
 	}
 	gauge("unsaved_writes", "Writes that no other peer has confirmed.", unsaved)

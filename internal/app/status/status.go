@@ -10,22 +10,22 @@ import (
 	"slices"
 	"time"
 
-	"harborline/internal/app/access"
-	"harborline/internal/app/arrival"
-	"harborline/internal/app/catalog"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/devices"
-	"harborline/internal/app/health"
-	"harborline/internal/app/invitations"
-	"harborline/internal/app/joining"
-	"harborline/internal/app/leftovers"
-	"harborline/internal/app/lifetime"
-	"harborline/internal/app/metrics"
-	"harborline/internal/app/naming"
-	"harborline/internal/app/neighbours"
-	"harborline/internal/app/reach"
-	"harborline/internal/app/self"
-	"harborline/internal/app/settle"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/lifetime"
+	"harborline/internal/app/local/metrics"
+	"harborline/internal/app/local/self"
+	"harborline/internal/app/lookup/awaitsync"
+	"harborline/internal/app/lookup/catalog"
+	"harborline/internal/app/lookup/naming"
+	"harborline/internal/app/merging/leftovers"
+	"harborline/internal/app/merging/resolve"
+	"harborline/internal/app/people/access"
+	"harborline/internal/app/people/devices"
+	"harborline/internal/app/people/invitations"
+	"harborline/internal/app/spaces/dial"
+	"harborline/internal/app/spaces/joining"
+	"harborline/internal/app/spaces/neighbours"
+	"harborline/internal/app/status/health"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -46,16 +46,16 @@ type Reporter struct {
 	Counters *metrics.Counters
 	Node     *replicate.Node
 	Role     mesh.Role
-	Settling *settle.Watcher
+	Settling *resolve.Watcher
 	Store    *store.Store
 	Vault    *vault.Vault
 
 	Life       *lifetime.Lifetime
 	Self       *self.Self
 	Catalog    *catalog.Catalog
-	Reach      *reach.Service
+	Reach      *dial.Service
 	Neighbours *neighbours.Service
-	Arrival    *arrival.Waiter
+	Arrival    *awaitsync.Waiter
 	Joining    *joining.Service
 	Names      *naming.Resolver
 	Access     *access.Service
@@ -127,7 +127,7 @@ func (r *Reporter) Report(ctx context.Context) schema.Status {
 func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStatus {
 	space := status.Space
 	out := schema.SpaceStatus{
-		Space: space.String(), Name: r.Catalog.LastName(space), State: describe.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
+		Space: space.String(), Name: r.Catalog.LastName(space), State: apitypes.SyncState(status.State), LastSync: r.Arrival.LastSync(space, status.Freshness),
 		Serving: status.Serving, ToReview: status.ToReview, AbsentBytes: status.Absent, BytesToCome: status.ToCome,
 		Unsaved: status.Unsaved, UnsavedDocuments: status.UnsavedResources, Checking: status.Checking, Removed: status.Membership == authority.Former, Needed: status.Needed, Released: status.Released,
 		Peers: []schema.PeerStatus{}, Heads: []string{},
@@ -145,15 +145,15 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 	case status.Listed && out.State != schema.InSync:
 		out.Reason = "every document is listed and can be read, and their history or content is still arriving"
 	case out.State == schema.Offline && status.Freshness.State == freshness.Current: // Only by its own word, as a space's only host is.
-		out.Reason, out.LastSync = arrival.Reasons[freshness.Offline], time.Time{}
+		out.Reason, out.LastSync = awaitsync.Reasons[freshness.Offline], time.Time{}
 	case out.State != schema.InSync:
-		out.Reason = arrival.Reasons[status.Freshness.State]
+		out.Reason = awaitsync.Reasons[status.Freshness.State]
 	case awaited > 0:
 		out.State, out.Reason = schema.Behind, fmt.Sprintf("%d documents wait for a key, which comes when a colleague's device is online", awaited)
 	}
 	hosts, lateCuts := 0, 0
 	if r.Node.Graph(space, func(g *authority.Graph) {
-		out.Heads, hosts = describe.IDs(g.Heads()), len(g.Hosts())
+		out.Heads, hosts = apitypes.IDs(g.Heads()), len(g.Hosts())
 		out.Pending = describePending(g, status)
 		out.PersonRemoved = out.Removed && r.Role != mesh.RoleCommunity && !invitations.HasAccess(g, r.Device.Person())
 		if g.DeviceLevel(r.Device.ID(), space.Root()) == authority.Admin {

@@ -37,12 +37,20 @@ var (
 	ErrExists    = errors.New("another document has that path")
 	ErrNoKey     = errors.New("the key has not arrived yet")
 	ErrForbidden = replicate.ErrForbidden
+
+	ErrEditedSince = errors.New("it is a deletion, and others have edited the document since")
+	ErrOutOfReach  = errors.New("the document has been moved to a place where this device may not write")
 )
 
 // Scope names a space itself, one of its groups, or its public scope.
 type Scope struct {
 	Space authority.SpaceID
 	ID    authority.ScopeID
+}
+
+// GuestCopyOf returns the one document of a guest group. Its seed is the group's ID, so that every device means the same.
+func GuestCopyOf(group Scope) item.ResourceID {
+	return item.AnchorOf(group.Space, group.ID).Resource(group.ID)
 }
 
 // Config is what a Vault needs.

@@ -11,7 +11,7 @@ import (
 	"strconv"
 
 	"harborline/client"
-	"harborline/internal/app/describe"
+	"harborline/internal/app/local/apitypes"
 	"harborline/internal/peer"
 	"harborline/internal/ui/apijson"
 )
@@ -89,7 +89,7 @@ func (c *call) fail(err error) {
 	if c.fresh == peer.Unarrived { // The error says whether it may still come.
 		c.w.Header().Del(client.HeaderFreshness)
 	}
-	e := describe.Error(err)
+	e := apitypes.Error(err)
 	c.send(statusOf(e.Code), client.Failure{Error: e})
 }
 

@@ -7,7 +7,7 @@ import (
 	"net/url"
 
 	"harborline/client"
-	"harborline/internal/app/describe"
+	"harborline/internal/app/local/apitypes"
 	"harborline/internal/peer"
 )
 
@@ -17,7 +17,7 @@ func change[In, Out any](path, summary string, op func(*peer.Peer, context.Conte
 	r := post(path, summary, func(p *peer.Peer, ctx context.Context, in In) (Out, error) {
 		out, err := op(p, ctx, in)
 		if client.CodeOf(err) == client.CodeTimeout {
-			err = pendingError{describe.Error(err), out}
+			err = pendingError{apitypes.Error(err), out}
 		}
 		return out, err
 	})

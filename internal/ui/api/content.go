@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/locate"
+	"harborline/internal/app/lookup/locate"
 )
 
 // sendContent fails only if not even the first byte can be read. After that the body stops short, and asking for the rest gives the cause.

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"harborline/client"
-	"harborline/internal/app/locate"
-	"harborline/internal/app/unsaved"
+	"harborline/internal/app/local/unsaved"
+	"harborline/internal/app/lookup/locate"
 	"harborline/internal/peer"
 )
 

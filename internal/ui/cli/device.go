@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/app/devices"
+	"harborline/internal/app/people/devices"
 	"harborline/internal/peer"
 )
 

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborline/client"
-	"harborline/internal/app/folder"
+	"harborline/internal/app/documents/foldersync"
 )
 
 type getCmd struct {
@@ -171,7 +171,7 @@ func listForExport(ctx context.Context, c *client.Client, scope string, opts cli
 
 // writeDocuments writes the current versions of some documents under root, each at the place for its path.
 func writeDocuments(ctx context.Context, e *env, c *client.Client, docs []client.Document, root *os.Root, place func(string) string) (exported, error) {
-	files, leftOut := folder.ExportNames(docs, place)
+	files, leftOut := foldersync.ExportNames(docs, place)
 	var disputed error
 	for i, file := range slices.Backward(files) {
 		if len(file.Disputed) > 0 {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/base/await"
 )
 

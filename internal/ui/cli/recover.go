@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/input"
+	"harborline/internal/app/local/input"
 	"harborline/internal/peer"
 	"harborline/internal/ui/launcher"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/peer"
 	"harborline/internal/ui/launcher"
 )

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"log/slog"
 
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/base/autostart"
 	"harborline/internal/peer"
 	"harborline/internal/ui/launcher"

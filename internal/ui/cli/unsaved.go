@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/base/atrest"
 )
 

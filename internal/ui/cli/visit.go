@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/home"
-	"harborline/internal/app/passcode"
+	"harborline/internal/app/local/home"
+	"harborline/internal/app/local/passcode"
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
 )

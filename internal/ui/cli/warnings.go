@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 
 	"harborline/client"
-	"harborline/internal/app/audience"
-	"harborline/internal/app/folder"
+	"harborline/internal/app/documents/foldersync"
+	"harborline/internal/app/guard/audience"
 )
 
 // errUnseen is why a file that a source was not asked about is not sent.
@@ -88,7 +88,7 @@ func (c consignment) examine(ctx context.Context, name, path string) ([]client.W
 		return nil, err
 	}
 	defer f.Close()
-	passed, err := audience.Guard{Source: true, IsLeftover: folder.IsLeftover}.Pass(ctx,
+	passed, err := audience.Guard{Source: true, IsLeftover: foldersync.IsLeftover}.Pass(ctx,
 		audience.Passage{Over: audience.Target{Path: filepath.ToSlash(path)}, Consent: client.Consent{Confirmed: true, KeepMetadata: c.KeepMetadata}}, f)
 	for i := range passed.Warnings {
 		passed.Warnings[i].Path = name

@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"harborline/client"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/home"
 	"harborline/internal/peer"
 	"harborline/internal/ui/web"
 )
@@ -88,7 +88,7 @@ func (a *App) standing(ctx context.Context) Standing {
 	case s.Protected:
 		s.Stage = web.Locked
 	case err != nil:
-		s.Failure = describe.Error(err)
+		s.Failure = apitypes.Error(err)
 	}
 	return s
 }
@@ -185,5 +185,5 @@ func explained(err error) error {
 	if err == nil {
 		return nil
 	}
-	return describe.Error(err)
+	return apitypes.Error(err)
 }

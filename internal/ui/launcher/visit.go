@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/describe"
-	"harborline/internal/app/invitations"
-	"harborline/internal/app/passcode"
+	"harborline/internal/app/local/apitypes"
+	"harborline/internal/app/local/passcode"
+	"harborline/internal/app/people/invitations"
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
 	"harborline/internal/ui/web"
@@ -162,7 +162,7 @@ func (v *visit) join(ctx context.Context) {
 		}
 		v.mu.Lock()
 		if v.state.Delay = delay; err != nil {
-			v.state.Failure = describe.Error(err)
+			v.state.Failure = apitypes.Error(err)
 		} else if delay == "" {
 			v.state.Space = joined.Space
 		}
@@ -209,7 +209,7 @@ func (v *visit) describe(ctx context.Context) (visitState, error) {
 	if state.Unsaved = v.unsaved(ctx); state.Space == "" {
 		return state, nil
 	} else if err := v.peer.CheckVisit(); err != nil {
-		return visitState{Stage: state.Stage, Failure: describe.Error(err)}, nil
+		return visitState{Stage: state.Stage, Failure: apitypes.Error(err)}, nil
 	}
 	graph, _ := v.client.Graph(ctx, state.Space) // the conversation says why there is none
 	for _, owner := range graph.Owners {

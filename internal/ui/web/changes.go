@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"harborline/client"
-	"harborline/internal/app/typing"
+	"harborline/internal/app/merging/typing"
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/ytext"
 )

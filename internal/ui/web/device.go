@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 )
 
 // deviceOperations are those of the pages about this device and the person's others.

@@ -19,7 +19,7 @@ import (
 	"github.com/yuin/goldmark/util"
 
 	"harborline/client"
-	"harborline/internal/app/typing"
+	"harborline/internal/app/merging/typing"
 	"harborline/internal/base/sandbox"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"harborline/client"
-	"harborline/internal/app/folder"
+	"harborline/internal/app/documents/foldersync"
 )
 
 type moveTreeRequest struct {
@@ -73,7 +73,7 @@ func (s *Server) offerTree(ctx context.Context, at client.Doc) (treeTicket, erro
 		}
 	}
 	docs = slices.DeleteFunc(docs, func(d client.Document) bool { return d.OnlySetAside })
-	files, leftOut := folder.ExportNames(docs, func(path string) string { return strings.TrimPrefix(path, prefix) })
+	files, leftOut := foldersync.ExportNames(docs, func(path string) string { return strings.TrimPrefix(path, prefix) })
 	if len(files) == 0 {
 		return treeTicket{}, client.Errorf(client.CodeNotFound, "the folder has nothing to download")
 	}
@@ -100,7 +100,7 @@ func salt() []byte {
 	return append([]byte{'h', 'l', byte(len(random)), 0}, random...)
 }
 
-func (s *Server) writeArchive(ctx context.Context, w io.Writer, top string, files []folder.Export) error {
+func (s *Server) writeArchive(ctx context.Context, w io.Writer, top string, files []foldersync.Export) error {
 	archive, extra := zip.NewWriter(w), salt()
 	for _, file := range files {
 		content, err := s.peer.Get(ctx, client.Doc{Scope: file.Scope, Resource: file.Resource}, file.Version)

@@ -117,7 +117,7 @@ var bugs = []bug{
 		{freshness + "voters.go", "return v.Majority(some) || 2*in == size", "return in > 0 || v.Majority(some) || 2*in == size"},
 	}},
 	{"old-answers-unmarked", check.HonestAnswers, []edit{
-		{"internal/app/arrival/freshness.go", "Current: report.State.UpToDate(),", "Current: true,"},
+		{"internal/app/lookup/awaitsync/freshness.go", "Current: report.State.UpToDate(),", "Current: true,"},
 	}},
 	{"heads-to-strangers", check.NoMetadata, []edit{
 		{replicate + "recordflow.go", "if c.membership != authority.Stranger {\n\t\tg :=", "if c.membership == authority.Stranger && c.space != nil && c.space.graph != nil {\nm.Heads = c.space.graph.Heads()\n}\nif c.membership != authority.Stranger {\ng :="},

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 )
 
 func TestTheInboxEndsTheQuestionsAfterDamageToTheRecordOfDownloads(t *testing.T) {

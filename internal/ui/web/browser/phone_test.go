@@ -27,7 +27,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"harborline/client"
-	"harborline/internal/app/home"
+	"harborline/internal/app/local/home"
 	"harborline/internal/peer"
 	"harborline/internal/ui/cluster"
 	"harborline/internal/ui/phone"

@@ -1,0 +1,85 @@
+package resolve
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"harborline/internal/app/merging/ancestry"
+	"harborline/internal/content/document"
+	"harborline/internal/content/merge"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+	"harborline/schema"
+)
+
+// Undecided reports whether a file may have what was taken out in a version that it clashed with. That lasts until a person
+// has dealt with the conflict copy, or has written on both versions. Prose never is, since a join takes such words out of it.
+// Any file is, while it undoes a removal from the document that it has replaced.
+func (s Settler) Undecided(ctx context.Context, file vault.Entry) bool {
+	if !file.Deleted && s.awaitsCheck(ctx, file) {
+		return true
+	}
+	rivals := s.Vault.Rivals(vault.Doc{Scope: file.Scope, Resource: file.Resource})
+	if len(rivals) == 0 || file.Deleted || !file.Marks.Has(document.Mergeable) || file.Scope.ID == file.Scope.Space.Public() {
+		return false
+	}
+	j, d := s.joiner(ctx, file.Scope, file.Resource), &draft{Entry: file}
+	text, err := j.text(d)
+	isText := err == nil && merge.Mergeable(text)
+	if isText && (merge.IsProse(file.Path) || len(file.Edits) > 0 && slices.Equal(rivals, s.Heads(file.Scope, file.Resource))) { // People who type cross all the time.
+		return false
+	}
+	return slices.ContainsFunc(rivals, func(rival item.ID) bool {
+		undoes, err := j.mayUndo(d, rival, isText)
+		return undoes || err != nil && !isClosed(err)
+	})
+}
+
+// Doubts returns a warning for a file that is [Settler.Undecided], which is to be shown before it reaches new readers.
+func (s Settler) Doubts(ctx context.Context, file vault.Entry) []schema.Warning {
+	if !s.Undecided(ctx, file) {
+		return nil
+	}
+	return []schema.Warning{{Kind: schema.WarnHidden, Field: "a clash", Value: "it may have what a colleague took out of another version, and nobody has decided between the two"}}
+}
+
+// mayUndo reports whether a file may have something that a rival took out. Only words can be shown to be gone.
+func (j *joiner) mayUndo(file *draft, id item.ID, isText bool) (bool, error) {
+	rival, err := j.load(id)
+	if err != nil || rival.Deleted || slices.Contains(j.crossed(), id) || j.history.Includes([]item.ID{id}, []item.ID{file.Version}) {
+		return false, err
+	}
+	base, err := j.base(j.opponents(file.Version, id), id, 0)
+	if err != nil {
+		return false, err
+	}
+	for _, other := range []*draft{file, base} {
+		if same, err := j.same(other, rival); same || err != nil {
+			return false, err
+		}
+	}
+	if !isText {
+		return true, nil
+	}
+	words, known, err := j.bringsBack(file, base, rival)
+	return words > 0 || !known, err
+}
+
+// opponents returns the latest versions in a file's past that had not seen a rival.
+func (j *joiner) opponents(file, rival item.ID) (unaware []item.ID) {
+	j.history.Walk([]item.ID{file}, []item.ID{rival}, func(r replicate.Revision) ancestry.Next {
+		if j.history.Includes([]item.ID{r.ID}, []item.ID{rival}) {
+			return ancestry.Follow
+		}
+		unaware = append(unaware, r.ID)
+		return ancestry.Cover
+	})
+	return unaware
+}
+
+// isClosed reports whether a version is one that this device will never read.
+func isClosed(err error) bool {
+	return errors.Is(err, vault.ErrWithheld) || errors.Is(err, document.ErrInvalid)
+}
