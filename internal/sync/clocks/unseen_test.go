@@ -69,3 +69,22 @@ func TestASlowFirstAnswerHidesNoDrift(t *testing.T) {
 		t.Error("a late edit counts")
 	}
 }
+
+func TestADateFromOneComparisonLooksJustLikeThatOfALateEdit(t *testing.T) {
+	const roundTrip, write, removal = 40 * time.Millisecond, 14 * time.Second, 14800 * time.Millisecond
+	// dated returns a device's date for a write. It compared its clock with the host's at the start, and loses one part in so many.
+	dated := func(write, parts time.Duration) (d Date) {
+		var c Comparison
+		c.Add(right(0), right(roundTrip/2), right(roundTrip))
+		d.Add(0, &c, right(write-write/parts), false)
+		return d
+	}
+	inTime, late := dated(write, time.Hour), dated(write*16/15, 16)
+	if write*16/15 <= removal || !reflect.DeepEqual(inTime, late) {
+		t.Fatalf("the judge can tell them apart:\n%v\n%v", inTime, late)
+	}
+	p, b := Present{Now: right(time.Minute), Offsets: map[Host]Offset{0: {}}}, Ballot{Hosts: []Host{0}, Votes: []Vote{{0, right(removal), 0}}}
+	if held := (Held{Date: inTime, Borrowed: true}); p.Judge(held, b) == Before || p.After(held, b) {
+		t.Error("it is not disputed")
+	}
+}
