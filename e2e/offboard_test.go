@@ -27,3 +27,19 @@ func TestOffboardingOnADeviceThatWasLinkedToSomeSpacesExits3(t *testing.T) {
 		t.Errorf("it was done in %+v", done)
 	}
 }
+
+func TestOffboardingExits3IfTheyMayBeInAClosedGroup(t *testing.T) {
+	_, people := network(t, 1, 3)
+	owner, editor, leaver := people[0], people[1], people[2]
+	owner.run("space", "create", "paper")
+	owner.run("group", "create", "paper/probe")
+	owner.grant(leaver, "paper/probe", client.Write)
+	owner.put("paper:a", "text", client.Replicated)
+	editor.run("join", owner.grant(editor, "paper", client.Write).Link)
+	editor.reads("paper:a", "text")
+
+	if o := editor.try("offboard", leaver.Card, "--yes", patiently); o.code != 3 || !strings.Contains(o.stderr, "closed group of: paper") {
+		t.Errorf("offboarding by someone who is not shown the group: %v", o)
+	}
+	owner.run("offboard", leaver.Card, "--yes", patiently)
+}

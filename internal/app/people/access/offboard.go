@@ -18,7 +18,7 @@ import (
 )
 
 // Offboard revokes a person from each of some spaces at once, so that one whose hosts are away delays no other.
-// If any cut is not yet confirmed, the result comes with an error of [schema.CodeTimeout].
+// If any revocation is not yet confirmed, or they may have access that this device is not shown, the result comes with an error of [schema.CodeTimeout].
 func (s *Service) Offboard(ctx context.Context, spaces []authority.SpaceID, req schema.OffboardRequest) (schema.Offboarded, error) {
 	person, err := s.resolveLeaver(spaces, req.Who)
 	if err = cmp.Or(input.CheckWaiting(req.Waiting), err); err != nil {
@@ -63,6 +63,10 @@ func (s *Service) Offboard(ctx context.Context, spaces []authority.SpaceID, req 
 	if slices.Sort(unheard); len(unheard) > 0 {
 		return out, schema.Errorf(schema.CodeTimeout, "this device may not know of all their access in: %s", input.Clip(strings.Join(unheard, ", "))).
 			WithHint("run it again once `harborline status` shows those in sync")
+	}
+	if len(out.Unseen) > 0 && !req.DryRun && !out.Left {
+		return out, schema.Errorf(schema.CodeTimeout, "they may still be in a closed group of: %s", input.Clip(strings.Join(out.Unseen, ", "))).
+			WithHint("only an admin of those spaces can tell, so ask one to run `harborline offboard` too")
 	}
 	return out, nil
 }

@@ -18,8 +18,9 @@ import { explain, list, personName } from './words.js';
 const isPending = (/** @type {Part} */ { confirmation }) => Boolean(confirmation?.hosts) && !confirmation?.confirmed;
 
 /** @param {Offboarded} report */
-function outcome({ left, spaces }) {
+function outcome({ left, spaces, unseen }) {
   if (left) return 'Some access is left';
+  if (unseen.length > 0) return 'Some access may be left';
   return spaces.some((part) => part.failure) ? 'Some spaces were not reached' : 'They are removed';
 }
 
