@@ -179,7 +179,7 @@ type Policy struct {
 	Provider string `json:"provider,omitempty"`
 	// HostFor and Refuse list people. They are returned as person IDs.
 	HostFor []string `json:"host_for"`
-	// Refuse turns away new spaces that have one of these owners.
+	// Refuse turns away spaces that have one of these owners. One that is hosted already gets no more writes stored, and no public copy served.
 	Refuse []string `json:"refuse"`
 	// Quota and SpaceQuota cap the bytes stored in all and for each space; 0 means no cap.
 	Quota      int64 `json:"quota"`

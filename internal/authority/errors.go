@@ -15,6 +15,8 @@ var (
 	ErrMissingPast = errors.New("record names a record that is not held")
 	// ErrUnknownRules reports a space under a rule set that this version lacks.
 	ErrUnknownRules = errors.New("the space uses rules that this version does not know; upgrade to join it")
+	// ErrUnknownForm reports a record with a kind or a field that this version lacks. Such an error is also [ErrMalformed].
+	ErrUnknownForm = errors.New("a later version may have written it")
 	// ErrForbidden reports that the signer lacks the authority for a record.
 	ErrForbidden = errors.New("not permitted")
 	// ErrNotFound reports a scope or grant that the space does not have.

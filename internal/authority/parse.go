@@ -2,6 +2,7 @@ package authority
 
 import (
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 
 	"harborline/internal/base/codec"
@@ -51,6 +52,9 @@ const (
 
 	byMember = hasSpace | hasSigner | hasDevice
 )
+
+// lastKey is that of the last field.
+var lastKey = uint64(bits.Len32(uint32(hasRound)))
 
 // shapes lists the fields that each kind must have and may have.
 var shapes = [...]struct{ must, may fieldSet }{
@@ -166,7 +170,9 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 		start := s.Offset()
 		key := s.Uint()
 		field := fieldSet(1) << (key - 1)
-		if !s.Require(field > r.fields && field <= hasRound) {
+		if key > lastKey {
+			return rare, malformed("field %d is unknown: %w", key, ErrUnknownForm)
+		} else if !s.Require(field > r.fields) {
 			break
 		}
 		switch r.fields |= field; field {
@@ -220,9 +226,9 @@ func (r *Record) scan() (rare rawRareFields, err error) {
 	case err != nil:
 		return rare, malformed("%w", err)
 	case kind < uint64(KindGenesis) || kind > uint64(KindRoster):
-		return rare, malformed("kind %d is unknown", kind)
+		return rare, malformed("kind %d is unknown: %w", kind, ErrUnknownForm)
 	case level >= uint64(len(levelsByCode)):
-		return rare, malformed("level %d is unknown", level)
+		return rare, malformed("level %d is unknown: %w", level, ErrUnknownForm)
 	}
 	r.kind, r.level = Kind(kind), levelsByCode[level]
 	return rare, nil

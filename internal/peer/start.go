@@ -225,6 +225,7 @@ func (p *Peer) openStore() (err error) {
 		Budget:       p.home.Settings.Get().Budget,
 		Quota:        policy.Quota,
 		SpaceQuota:   policy.SpaceQuota,
+		Refused:      operator.Refused(policy),
 		Free:         p.freeBytes,
 		Retired:      p.Contacts.IsRetired,
 		OwnCard:      p.Self.Card,

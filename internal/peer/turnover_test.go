@@ -61,14 +61,14 @@ func TestASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged(t *testing.T)
 	source.Start().AwaitText(invited.Space+":ledger", "the ledger")
 }
 
-func TestARestoredHostTakesBackItsSpacesThoughItRefusesTheirOwnerNow(t *testing.T) {
+func TestARestoredHostTakesBackItsSpacesThoughItHostsOnlyForOthersNow(t *testing.T) {
 	t.Parallel()
 	ctx, hosts := t.Context(), testnet.Community(t, 3)
 	ana, host := testnet.Device(t, "Ana", hosts...), hosts[0]
 	newSpace(t, ana, "desk", hosts...)
 	written := ana.Write("desk:a", "text", client.Replicated)
 	settings := must(host.Settings(ctx))(t)
-	settings.Policy.Refuse = []string{ana.Self.Card}
+	settings.Policy.Restricted, settings.Policy.HostFor = true, []string{hosts[1].Self.Card}
 	must(host.SetSettings(ctx, settings))(t)
 	host.Wipe()
 	host.Start()

@@ -80,6 +80,8 @@ type Config struct {
 	FailTogether func(a, b identity.DeviceID) bool
 	// Quota and SpaceQuota bound the bytes held in all and for one space. Zero is no bound.
 	Quota, SpaceQuota int64
+	// Refused are the people whose spaces get no room on a community peer, and no readers from outside.
+	Refused []identity.PersonID
 	// Free, if set, returns the room on the store's disk. A community peer keeps some of it for erasures and records.
 	Free func() (bytes int64, known bool)
 	// Overhead, if set, replaces maxOverheadBytes. It is for tests.

@@ -71,7 +71,7 @@ func (h holdings) Blob(of *item.Item, index int) ([]byte, error) {
 
 func (s *space) publicView(resource item.ResourceID) gate.View {
 	d := s.documents[resource]
-	if d == nil || d.scope.staleSupport || len(d.disputed()) > 0 {
+	if d == nil || s.room.unwelcome || d.scope.staleSupport || len(d.disputed()) > 0 {
 		return gate.View{}
 	}
 	// Having the records is not enough: a withdrawal is an item.

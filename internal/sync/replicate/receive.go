@@ -168,9 +168,18 @@ func (l *Link) verifyRecords(number protocol.Channel, raws [][]byte) (func() err
 	if err != nil {
 		return nil, err
 	}
-	return l.on(number, func(c *channel) error { return c.records.onRecords(records) }), nil
+	var unreadable []authority.RecordID
+	if i := slices.Index(records, nil); i >= 0 {
+		id, _ := authority.IDOf(raws[i]) // It had one when it was sifted.
+		unreadable, records = append(unreadable, id), slices.DeleteFunc(records, func(r *authority.Record) bool { return r == nil })
+	}
+	return l.on(number, func(c *channel) error {
+		c.records.onUnreadable(unreadable)
+		return c.records.onRecords(records)
+	}), nil
 }
 
+// parseRecords returns nil in place of each record whose form this version does not know.
 func parseRecords(raws [][]byte) ([]*authority.Record, error) {
 	records := make([]*authority.Record, len(raws))
 	var group errgroup.Group
@@ -178,7 +187,9 @@ func parseRecords(raws [][]byte) ([]*authority.Record, error) {
 	const share = 8
 	parse := func(from int) (err error) {
 		for i := from; i < min(from+share, len(raws)) && err == nil; i++ {
-			records[i], err = authority.Parse(raws[i])
+			if records[i], err = authority.Parse(raws[i]); errors.Is(err, authority.ErrUnknownForm) {
+				err = nil
+			}
 		}
 		return err
 	}

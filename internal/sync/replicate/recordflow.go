@@ -23,6 +23,8 @@ type recordFlow struct {
 	announced int
 	// keptOut is the first late record from the other end that was not taken, for want of a verdict. Nor is what builds on it.
 	keptOut *authority.Record
+	// unreadable is set once the other end has sent a record whose form this version does not know.
+	unreadable bool
 	// far is set if this node is far behind the other end, and has yet to tell it so.
 	far bool
 	// known are records that the other end holds, with their past.
@@ -392,6 +394,19 @@ func (f *recordFlow) onRecords(records []*authority.Record) error {
 	}
 	defer s.secondHand.note(c, s.recordCount())
 	return s.apply(records, c)
+}
+
+// onUnreadable counts records as announced and missing for as long as the channel lasts. So the other end gives this node no lease
+// in this space and is never in step with it there, while the link goes on serving their other spaces.
+func (f *recordFlow) onUnreadable(ids []authority.RecordID) {
+	c := f.channel
+	if len(ids) == 0 || f.unreadable || c.space == nil {
+		return
+	}
+	f.unreadable, f.missing = true, slices.Concat(f.missing, ids)
+	c.space.standing.updatePause()
+	c.restep()
+	c.space.reroute()
 }
 
 // owesMany reports whether the records that could go now are more than one frame holds.

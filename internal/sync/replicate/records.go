@@ -177,7 +177,7 @@ func (s *space) extend(records []*authority.Record, from *channel, track func(*a
 			how, lease = trackAlways, s.graph.Lease()
 		}
 		one, refusal := grow(&s.graph, s.id, records[i:i+1], status == madeVoid)
-		if from != nil && refusal != nil && s.late.excuses(r, refusal, from) {
+		if from != nil && refusal != nil && (s.late.excuses(r, refusal, from) || from.records.unreadable && errors.Is(refusal, authority.ErrMissingPast)) {
 			continue
 		}
 		if err = cmp.Or(err, refusal); len(one) == 0 {
@@ -372,6 +372,7 @@ func (s *space) reassess(origin origin) {
 			c.lease.renewSoon()
 		}
 	}
+	s.room.reassess()
 	s.routes.members = nil
 	s.reroute()
 	s.standing.updatePause()

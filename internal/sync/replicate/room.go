@@ -2,14 +2,16 @@ package replicate
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
-// room is set while a space takes no items, because the disk or a quota is full.
+// room is set while a space takes no items, because the disk or a quota is full, or the operator refuses one of its owners.
 // Its peers are told, and send nothing until there is room again.
 type room struct {
 	space *space
@@ -19,6 +21,8 @@ type room struct {
 	wanted int
 	// overdrawnFrom is what the space held when an erasure first took more than fits, or zero.
 	overdrawnFrom int64
+	// unwelcome is set while the operator refuses one of the space's owners. Nothing fits then, and no public copy is served.
+	unwelcome bool
 }
 
 func (r *room) short() bool { return !r.checkAt.IsZero() }
@@ -27,7 +31,7 @@ func (r *room) short() bool { return !r.checkAt.IsZero() }
 func (r *room) fits(size int) bool {
 	s := r.space
 	cfg, more := &s.n.cfg, int64(size)
-	return (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota) && s.n.leavesHeadroom(more, false)
+	return !r.unwelcome && (cfg.Quota == 0 || s.n.bytes+more <= cfg.Quota) && (cfg.SpaceQuota == 0 || s.bytes+more <= cfg.SpaceQuota) && s.n.leavesHeadroom(more, false)
 }
 
 // takes is fits for a given item. An erasure makes room, but a host must first store its salvage, and the versions that this is for.
@@ -121,4 +125,26 @@ func (n *Node) SetQuota(total, perSpace int64) {
 	n.lock()
 	defer n.unlock()
 	n.cfg.Quota, n.cfg.SpaceQuota = total, perSpace
+}
+
+var errUnwelcome = errors.New("this peer's operator refuses one of the space's owners, so it takes no writes and serves no public copies")
+
+// SetRefused changes the people whose spaces are unwelcome on this community peer. It returns once that is in force.
+func (n *Node) SetRefused(owners []identity.PersonID) {
+	n.lock()
+	defer n.unlock()
+	n.cfg.Refused = owners
+	for _, s := range n.spaces {
+		s.room.reassess()
+	}
+}
+
+// reassess follows a change of the space's owners, or of those who are refused.
+func (r *room) reassess() {
+	s, refused := r.space, r.space.n.cfg.Refused
+	r.unwelcome = len(refused) > 0 && s.n.cfg.Community && s.graph != nil &&
+		slices.ContainsFunc(s.graph.Owners(), func(owner identity.PersonID) bool { return slices.Contains(refused, owner) })
+	if r.unwelcome && !r.short() {
+		r.refuse(0)
+	}
 }

@@ -309,6 +309,13 @@ func (rp *reporter) stuck() []item.ResourceID {
 
 var errDeclined = errors.New("a host's operator does not host this space: choose another host")
 
+var errOutdated = errors.New("this space has a record that only a later version can read: upgrade Harborline")
+
+// provesOutdated reports whether a host or an owner has sent a record that this version cannot read.
+func (c *channel) provesOutdated() bool {
+	return c.records.unreadable && (c.host || c.space.graph != nil && c.space.graph.IsOwner(c.link.peer))
+}
+
 // trouble returns what is keeping the space's writes from being stored, if anything is known to.
 func (rp *reporter) trouble() error {
 	s := rp.space
@@ -318,6 +325,8 @@ func (rp *reporter) trouble() error {
 	switch {
 	case s.problem != nil:
 		return s.problem
+	case slices.ContainsFunc(s.channels, (*channel).provesOutdated):
+		return errOutdated
 	case s.elections.forked():
 		return errForked
 	case s.loader.lost != nil:
@@ -326,6 +335,8 @@ func (rp *reporter) trouble() error {
 		return s.outbox.duties.failure()
 	case s.n.disk.err != nil:
 		return s.n.disk.err
+	case s.room.unwelcome:
+		return errUnwelcome
 	case s.room.short():
 		return fmt.Errorf("%w on this peer", ErrNoRoom)
 	case s.damage.vanished && s.membership == authority.Member:

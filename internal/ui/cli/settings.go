@@ -22,7 +22,7 @@ type settingsCmd struct {
 	PhoneApp        *string  `placeholder:"URL" help:"Where your cooperative serves the phone app, so that invitations can open it; or \"\"."`
 	Provider        *string  `placeholder:"NAME" help:"On a community peer: whom its machine is rented from, so that no space depends on one provider; or \"\" for its address's network."`
 	HostFor         []string `placeholder:"WHO" sep:"none" complete:"who" help:"Host only the spaces of these owners; or \"anyone\", or \"nobody\". Repeatable."`
-	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Turn away new spaces of these owners; or \"nobody\". Repeatable."`
+	Refuse          []string `placeholder:"WHO" sep:"none" complete:"who" help:"Take no spaces or writes of these owners, and serve none of their public pages; or \"nobody\". Repeatable."`
 	Quota           *sizeArg `placeholder:"SIZE" help:"The most to store in all, such as 200GB; 0 for no cap."`
 	SpaceQuota      *sizeArg `placeholder:"SIZE" help:"The most to store for one space; 0 for no cap."`
 }

@@ -43,7 +43,7 @@ func (s *Service) Settings() schema.Settings {
 	return settings
 }
 
-// SetSettings replaces them. A policy governs new spaces and new writes. Only hosting for nobody moves spaces away.
+// SetSettings replaces them. A policy governs new spaces and new writes, and a refusal also ends public copies. Only hosting for nobody moves spaces away.
 func (s *Service) SetSettings(ctx context.Context, settings schema.Settings) (schema.Settings, error) {
 	var err error
 	if settings.PhoneApp, err = links.ParsePhoneApp(settings.PhoneApp); err != nil {
@@ -88,6 +88,7 @@ func (s *Service) SetSettings(ctx context.Context, settings schema.Settings) (sc
 	}
 	stored := s.Settings()
 	s.Node.SetQuota(stored.Policy.Quota, stored.Policy.SpaceQuota)
+	s.Node.SetRefused(Refused(stored.Policy))
 	s.Budget.Update()
 	s.Neighbours.Update(ctx)
 	s.Upkeep.Ring() // waiting notices may need no consent now

@@ -16,6 +16,16 @@ func Admits(policy schema.Policy, owners []identity.PersonID) bool {
 	return !policy.Draining && !anyIn(policy.Refuse) && (!policy.Restricted || anyIn(policy.HostFor))
 }
 
+// Refused returns the people whose spaces the operator turns away.
+func Refused(policy schema.Policy) (people []identity.PersonID) {
+	for _, text := range policy.Refuse {
+		if person, err := identity.ParsePersonID(text); err == nil { // What is no ID is nobody's, as in [Admits].
+			people = append(people, person)
+		}
+	}
+	return people
+}
+
 // HostingOffer is what the directory says of this community peer.
 func HostingOffer(policy schema.Policy, stored int64, diskFull bool) mesh.Policy {
 	offer := mesh.Policy{Hosting: mesh.HostAnyone, Room: -1}
