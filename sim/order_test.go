@@ -9,6 +9,7 @@ import (
 
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
@@ -495,10 +496,15 @@ func earliest(a, b time.Time) time.Time {
 
 // takenUp reports whether a person who knew of one of some cuts has gone on from a version.
 func (r *schedule) takenUp(it *item.Item, cuts []authority.RecordID) bool {
+	return r.takenUpFrom(it, it.Author, cuts)
+}
+
+// takenUpFrom is takenUp for a version that has a removed author's work in its past. A reservation counts only if it names that author.
+func (r *schedule) takenUpFrom(it *item.Item, author identity.DeviceID, cuts []authority.RecordID) bool {
 	for _, other := range r.w.items {
 		knew := func(cut authority.RecordID) bool { return r.owner.graphs[r.id].Covers(other.Heads, cut) }
 		if other.Kind == item.Version && slices.Contains(other.Parents, it.ID) &&
-			(!other.Merged && (slices.ContainsFunc(cuts, knew) && len(other.Reserves) == 0 || it.Scope == r.id.Public() && other.Author != it.Author) || r.takenUp(other, cuts)) {
+			(!other.Merged && (slices.ContainsFunc(cuts, knew) && !slices.Contains(other.Reserves, author) || it.Scope == r.id.Public() && other.Author != it.Author) || r.takenUpFrom(other, author, cuts)) {
 			return true
 		}
 	}

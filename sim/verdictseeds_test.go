@@ -24,5 +24,6 @@ func TestSchedulesThatEndedInAWrongVerdict(t *testing.T) {
 	runSchedule(t, 631144, "", func(t *testing.T) { playErasing(t, 631144) })
 	runSchedule(t, 1201474, "", func(t *testing.T) { playWrongClocks(t, 1201474) })
 	runSchedule(t, 7714016, "", func(t *testing.T) { playWrongClocks(t, 7714016) })
+	runSchedule(t, 900714, "", func(t *testing.T) { playRelayed(t, 900714) })
 	runSchedule(t, 631683, "", func(t *testing.T) { playLate(t, 631683) })
 }
