@@ -66,12 +66,12 @@ func (j *joiner) carryCuts(moved vault.Entry, edit *draft) error {
 	if err != nil {
 		return err
 	}
-	owed, err := j.cutsOwed(moved, there, edit)
+	owed, base, err := j.cutsOwed(moved, there, edit)
 	if owed == nil {
 		return err
 	}
 	blanked := &draft{Entry: there}
-	if _, err = j.keepOut(blanked, owed); err == nil {
+	if _, err = j.blankFrom(base, blanked, owed); err == nil {
 		_, err = j.update(there, blanked)
 	}
 	return err
@@ -96,7 +96,7 @@ func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
 	if err != nil {
 		return err
 	}
-	blanked, before, err := j.joiner(j.ctx, there.Scope, there.Resource).blanking(cuts)
+	blanked, before, err := j.joiner(j.ctx, there.Scope, there.Resource).blanking(base, cuts)
 	if blanked == nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (j *joiner) recallCuts(moved vault.Entry, declined item.ID) error {
 }
 
 // blanking returns the version that only blanked some cuts, and its parent, or nil.
-func (j *joiner) blanking(cuts merge.Cuts) (blanked, before *draft, _ error) {
+func (j *joiner) blanking(base *draft, cuts merge.Cuts) (blanked, before *draft, _ error) {
 	for r := range j.history.NewestFirst() {
 		d, err := j.load(r.ID)
 		if err != nil || d.Action != document.Accepted || len(r.Parents) != 1 {
@@ -120,7 +120,7 @@ func (j *joiner) blanking(cuts merge.Cuts) (blanked, before *draft, _ error) {
 			continue
 		}
 		again := *before
-		if _, err := j.keepOut(&again, cuts); err != nil {
+		if _, err := j.blankFrom(base, &again, cuts); err != nil {
 			return nil, nil, err
 		} else if same, err := j.same(&again, d); err != nil {
 			return nil, nil, err
@@ -131,28 +131,28 @@ func (j *joiner) blanking(cuts merge.Cuts) (blanked, before *draft, _ error) {
 	return nil, nil, nil
 }
 
-// cutsOwed returns an edit's cuts if a moved document has yet to get some, and otherwise nil. What has been cut there and put back does not count.
-func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, error) {
+// cutsOwed returns an edit's cuts and its base if a moved document has yet to get some, and otherwise nil. What has been cut there and put back does not count.
+func (j *joiner) cutsOwed(moved, there vault.Entry, edit *draft) (merge.Cuts, *draft, error) {
 	if there.Locked {
-		return nil, vault.ErrNoKey
+		return nil, nil, vault.ErrNoKey
 	} else if j.wasWaived(moved, there, edit) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	current := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
 	base, err := j.base(current.tips(), edit.Version, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	cuts, errCuts := j.allCuts(edit, base, current)
 	now, _, err := j.wording(current)
 	if err := errors.Join(errCuts, err); err != nil || cuts.In(now) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
 	made, err := j.cutsOfAllTime(there)
 	if cuts.SpareReturned(now, made); err != nil || cuts.In(now) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
-	return cuts, nil
+	return cuts, base, nil
 }
 
 // wasWaived reports whether a move was made by release 0.6.0, which carried no cuts, and the edit's author has since written on the moved text as it was.
@@ -169,7 +169,7 @@ func (j *joiner) wasWaived(moved, there vault.Entry, edit *draft) bool {
 
 // undoesCutOf reports whether a moved document still has what an edit at its old place took out. In doubt it has.
 func (s Settler) undoesCutOf(ctx context.Context, moved, there, edit vault.Entry) bool {
-	owed, err := s.joiner(ctx, moved.Scope, moved.Resource).cutsOwed(moved, there, &draft{Entry: edit})
+	owed, _, err := s.joiner(ctx, moved.Scope, moved.Resource).cutsOwed(moved, there, &draft{Entry: edit})
 	return owed != nil || err != nil
 }
 

@@ -130,7 +130,7 @@ func (j *joiner) undo(there vault.Entry, text *draft, run lateRun) (gone bool, _
 	if err != nil {
 		return false, err
 	}
-	return j.keepOut(text, words)
+	return j.blankFrom(late, text, words)
 }
 
 // putBack gives a text the changes from a late version to the one before, and reports whether it could give it all. Only what has been
@@ -142,7 +142,7 @@ func (j *joiner) putBack(text, late, clean *draft) (bool, error) {
 	if err := errors.Join(errTaken, errNow, err); err != nil || !merged {
 		return false, err
 	}
-	return j.keepOut(text, merge.CutsOf(taken, now, false))
+	return j.blankFrom(clean, text, merge.CutsOf(taken, now, false))
 }
 
 // hold deletes a document, and leaves its text behind for review.

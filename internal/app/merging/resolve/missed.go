@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -34,6 +35,8 @@ type Taken struct {
 type Missed struct {
 	taken Taken
 	cuts  merge.Cuts
+	// sources are the texts that those edits began from.
+	sources []string
 	// unbased has the words of the edits whose parent has been erased, and kept those of the original as it is now.
 	unbased []string
 	kept    string
@@ -96,6 +99,7 @@ func (s Settler) Missed(ctx context.Context, t Taken) (Missed, error) {
 func (j *joiner) addMissed(m *Missed) error {
 	standings := j.Vault.Standings(j.scope, j.resource)
 	cuts, latest := map[identity.DeviceID]merge.Cuts{}, map[identity.DeviceID]string{}
+	bases := map[item.ID]bool{}
 	for _, r := range j.Unseen(m.taken, vault.Doc{Scope: j.scope, Resource: j.resource}) {
 		edit, err := j.load(r.ID)
 		switch {
@@ -117,12 +121,18 @@ func (j *joiner) addMissed(m *Missed) error {
 		if r.AfterGap && j.Node.Eraser.ErasedByAnother(j.scope.Space, j.resource) {
 			m.unbased = append(m.unbased, latest[r.Author])
 		}
+		if !r.AfterGap { // Otherwise it is the earliest text that is left of its author's.
+			delete(bases, r.ID)
+		}
 		for _, parent := range r.Parents {
+			bases[parent] = true
 			gone, err := j.cutsOfStep(step{parent, r.ID})
 			if cuts[r.Author].Add(gone); err == nil && !m.whole && latest[r.Author] == "" {
 				m.whole, err = j.changes(step{parent, r.ID})
 			}
-			if err != nil && !isLost(err) {
+			if isLost(err) {
+				bases[r.ID] = true
+			} else if err != nil {
 				return err
 			}
 		}
@@ -130,6 +140,18 @@ func (j *joiner) addMissed(m *Missed) error {
 	for author, gone := range cuts {
 		gone.Spare(latest[author])
 		m.cuts.Add(gone)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(bases), func(a, b item.ID) int { return bytes.Compare(a[:], b[:]) }) {
+		base, err := j.load(id)
+		if isLost(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		words, _, err := j.wording(base)
+		if m.sources = append(m.sources, words); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -191,15 +213,15 @@ func (j *joiner) changes(s step) (bool, error) {
 	return !same && err == nil, err
 }
 
-// cutsFor returns the cuts that a copy has missed. Its first version stands in for a text that has been erased.
-func (j *joiner) cutsFor(m Missed, first item.ID) (merge.Cuts, error) {
+// cutsFor returns the cuts that a copy has missed, and the texts that they were made in. Its first version stands in for a text that has been erased.
+func (j *joiner) cutsFor(m Missed, first item.ID) (_ merge.Cuts, sources []string, _ error) {
 	cuts := maps.Clone(m.cuts)
 	if len(m.unbased) == 0 {
-		return cuts, nil
+		return cuts, m.sources, nil
 	}
 	began, err := j.load(first)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	before, _, err := j.wording(began)
 	wasBase := len(began.Parents) == 0 && j.Vault.ErasedAlong(j.Vault.Trail(m.taken.Original), m.taken.Version)
@@ -209,19 +231,19 @@ func (j *joiner) cutsFor(m Missed, first item.ID) (merge.Cuts, error) {
 		}
 	}
 	cuts.Spare(m.kept)
-	return cuts, err
+	return cuts, append(slices.Clip(m.sources), before), err
 }
 
 // Undoes reports whether a public version may have some of what it has missed.
 func (s Settler) Undoes(ctx context.Context, m Missed, public vault.Entry) (bool, error) {
 	j := s.joiner(ctx, public.Scope, public.Resource)
-	cuts, errCuts := j.cutsFor(m, public.Version)
+	cuts, _, errCuts := j.cutsFor(m, public.Version)
 	words, _, err := j.wording(&draft{Entry: public})
 	return m.whole || cuts.In(words) > 0, errors.Join(errCuts, err)
 }
 
 // CutCopy blanks in a copy what it has missed, unless that has been cut there and put back. That shows its readers no new word.
-// A file that cannot be blanked waits for review, once.
+// A file that cannot be blanked, or a text in which the place is lost, waits for review, once.
 func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error {
 	j, trail := s.joiner(ctx, copied.Scope, copied.Resource), s.Vault.Trail(copied)
 	there := trail.Current
@@ -231,7 +253,7 @@ func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error 
 		return vault.ErrNoKey
 	}
 	blanked := &draft{Entry: there}
-	cuts, errCuts := j.cutsFor(m, j.history.Oldest())
+	cuts, sources, errCuts := j.cutsFor(m, j.history.Oldest())
 	now, _, err := j.wording(blanked)
 	if err := errors.Join(errCuts, err); err != nil || !m.whole && cuts.In(now) == 0 {
 		return err
@@ -246,7 +268,7 @@ func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error 
 		cuts.SpareReturned(now, made)
 		reviewed = reviewed || len(held) > 0
 	}
-	switch gone, err := j.keepOut(blanked, cuts); {
+	switch gone, err := j.blankInPlace(blanked, cuts, sources...); {
 	case err != nil:
 		return err
 	case (m.whole || !gone) && !reviewed:

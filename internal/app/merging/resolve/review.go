@@ -160,7 +160,7 @@ func (j *joiner) carryThen(moved vault.Entry, edit *draft, asked bool, then func
 	if err != nil {
 		return out, err
 	} else if out.Entry = there; !asked && loser == edit && (there.Deleted || undone > 0 || slices.Contains(j.crossed(), edit.Version) || j.hidesHistory(j.scope)) {
-		if owed, err := j.cutsOwed(moved, there, edit); owed == nil {
+		if owed, _, err := j.cutsOwed(moved, there, edit); owed == nil {
 			return out, err
 		}
 		out.Entry, err = j.update(there, joined)

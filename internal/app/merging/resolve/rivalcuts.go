@@ -96,7 +96,7 @@ func (j *joiner) carryRivalsCuts(moved, there, rival, theirs vault.Entry) error 
 		return vault.ErrNoKey
 	}
 	blanked := &draft{Entry: there}
-	cuts, errCuts := j.rivalsCuts(moved, rival, theirs)
+	cuts, shared, errCuts := j.rivalsCuts(moved, rival, theirs)
 	now, _, err := j.wording(blanked)
 	if err := errors.Join(errCuts, err); err != nil || cuts.In(now) == 0 {
 		return err
@@ -106,14 +106,14 @@ func (j *joiner) carryRivalsCuts(moved, there, rival, theirs vault.Entry) error 
 		return err
 	}
 	cuts.SpareReturned(now, made)
-	if gone, err := j.keepOut(blanked, cuts); err != nil {
+	if gone, err := j.blankInPlace(blanked, cuts, shared); err != nil {
 		return err
 	} else if gone {
 		_, err = j.update(there, blanked)
 		return err
 	}
 	if then, reviewed := j.atLastReview(there, theirs); reviewed {
-		accepted, err := j.rivalsCuts(moved, rival, then)
+		accepted, _, err := j.rivalsCuts(moved, rival, then)
 		if err != nil {
 			return err
 		}
@@ -125,24 +125,24 @@ func (j *joiner) carryRivalsCuts(moved, there, rival, theirs vault.Entry) error 
 	return j.Vault.HoldForReview(j.ctx, there)
 }
 
-// rivalsCuts returns what a version of the rival's copy lacks of the text that the two moves share.
-func (j *joiner) rivalsCuts(moved, rival, theirs vault.Entry) (merge.Cuts, error) {
+// rivalsCuts returns what a version of the rival's copy lacks of the text that the two moves share, and that text.
+func (j *joiner) rivalsCuts(moved, rival, theirs vault.Entry) (merge.Cuts, string, error) {
 	shared, err := j.base([]item.ID{moved.Version}, rival.Version, 0)
 	if isLost(err) || err == nil && shared.Deleted {
 		copied := j.joiner(j.ctx, theirs.Scope, theirs.Resource)
 		shared, err = copied.load(copied.history.Oldest())
 	}
 	if isLost(err) {
-		return merge.Cuts{}, nil
+		return merge.Cuts{}, "", nil
 	} else if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	before, _, errBefore := j.wording(shared)
 	after, known, errAfter := j.wording(&draft{Entry: theirs})
 	if err := errors.Join(errBefore, errAfter); err != nil || !known || merge.IsAnotherText(before, after) {
-		return nil, err
+		return nil, "", err
 	}
-	return merge.CutsOf(before, after, len(theirs.Edits) > 0), nil
+	return merge.CutsOf(before, after, len(theirs.Edits) > 0), before, nil
 }
 
 // atLastReview returns the version that a rival's copy had when someone last brought the other back from a deletion.

@@ -115,7 +115,7 @@ func (s Settler) followRivalsCopy(ctx context.Context, moved, rival, theirs vaul
 		cuts, err := j.cuts(edit, base, base)
 		if err != nil {
 			return err
-		} else if gone, err := j.keepOut(joined, cuts); err != nil {
+		} else if gone, err := j.blankFrom(base, joined, cuts); err != nil {
 			return err
 		} else if !gone { // It cannot be blanked.
 			return s.Vault.HoldForReview(ctx, there)

@@ -200,7 +200,8 @@ func (j *joiner) cutWhereMovedFrom(log []vault.Revision) error {
 		return err
 	}
 	origin, err := j.Vault.Origin(first.Entry)
-	missed := Missed{cuts: merge.Cuts{}}
+	began, _, errBegan := j.wording(first)
+	missed, err := Missed{cuts: merge.Cuts{}, sources: []string{began}}, cmp.Or(err, errBegan)
 	for _, r := range log {
 		if err != nil || !isOwnWork(r) || r.Deleted || len(r.Parents) == 0 {
 			continue
