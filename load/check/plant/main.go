@@ -2,7 +2,7 @@
 // load tool with that bug in its peers, runs a small workload, and expects the
 // bug's check to fail. One more run, with no bug, must pass every check.
 //
-//	go run ./load/check/plant [-parallel N] [-port FIRST] [BUG...]
+//	go run ./load/check/plant [-parallel N] [-port FIRST] [-share I -shares N] [BUG...]
 //
 // A bug exists only as a build overlay in a temporary directory. The product's
 // source and binary never hold one.
@@ -41,9 +41,17 @@ var control = bug{name: "no-bug"}
 func main() {
 	parallel := flag.Int("parallel", max(2, runtime.NumCPU()/4), "runs at a time")
 	port := flag.Int("port", 24000, "the first port to use; each run takes the next 100")
+	share := flag.Int("share", 0, "which share of the bugs to plant, counting from 0")
+	shares := flag.Int("shares", 1, "how many shares they are dealt into")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := plantAll(ctx, flag.Args(), *parallel, *port)
+	chosen, err := choose(flag.Args())
+	if err == nil {
+		chosen, err = deal(chosen, *share, *shares)
+	}
+	if err == nil {
+		err = plantAll(ctx, chosen, *parallel, *port)
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "plant:", err)
@@ -51,11 +59,7 @@ func main() {
 	}
 }
 
-func plantAll(ctx context.Context, names []string, parallel, port int) error {
-	chosen, err := choose(names)
-	if err != nil {
-		return err
-	}
+func plantAll(ctx context.Context, chosen []bug, parallel, port int) error {
 	root, err := moduleRoot(ctx)
 	if err != nil {
 		return err
@@ -97,6 +101,19 @@ func choose(names []string) ([]bug, error) {
 		chosen = append(chosen, all[i])
 	}
 	return chosen, nil
+}
+
+// deal returns one of several shares of the bugs. Those with long runs come first, so that they do not end last.
+func deal(all []bug, share, shares int) (dealt []bug, err error) {
+	if share < 0 || share >= shares {
+		return nil, fmt.Errorf("-share must be at least 0 and less than -shares, which is %d", shares)
+	}
+	all = slices.Clone(all)
+	slices.SortStableFunc(all, func(a, b bug) int { return strings.Compare(needsWorkload[b.name], needsWorkload[a.name]) })
+	for i := share; i < len(all); i += shares {
+		dealt = append(dealt, all[i])
+	}
+	return dealt, nil
 }
 
 func moduleRoot(ctx context.Context) (string, error) {
