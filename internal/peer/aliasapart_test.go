@@ -15,14 +15,13 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/identity"
 	"harborline/internal/net/mesh"
-	"harborline/internal/net/wire"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
 // watchedHost is a network that counts the dials of one address, and on which no proxy answers.
 type watchedHost struct {
-	wire.TCP
+	testnet.TCP
 	address string
 	dials   atomic.Int32
 }

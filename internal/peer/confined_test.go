@@ -20,8 +20,7 @@ func TestAConfinedDeviceLearnsOfNothingButItsSpaces(t *testing.T) {
 	must(laptop.AddContact(ctx, "colleague", colleague.Self.Card))(t)
 	must(laptop.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	phone := testnet.New(t, peer.InitOptions{})
-	phone.Config.Home += "-linked"
-	phone.Client = client.New(phone.Config.Home)
+	phone.SetHome(phone.Config.Home + "-linked")
 	request := must(peer.RequestLink(phone.Config.Home))(t).String()
 	if _, err := laptop.LinkDevice(ctx, client.LinkDeviceRequest{Request: request, Spaces: []string{"tips"}}); err == nil {
 		t.Error("a source's space was chosen")

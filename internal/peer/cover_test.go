@@ -22,7 +22,7 @@ import (
 
 // blockable is a network on which some addresses do not answer.
 type blockable struct {
-	wire.TCP
+	testnet.TCP
 	blocked sync.Map
 }
 
@@ -37,8 +37,7 @@ func (b *blockable) Dial(ctx context.Context, address string) (net.Conn, error) 
 func unstartedDevice(t *testing.T, to *testnet.Peer, spaces ...string) *testnet.Peer {
 	t.Helper()
 	p := testnet.New(t, peer.InitOptions{})
-	p.Config.Home += "-linked"
-	p.Client = client.New(p.Config.Home)
+	p.SetHome(p.Config.Home + "-linked")
 	request := client.LinkDeviceRequest{Request: must(peer.RequestLink(p.Config.Home))(t).String(), Spaces: spaces}
 	must(peer.FinishLink(p.Config.Home, must(to.LinkDevice(t.Context(), request))(t).Answer, ""))(t)
 	return p

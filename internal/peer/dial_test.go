@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/net/wire"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
 // shortDials fails the test for a dial that may last so long that TCP's retries would be far apart.
 type shortDials struct {
-	wire.TCP
+	testnet.TCP
 	t     *testing.T
 	dials atomic.Int32
 }

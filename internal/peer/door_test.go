@@ -10,7 +10,6 @@ import (
 
 	"harborline/client"
 	"harborline/internal/content/vault"
-	"harborline/internal/net/wire"
 	"harborline/tools/testnet"
 )
 
@@ -54,7 +53,7 @@ func TestAnOfflinePublicationGoesUpOnlyIfItsStoryIsUntouched(t *testing.T) {
 
 // shunning is a network in which some addresses cannot be reached.
 type shunning struct {
-	wire.TCP
+	testnet.TCP
 	hosts []*testnet.Peer
 }
 

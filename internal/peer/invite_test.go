@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/net/wire"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
@@ -84,7 +83,7 @@ func TestExpiryGoesByWhenTheAcceptanceWasPosted(t *testing.T) {
 }
 
 // unplugged is a network with no way out.
-type unplugged struct{ wire.TCP }
+type unplugged struct{ testnet.TCP }
 
 func (unplugged) Dial(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
 

@@ -23,11 +23,10 @@ func deviceOf(t *testing.T, key *identity.Recovery, hosts []*testnet.Peer) *test
 func independentOf(t *testing.T, to *testnet.Peer, key *identity.Recovery) *testnet.Peer {
 	t.Helper()
 	p := testnet.New(t, peer.InitOptions{})
-	p.Config.Home += "-linked"
+	p.SetHome(p.Config.Home + "-linked")
 	request := must(peer.RequestLink(p.Config.Home))(t)
 	linked := must(to.LinkDevice(t.Context(), client.LinkDeviceRequest{Request: request.String(), Recovery: key.Secret()}))(t)
 	must(peer.FinishLink(p.Config.Home, linked.Answer, ""))(t)
-	p.Client = client.New(p.Config.Home)
 	return p.Start()
 }
 
@@ -192,10 +191,9 @@ func TestSpacesStayOffADeviceThatRetiresTheOneThatLinkedIt(t *testing.T) {
 	desk := independentOf(t, first, key)
 	desk.AwaitText("tips:note", "note")
 	travel := testnet.New(t, peer.InitOptions{})
-	travel.Config.Home += "-linked"
+	travel.SetHome(travel.Config.Home + "-linked")
 	request := must(peer.RequestLink(travel.Config.Home))(t)
 	must(peer.FinishLink(travel.Config.Home, must(first.LinkDevice(ctx, client.LinkDeviceRequest{Request: request.String()}))(t).Answer, ""))(t)
-	travel.Client = client.New(travel.Config.Home)
 	travel.Start()
 	for _, space := range []string{"paper", "tips"} {
 		travel.AwaitText(space+":note", "note")

@@ -8,14 +8,13 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/net/wire"
 	"harborline/internal/peer"
 	"harborline/tools/testnet"
 )
 
 // stalling is a network on which nothing is sent before a time, in Unix nanoseconds.
 type stalling struct {
-	wire.TCP
+	testnet.TCP
 	until atomic.Int64
 }
 

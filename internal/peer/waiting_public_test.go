@@ -235,10 +235,9 @@ func TestANewKeyStrandsNoPublicationThatWaits(t *testing.T) {
 	desktop, laptop := deviceOf(t, key, hosts), testnet.New(t, peer.InitOptions{})
 	newSpace(t, desktop, "paper")
 	desktop.Write("paper:story", "A story.", client.Replicated)
-	laptop.Config.Home += "-linked"
+	laptop.SetHome(laptop.Config.Home + "-linked")
 	request := client.LinkDeviceRequest{Request: must(peer.RequestLink(laptop.Config.Home))(t).String()}
 	must(peer.FinishLink(laptop.Config.Home, must(desktop.LinkDevice(ctx, request))(t).Answer, ""))(t)
-	laptop.Client = client.New(laptop.Config.Home)
 	laptop.Start().AwaitText("paper:story", "A story.")
 	desktop.Stop()
 	hosts[0].Stop()

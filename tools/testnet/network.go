@@ -15,7 +15,7 @@ const packetSize = 1500
 
 // Network is one peer's way out to the others, which can fall silent or be slow. Set it as the peer's Config.Network.
 type Network struct {
-	wire.TCP
+	TCP
 	// silences has, for a protocol, a channel that is closed when it is answered again.
 	silences sync.Map
 	// perByte is how long each byte that the peer reads takes.

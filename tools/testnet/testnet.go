@@ -1,5 +1,5 @@
 // Package testnet runs real peers inside a test: each with its own home, store
-// and loopback sockets, driven through the API.
+// and loopback sockets, driven through the API. [Virtual] runs them in virtual time.
 package testnet
 
 import (
@@ -17,7 +17,6 @@ import (
 	"harborline/internal/identity"
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
-	"harborline/internal/ui/cluster"
 	"harborline/tools/crashfs"
 )
 
@@ -31,11 +30,13 @@ type Peer struct {
 	Self client.Identity
 	// Config is used by each Start.
 	Config peer.Config
-	// Running and Server are nil while the peer is stopped.
+	// Running and Server are nil while the peer is stopped. In virtual time there is no Server.
 	Running *peer.Peer
 	Server  *api.Server
 
 	t testing.TB
+	// api is set in virtual time.
+	api *memoryAPI
 }
 
 // New makes a peer that knows of some community peers, and does not start it. The first of them admits a new community peer.
@@ -48,9 +49,13 @@ func New(t testing.TB, opts peer.InitOptions, bootstrap ...*Peer) *Peer {
 		t.Fatal(err)
 	}
 	p := &Peer{Client: client.New(dir), Self: made.Identity, Config: peer.Config{Home: dir, Listen: "127.0.0.1:0"}, t: t}
+	if network := inMemory.Load(); network != nil {
+		p.api = &memoryAPI{network: network, address: network.FreeAddress().String()}
+		p.Client = p.api.client()
+	}
 	if opts.Community { // It must get the same port back after a restart.
 		p.Config.Memory = new(crashfs.Memory)
-		if p.Config.Listen, err = cluster.FreeAddress(); err != nil {
+		if p.Config.Listen, err = freeAddress(); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -96,21 +101,34 @@ func Device(t testing.TB, name string, bootstrap ...*Peer) *Peer {
 // Start runs the peer and its API.
 func (p *Peer) Start() *Peer {
 	p.t.Helper()
-	var err error
-	if p.Running, err = peer.Start(context.Background(), p.Config); err != nil {
-		p.t.Fatal(err)
+	start := p.startOnSockets
+	if p.api != nil {
+		start = p.startInMemory
 	}
-	if p.Server, err = api.Serve(p.Running); err != nil {
+	if err := start(); err != nil {
 		p.t.Fatal(err)
 	}
 	p.Self = p.Running.Self.Identity()
 	return p
 }
 
+func (p *Peer) startOnSockets() (err error) {
+	if p.Running, err = peer.Start(context.Background(), p.Config); err == nil {
+		p.Server, err = api.Serve(p.Running)
+	}
+	return err
+}
+
 // Stop closes the peer, if it is running.
 func (p *Peer) Stop() {
 	p.t.Helper()
 	p.Close()
+	if p.api != nil && p.api.stop != nil {
+		if err := p.api.stop(); err != nil {
+			p.t.Error(err)
+		}
+		p.api.stop = nil
+	}
 	if p.Server != nil {
 		if err := p.Server.Close(); err != nil {
 			p.t.Error(err)
@@ -122,6 +140,13 @@ func (p *Peer) Stop() {
 		}
 	}
 	p.Running, p.Server = nil, nil
+}
+
+// SetHome gives a stopped peer another home.
+func (p *Peer) SetHome(dir string) {
+	if p.Config.Home = dir; p.api == nil {
+		p.Client = client.New(dir)
+	}
 }
 
 // Reboot restarts a community peer's machine, which so forgets that the peer was proven.
