@@ -50,6 +50,12 @@ func Virtual(t *testing.T, test func(*testing.T)) {
 	})
 }
 
+// RunVirtual runs a subtest in [Virtual]. The subtest must make its own peers.
+func RunVirtual(t *testing.T, name string, test func(*testing.T)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) { Virtual(t, test) })
+}
+
 // TCP is the network between a test's peers: the machine's, or in virtual time the one in memory.
 // A test's own wire.Network embeds it.
 type TCP struct{}
