@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"io"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -153,7 +154,7 @@ func TestBadItemsAreNeverStored(t *testing.T) {
 	forged.Item.Raw[len(forged.Item.Raw)-1] ^= 1
 	stranger := w.person("stranger")
 
-	for name, c := range map[string]struct {
+	cases := map[string]struct {
 		as *peer
 		m  *protocol.Item
 	}{
@@ -167,7 +168,9 @@ func TestBadItemsAreNeverStored(t *testing.T) {
 		"before its parent":          {n.ada, forge(n.ada, writerStamp, func(_ *protocol.Item, b *item.Body) { b.Parents = []item.ID{{1}} })},
 		"before its records":         {n.ada, forge(n.ada, writerStamp, func(_ *protocol.Item, b *item.Body) { b.Heads = []authority.RecordID{{1}} })},
 		"needing another document":   {n.ada, forge(n.ada, writerStamp, func(_ *protocol.Item, b *item.Body) { b.Needs = []item.ID{model.ID} })},
-	} {
+	}
+	for _, name := range slices.Sorted(maps.Keys(cases)) {
+		c := cases[name]
 		_ = impersonate(c.as, host, n.id).say(1, c.m) // Refusing the item and ignoring it are both right.
 		w.run(time.Second)
 		if host.stored[c.m.Item.ID] != 0 || n.ben.received[c.m.Item.ID] > 0 {

@@ -160,13 +160,13 @@ func TestSlowUploadIsNotSentToTheStandbyToo(t *testing.T) {
 
 func TestFileCrossesAThreeSecondRoundTripOnce(t *testing.T) {
 	const size = 5_000_000 // The link needs 40 s.
-	for connecting, limit := range map[time.Duration]time.Duration{0: 70 * time.Second, 20 * time.Second: 60 * time.Second} {
+	for _, c := range []struct{ connecting, limit time.Duration }{{0, 70 * time.Second}, {20 * time.Second, 60 * time.Second}} {
 		w, n := newNewsroom(t, 3)
 		n.ada.uplink = line{rate: mbit(1), delay: 1480 * time.Millisecond}
 		n.ada.node.Commit()
 		n.ada.restart()
-		w.run(connecting)
-		w.within(limit, "saved", n.writeSized(n.ada, "video", size).isSaved)
+		w.run(c.connecting)
+		w.within(c.limit, "saved", n.writeSized(n.ada, "video", size).isSaved)
 		if w.run(10 * time.Second); n.ada.uplink.carried > size*11/10 {
 			t.Errorf("it sent %d bytes", n.ada.uplink.carried)
 		}
