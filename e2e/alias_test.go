@@ -14,15 +14,19 @@ import (
 
 // withSource starts a network and a reporter who has a source, and returns the reporter's recovery file too.
 func withSource(t *testing.T) (hosts []*peer, reporter, source *peer, recovery string) {
+	return withSourceIn(t, "tips")
+}
+
+func withSourceIn(t *testing.T, space string) (hosts []*peer, reporter, source *peer, recovery string) {
 	hosts, _ = network(t, 2, 0)
 	reporter, source, recovery = emptyHome(t, "laptop"), emptyHome(t, "source"), filepath.Join(t.TempDir(), "recovery")
 	reporter.run("init", "--name", "rita", "--recovery-file", recovery)
 	reporter.serve("--peer", hosts[0].Card)
 	tip := filepath.Join(t.TempDir(), "tip")
 	must(t, os.WriteFile(tip, []byte("a tip"), 0o600))
-	link := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link
+	link := ask[client.Invitation](reporter, "source", "invite", "--yes", space).Link
 	source.run("source", "join", link, "--direct", "--keep", "--send", tip, patiently)
-	reporter.reads("tips:tip", "a tip")
+	reporter.reads(space+":tip", "a tip")
 	return hosts, reporter, source.serve(), recovery
 }
 
@@ -102,10 +106,9 @@ func TestSourcesOutliveTheDeviceThatLinkedThisOne(t *testing.T) {
 
 func TestASealedHomeDoesNotShowWhichSpacesAreSources(t *testing.T) {
 	slow.Test(t)
-	_, reporter, source, _ := withSource(t)
-	space, alias := ask[[]client.Space](reporter, "space", "list")[0].Space, ask[[]client.Space](source, "space", "list")[0].Owners[0]
 	const name = "tips-from-the-harbour" // Ciphertext has any four letters now and then.
-	reporter.run("space", "rename", "tips", name)
+	_, reporter, source, _ := withSourceIn(t, name)
+	space, alias := ask[[]client.Space](reporter, "space", "list")[0].Space, ask[[]client.Space](source, "space", "list")[0].Owners[0]
 	passphrase := savedOnWindows(t, "several plain words")
 	reporter.run("device", "passphrase", "--new-file", passphrase)
 	reporter.reads(name+":tip", "a tip")

@@ -50,14 +50,10 @@ func TestAFirstPolicyLeavesOutTheHostsThatAnOwnerAdded(t *testing.T) {
 			s, space := ana.Running.Hosting, foundWithoutPolicy(t, ana, peers[:founding])
 			must(ana.AddHost(ctx, "desk", peers[founding].Self.Card))(t)
 			ana.Write("desk:a", "text", client.Replicated)
-			until(t, "the added host to be seated", func() (seated bool) {
-				_ = s.Node.Graph(space, func(g *authority.Graph) { seated = len(g.Hosts()) == len(peers) })
-				return seated
-			})
 			replaceable := func() (inForce bool, hosts []string) {
 				_ = s.Node.Graph(space, func(g *authority.Graph) {
 					inForce = g.Policy().InForce()
-					for _, host := range g.Hosts() {
+					for _, host := range g.Appointed() {
 						if g.Replaceable(host) {
 							hosts = append(hosts, host.String())
 						}

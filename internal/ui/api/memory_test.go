@@ -86,6 +86,33 @@ func TestSlowCallersHoldUpNothingThatComesFromTheStore(t *testing.T) {
 	}
 }
 
+func TestExaminingWhatIsStoredTakesItsShareOfMemory(t *testing.T) {
+	ana := testnet.Device(t, "Ana", testnet.Community(t, 1)...)
+	if _, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "paper"}); err != nil {
+		t.Fatal(err)
+	}
+	ana.Write("paper:story.txt", strings.Repeat("a ", 2<<20), client.Local)
+	pool := memshare.NewPool(1, 1, 200*time.Millisecond)
+	publish := func() *httptest.ResponseRecorder {
+		w, body := httptest.NewRecorder(), strings.NewReader(`{"doc": {"scope": "paper", "path": "story.txt"}, "dry_run": true}`)
+		api.HandlerWithin(ana.Running, pool).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/publications", body))
+		return w
+	}
+	other := pool.Begin(t.Context())
+	if err := memshare.Take(other, memshare.Stored, 1); err != nil {
+		t.Fatal(err)
+	}
+	if w := publish(); w.Code != http.StatusServiceUnavailable {
+		t.Errorf("with no memory free: %d", w.Code)
+	}
+	memshare.Release(other)
+	for range 2 { // The first must give its share back.
+		if w := publish(); w.Code != http.StatusOK {
+			t.Errorf("afterwards: %s", w.Body)
+		}
+	}
+}
+
 func TestAWriteThatWaitsForOtherPeersHoldsNoMemory(t *testing.T) {
 	ana, doc := desk(t)
 	pool := memshare.NewPool(1, 1, 30*time.Second)
