@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,11 +110,11 @@ func (a *memoryAPI) serve(handler http.Handler) error {
 			handler.ServeHTTP(w, r)
 		}),
 	}
-	served := make(chan error)
-	go func() { served <- server.Serve(listener) }()
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) }) // It ends only at the shutdown.
 	a.stop = func() error {
 		cancel()
-		defer func() { <-served }()
+		defer serving.Wait()
 		return server.Shutdown(context.Background())
 	}
 	return nil
