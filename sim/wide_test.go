@@ -70,10 +70,10 @@ func TestAWriterWaitsForAKeyAsLongAsItsEnvelopesMayTake(t *testing.T) {
 	runs := countSent[*protocol.Envelopes](w)
 	w.must(n.remove(n.owner, n.cam, n.root))
 	scope := vault.Scope{Space: n.id, ID: n.root}
-	if w.run(300 * time.Millisecond); !n.ada.vault.KeyIsComing(scope) {
+	if w.run(900 * time.Millisecond); !n.ada.vault.KeyIsComing(scope) {
 		t.Error("she would make a second key while the first is being sent")
 	}
-	if w.run(200 * time.Millisecond); n.ada.vault.KeyIsComing(scope) {
+	if w.run(850 * time.Millisecond); n.ada.vault.KeyIsComing(scope) {
 		t.Error("she is still waiting")
 	}
 	if *runs == 0 {

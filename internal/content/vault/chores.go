@@ -139,7 +139,7 @@ func (v *Vault) step() bool {
 // coverSome is cover for one turn's worth of devices, and returns the rest.
 func (s *scope) coverSome(devices []identity.DeviceID, tips func() []*tip) (rest []identity.DeviceID) {
 	n := min(len(devices), envelopeRun)
-	s.v.report("supply keys", s.cover(devices[:n], tips, len(devices) > n))
+	s.v.report("supply keys", s.cover(devices[:n], tips, len(devices) > maxPromptReaders))
 	return devices[n:]
 }
 

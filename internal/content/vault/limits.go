@@ -16,12 +16,14 @@ const (
 	maxNewcomers = 64
 	// maxWaiting bounds the items of one scope that are remembered as waiting for a key.
 	maxWaiting = 1024
-	// nextKeyPatience is how long after a cut a writer waits for its maker's key, looking every nextKeyPoll.
-	nextKeyPatience = 150 * time.Millisecond
+	// nextKeyPatience is how long after a revocation a writer waits for the next epoch, looking every nextKeyPoll.
+	nextKeyPatience = 250 * time.Millisecond
 	nextKeyPoll     = 5 * time.Millisecond
-	// Once the epoch is here it waits envelopeTakes for each reader, which allows for an uplink of 7 Mbit/s, unless that is over longestFanOut.
-	envelopeTakes = 250 * time.Microsecond
-	longestFanOut = 500 * time.Millisecond
+	// Once that is here it waits as long again, and envelopeTakes for each reader, which allows for an uplink of 3 Mbit/s.
+	// Further epochs double that up to maxDoublings times. Nobody waits beyond longestKeyWait after the revocation.
+	envelopeTakes  = 500 * time.Microsecond
+	maxDoublings   = 4
+	longestKeyWait = 5 * time.Second
 	// keyExpectedFor is how long a key that is missing is worth waiting for.
 	keyExpectedFor = 3 * time.Second
 )

@@ -9,48 +9,65 @@ import (
 	"harborline/internal/base/await"
 )
 
-// Whoever makes a cut makes the next key too, which reaches the others a moment after the cut. A writer
-// waits for that, since a key of its own would cost an envelope for every reader. See journal/wide-spaces.md.
+// Whoever revokes access makes the next key too. In a wide scope a writer waits for that, since a key of its own would cost
+// an envelope for every reader. It waits briefly for the epoch, and then for as long as the envelopes may take.
+// Each device waits a little more or less, so that if the maker has gone, one makes the key and the others wait for that one.
+// Every further epoch doubles the wait, so a key that is only late does not make many more. See journal/overload.md.
 
 // expectKey follows new records.
 func (s *scope) expectKey(records []*authority.Record) {
-	if slices.ContainsFunc(records, func(r *authority.Record) bool {
-		return r.IsCut() && r.Signer() != s.v.me && s.v.level(s.Scope, r.Signer()) >= authority.Read
-	}) {
+	if slices.ContainsFunc(records, func(r *authority.Record) bool { return r.IsCut() && r.Signer() != s.v.me }) {
 		s.cutAt.Store(new(s.v.config.Now()))
 	}
 }
 
-// KeyIsComing reports whether a write to a scope would wait for another device's new key. It does so briefly, and only in a large scope.
+// KeyIsComing reports whether a write to a scope would wait for another device's new key. It does so briefly, and only in a wide scope.
 func (v *Vault) KeyIsComing(in Scope) bool {
 	s, err := v.scope(in)
 	return err == nil && s.keyIsComing()
 }
 
 func (s *scope) keyIsComing() bool {
-	cutAt := s.cutAt.Load()
-	if cutAt == nil {
+	revokedAt := s.cutAt.Load()
+	if revokedAt == nil {
 		return false
 	}
-	waited := s.v.config.Now().Sub(*cutAt).Abs()
-	if waited >= longestFanOut || s.cleanTip(nil, false) != nil {
+	now := s.v.config.Now()
+	if now.Sub(*revokedAt).Abs() >= longestKeyWait {
 		return false
 	}
-	readers := s.countReaders(int(longestFanOut/envelopeTakes) + 1)
-	fanOut := time.Duration(readers) * envelopeTakes
-	return readers > maxPromptReaders && (waited < nextKeyPatience || waited < fanOut && fanOut <= longestFanOut && s.lockedWithin(fanOut))
+	epochs, latest := s.awaitedEpochs()
+	readers := s.countReaders(int(longestKeyWait / envelopeTakes))
+	if readers <= maxPromptReaders || s.cleanTip(nil, false) != nil {
+		return false
+	}
+	since, wait := *revokedAt, nextKeyPatience
+	if epochs > 0 {
+		since, wait = latest, (wait+time.Duration(readers)*envelopeTakes)<<min(epochs-1, maxDoublings)
+	}
+	wait += wait * time.Duration(s.v.me[0]) / 256 * 3 / 4
+	return now.Sub(since) < wait+s.v.node.Slack()
 }
 
-// lockedWithin reports whether an epoch has lately come without its key.
-func (s *scope) lockedWithin(d time.Duration) (came bool) {
+// awaitedEpochs counts those that a write could use if their envelopes came, and says when the last of them came.
+func (s *scope) awaitedEpochs() (count int, latest time.Time) {
 	s.withKeys(func(k *keyring) {
-		came = slices.ContainsFunc(k.locked, func(e *epoch) bool { return s.v.config.Now().Sub(e.lockedAt) < d })
+		for _, e := range slices.Clone(k.locked[max(0, len(k.locked)-maxDoublings-1):]) {
+			s.tryEnvelopes(e)
+		}
+		_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
+			for _, e := range k.locked[max(0, len(k.locked)-maxDoublings-1):] {
+				if s.isClean(g, e.tip(), false) {
+					count, latest = count+1, e.lockedAt
+				}
+			}
+		})
 	})
-	return came
+	return count, latest
 }
 
 func (s *scope) awaitNextKey(ctx context.Context) error {
-	for range longestFanOut / nextKeyPoll {
+	for range longestKeyWait / nextKeyPoll {
 		if s.v.config.NeverWait || !s.keyIsComing() {
 			break
 		}

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -16,7 +17,7 @@ func (v *Vault) Rekey(space authority.SpaceID) error {
 	scopes, err := v.privateScopes(space)
 	for _, s := range scopes {
 		if len(s.tips()) > 0 {
-			t, failed := s.writeKey(nil)
+			t, failed := s.cleanKey(nil, false)
 			if failed == nil {
 				failed = s.nameEpochsInUse(t)
 			}
@@ -28,24 +29,37 @@ func (v *Vault) Rekey(space authority.SpaceID) error {
 	return err
 }
 
-// writeKey returns a clean epoch, and makes one if there is none. If the caller
+// writeKey returns a clean epoch, and makes one if there is none and none is coming. If the caller
 // gives the authority heads of its stamp, the answer is remembered for them.
-func (s *scope) writeKey(heads []authority.RecordID) (*tip, error) { return s.cleanKey(heads, false) }
-
-// cleanKey is writeKey for either kind of epoch.
-func (s *scope) cleanKey(heads []authority.RecordID, history bool) (*tip, error) {
-	if t := s.cleanTip(heads, history); t != nil {
+func (s *scope) writeKey(heads []authority.RecordID) (*tip, error) {
+	if t := s.cleanTip(heads, false); t != nil {
 		return t, nil
 	}
-	s.making.Lock()
-	defer s.making.Unlock()
-	// Somebody's new epoch may be in the Node, with its event still on the way.
+	s.admitHeldEpochs()
+	if err := s.awaitNextKey(context.Background()); err != nil {
+		return nil, err
+	}
+	return s.cleanKey(heads, false)
+}
+
+// admitHeldEpochs looks for somebody's new epoch, which may be in the Node with its event still on the way.
+func (s *scope) admitHeldEpochs() {
 	held := s.v.node.Reader.Items(s.Space, s.ID, item.Epoch)
 	s.withKeys(func(*keyring) {
 		for _, id := range held {
 			s.epoch(id)
 		}
 	})
+}
+
+// cleanKey is writeKey for either kind of epoch, and waits for nobody.
+func (s *scope) cleanKey(heads []authority.RecordID, history bool) (*tip, error) {
+	if t := s.cleanTip(heads, history); t != nil {
+		return t, nil
+	}
+	s.making.Lock()
+	defer s.making.Unlock()
+	s.admitHeldEpochs()
 	if t := s.cleanTip(heads, history); t != nil {
 		return t, nil
 	}
@@ -59,9 +73,7 @@ func (s *scope) cleanTip(heads []authority.RecordID, history bool) (clean *tip) 
 		if k.clean == nil || heads == nil || !slices.Equal(k.cleanAt, heads) {
 			k.clean, k.cleanAt = nil, heads
 			_ = s.v.node.Graph(s.Space, func(g *authority.Graph) {
-				if i := slices.IndexFunc(k.tips, func(t *tip) bool {
-					return t.history == history && g.Clean(s.ID, t.heads) && !g.Behind(s.ID, t.heads) && g.MayOpen(t.maker, s.ID, t.heads, history)
-				}); i >= 0 {
+				if i := slices.IndexFunc(k.tips, func(t *tip) bool { return s.isClean(g, t, history) }); i >= 0 {
 					k.clean = k.tips[i]
 				}
 			})
@@ -69,6 +81,10 @@ func (s *scope) cleanTip(heads []authority.RecordID, history bool) (clean *tip) 
 		clean = k.clean
 	})
 	return clean
+}
+
+func (s *scope) isClean(g *authority.Graph, t *tip, history bool) bool {
+	return t.history == history && g.Clean(s.ID, t.heads) && !g.Behind(s.ID, t.heads) && g.MayOpen(t.maker, s.ID, t.heads, history)
 }
 
 // makeEpoch publishes a new epoch. Every holder of the scope gets that, so it is sealed only to the maker and the owners,

@@ -169,7 +169,9 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 				s.reroute()
 			}
 		}
-		s.loader.unstrand(it)
+		if s.loader.unstrand(it); s.host && from != nil {
+			e.scope.noteFanOut(it)
+		}
 	}
 	e.early = event.Early
 	awaited := s.asking.stored(e, from)

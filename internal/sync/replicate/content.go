@@ -181,6 +181,8 @@ func (q *sendQueue) request() uplink.Request {
 		if c.space.host && o.size() <= listingBytes { // A live write that has arrived may be waiting for it.
 			r.Class, r.Serial = uplink.Small, o.serial
 		}
+	case q.front.lane == liveLane && o.fansOut(): // First of all that is paced, so that they fill no queue on the way.
+		r.Class = uplink.Fellow
 	case q.front.lane == liveLane:
 		r.Class, r.Serial = q.classOfSmall(o), o.serial
 	case q.front.lane == largeLane: // A small write may be waiting behind it.

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/reseal"
 	"harborline/internal/sync/store"
 )
 
@@ -112,6 +113,7 @@ type scope struct {
 	exporting    int
 	handOver     *handOver
 	keys         wantedKeys
+	questions    reseal.Queue
 	proofreading proofreading
 }
 

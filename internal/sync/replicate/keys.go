@@ -1,16 +1,19 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline/internal/authority"
+	"harborline/internal/identity"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/internal/sync/reseal"
 )
 
 // Devices do not reconcile envelopes. Each gets its own with the epoch, or as it
 // is made, and asks for any that it still lacks. A host answers from its store,
-// and passes the question to readers who can make a new one.
+// and once no envelope is on its way, has one reader make another.
 
 // wantedKeys are the epochs of a scope that this device cannot open.
 type wantedKeys struct {
@@ -39,6 +42,7 @@ func (n *Node) NeedKeys(space authority.SpaceID, scope authority.ScopeID, epochs
 }
 
 func (sc *scope) tickKeys() {
+	sc.releaseQuestions()
 	s, k := sc.s, &sc.keys
 	if k.retry.at.IsZero() || !s.due(k.retry.at.Add(s.n.slack())) {
 		return
@@ -49,7 +53,7 @@ func (sc *scope) tickKeys() {
 	m.Useless = m.Useless && !s.progress().swamped()
 	k.retry.again(s)
 	for _, c := range s.channels {
-		// A standby has other readers connected, so it is asked if the first try failed.
+		// A standby may have an envelope that the primary lacks, so it is asked if the first try failed.
 		if c.usable() && c.shares(sc.main) && (c.mode == protocol.Full || m.Again) {
 			c.send(storedLane, m)
 		}
@@ -85,36 +89,95 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 	if !c.progress().crowded() {
 		c.delivery().sendStored(stored)
 	}
-	if len(unanswered) == 0 {
-		return
+	if s.host && !m.Useless {
+		unanswered = slices.DeleteFunc(unanswered, func(epoch item.ID) bool { return k.leavesForLater(sc, epoch, m.Device) })
 	}
-	if s.graph.DeviceLevel(s.n.self, sc.id) >= authority.Read {
-		s.n.emit(Event{Kind: KeysWanted, Space: s.id, Scope: sc.id, Device: m.Device, Epochs: unanswered})
-	}
-	if s.host {
-		k.askReaders(sc, &protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Useless: m.Useless, Epochs: unanswered})
+	if len(unanswered) > 0 {
+		sc.haveSealed(&protocol.WantKeys{Scope: sc.id, Device: m.Device, Again: m.Again, Useless: m.Useless, Epochs: unanswered}, c)
 	}
 }
 
-// askReaders passes a question to two connected readers, chosen at random. If it
-// came from the device itself and has failed before, the other hosts ask theirs too.
-// A host that is still catching this one up is asked at once, since its envelopes wait behind the backlog.
-func (k *keyRequests) askReaders(sc *scope, m *protocol.WantKeys) {
-	c := k.channel
-	s := c.space
-	readers, start := 0, s.n.jitter.IntN(len(s.channels))
-	for i := range s.channels {
-		o := s.channels[(start+i)%len(s.channels)]
-		if o == c || o.link.peer == m.Device || !o.usable() || !o.shares(sc.main) || o.progress().crowded() {
-			continue
-		}
-		if o.host && !c.host && (m.Again || o.progress().promised(sc)) {
-			o.send(storedLane, m)
-		} else if !o.host && o.mode == protocol.Full && readers < 2 {
-			readers++
-			o.send(storedLane, m)
+// leavesForLater reports whether a question is not for this host to pass on now. It is for the device's primary, once the epoch's maker has stopped.
+func (k *keyRequests) leavesForLater(sc *scope, epoch item.ID, device identity.DeviceID) bool {
+	c, now := k.channel, sc.s.n.now
+	switch {
+	case c.host:
+		return sc.questions.UnderWay(now, epoch)
+	case c.mode != protocol.Full:
+		return true
+	case sc.questions.Hold(now, reseal.Question{Epoch: epoch, Device: device}):
+		sc.s.wakeIn(envelopeGap)
+		return true
+	}
+	return false
+}
+
+// noteFanOut follows the storing of an item on a host.
+func (sc *scope) noteFanOut(it *item.Item) {
+	s := sc.s
+	if it.Kind == item.Epoch {
+		sc.questions.Advance(s.n.now, it.ID, envelopeGap+s.n.slack())
+	} else if epoch := s.items[it.Epoch]; it.Kind == item.Envelope && epoch != nil && epoch.signer.device == it.Author && len(s.envelopes[address{epoch, it.To}]) == 1 {
+		sc.questions.Advance(s.n.now, it.Epoch, envelopeGap+s.n.slack())
+	}
+}
+
+func (sc *scope) releaseQuestions() {
+	s := sc.s
+	due, next := sc.questions.Release(s.n.now, func(q reseal.Question) bool { return len(s.envelopes[address{s.items[q.Epoch], q.Device}]) > 0 })
+	s.wakeAt(next)
+	for _, q := range due {
+		sc.haveSealed(&protocol.WantKeys{Scope: sc.id, Device: q.Device, Epochs: []item.ID{q.Epoch}}, nil)
+	}
+}
+
+// haveSealed gets a device an envelope that this node does not have. The question came on a channel, or with nil has been held.
+// A host asks one of its readers. It asks the other hosts too if none of its own is known to have the key, or if what they sent was of no use.
+// A host that is still catching this one up is always asked, since its envelopes wait behind the backlog.
+func (sc *scope) haveSealed(m *protocol.WantKeys, from *channel) {
+	s := sc.s
+	if s.graph.DeviceLevel(s.n.self, sc.id) >= authority.Read {
+		s.n.emit(Event{Kind: KeysWanted, Space: s.id, Scope: sc.id, Device: m.Device, Epochs: m.Epochs})
+	}
+	if !s.host {
+		return
+	}
+	reader, hasKey := sc.sealerFor(m)
+	if reader != nil {
+		reader.send(storedLane, m)
+	}
+	if from != nil && from.host {
+		return
+	}
+	for _, c := range s.channels {
+		if c.host && c.takesQuestion(sc, m) && (!hasKey || m.Useless || c.progress().promised(sc)) {
+			c.send(storedLane, m)
 		}
 	}
+}
+
+// sealerFor picks a connected reader at random, or nil. It prefers one that is known to have the first key asked for, unless that has not helped.
+func (sc *scope) sealerFor(m *protocol.WantKeys) (reader *channel, hasKey bool) {
+	s := sc.s
+	if len(s.channels) == 0 {
+		return nil, false
+	}
+	epoch, start := s.items[m.Epochs[0]], s.n.jitter.IntN(len(s.channels))
+	for i := range s.channels {
+		c := s.channels[(start+i)%len(s.channels)]
+		if c.host || c.mode != protocol.Full || !c.takesQuestion(sc, m) {
+			continue
+		}
+		if m.Useless || len(s.envelopes[address{epoch, c.link.peer}]) > 0 || s.graph.IsOwner(c.link.peer) {
+			return c, !m.Useless
+		}
+		reader = cmp.Or(reader, c)
+	}
+	return reader, false
+}
+
+func (c *channel) takesQuestion(sc *scope, m *protocol.WantKeys) bool {
+	return c.link.peer != m.Device && c.usable() && c.shares(sc.main) && !c.progress().crowded()
 }
 
 // offerOwnEnvelopes makes sure that a host has the keys that this device writes

@@ -48,6 +48,8 @@ func (q *sendQueue) push(e *entry, m *protocol.Item) {
 	switch {
 	case o.ofKeys() && c.feed.isReader(): // However they came here, the next live write may need them.
 		lane = liveLane
+	case o.fansOut() && len(q.lanes[liveLane]) < maxQueuedLive/2 && q.length(liveLane) < maxQueuedLive: // Other writers wait for these, so they pass any backlog.
+		lane = liveLane
 	case m.Flags&protocol.Bulk != 0:
 		lane, limit = bulkLane, maxQueuedBulk
 	case m.Flags&protocol.Live != 0:
@@ -165,9 +167,12 @@ func (q *sendQueue) add(lane laneID, o *outgoing) {
 	c.link.writer.heldBytes += o.held
 	at := len(q.lanes[lane])
 	if lane == liveLane && o.ofKeys() && c.feed.isReader() {
-		if at = q.placeForKeys(); at < len(q.lanes[lane]) {
-			o.queuedAt = q.lanes[lane][at].queuedAt // The lane's age is read off its head.
-		}
+		at = q.placeForKeys()
+	} else if lane == liveLane && !o.fansOut() {
+		at = q.placeForWrite()
+	}
+	if at < len(q.lanes[lane]) {
+		o.queuedAt = q.lanes[lane][at].queuedAt // The lane's age is read off its head.
 	}
 	q.lanes[lane] = slices.Insert(q.lanes[lane], at, o)
 	c.wake()
@@ -182,6 +187,21 @@ func (q *sendQueue) placeForKeys() int {
 		}
 	}
 	return len(q.lanes[liveLane])
+}
+
+// placeForWrite returns where anything else goes in the live lane: last, but ahead of a wide scope's envelopes, which would hold up its save.
+func (q *sendQueue) placeForWrite() int {
+	lane := q.lanes[liveLane]
+	at := len(lane)
+	for at > 0 && lane[at-1].fansOut() && !q.channel.feed.isReader() && q.channel.link.writer.offsetOf(liveLane, lane[at-1]) == 0 {
+		at--
+	}
+	return at
+}
+
+// fansOut reports whether this is one of many envelopes that are being made at once.
+func (o *outgoing) fansOut() bool {
+	return o.flags == protocol.Bulk && o.entry != nil && o.entry.kind == item.Envelope
 }
 
 // length counts what is queued in a lane.

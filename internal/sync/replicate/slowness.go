@@ -28,3 +28,10 @@ func (sl *slowness) observe(now time.Time, late time.Duration) {
 func (n *Node) slack() time.Duration {
 	return min(max(0, 4*(n.watch.slowness.faded(n.now)-usualLateness)), abandonedAfter/2)
 }
+
+// Slack is how much longer than usual anything from another peer may take just now.
+func (n *Node) Slack() time.Duration {
+	n.lock()
+	defer n.unlock()
+	return n.slack()
+}

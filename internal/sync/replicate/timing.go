@@ -122,6 +122,8 @@ const (
 	runSpreadsWithin = 30 * time.Second
 	// keyPatience is how long an envelope may trail its epoch.
 	keyPatience = 100 * time.Millisecond
+	// envelopeGap is the longest pause between an epoch's envelopes, after which a host takes their maker to have stopped.
+	envelopeGap = 400 * time.Millisecond
 	// verdictWithin is how long a peer that showed a version waits for the hosts to rule on it.
 	verdictWithin = 20 * time.Second
 	// recountAfter lets the vouches that go with a cut arrive before a device acts on it.
