@@ -24,6 +24,10 @@ const (
 	// Patience is how long a shape that saves less than pressingGain must stay better. Chance alone moves the loads, and other hosts are moving too.
 	Patience     = 2 * time.Second
 	pressingGain = 0.45
+	// After freeMoves moves a tree rests for Patience, and after mostMoves for longestRest.
+	freeMoves   = 3
+	mostMoves   = freeMoves + 5
+	longestRest = 32 * time.Second
 	// A host can serve fewReaders more for that long.
 	fewReaders = 2
 	// An uplink is full once live writes take this share of it. A change in that share is news from newsShare.

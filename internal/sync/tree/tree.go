@@ -5,6 +5,7 @@
 // That costs them a hop, and saves everyone most of the queue.
 //
 // A reader gets its place once. It moves only if its carrier fails or is full, or if the tree has to grow or is no longer needed.
+// A tree that keeps moving its readers rests for longer each time.
 package tree
 
 import (
@@ -77,6 +78,7 @@ type Tree struct {
 	guessed bool
 	// beatenSince is set while another shape would be better than the present one.
 	beatenSince time.Time
+	rest        rest
 }
 
 // Outgrown reports whether the traffic or the host's uplink has changed enough for another look since it last said so.
@@ -134,6 +136,12 @@ func (t *Tree) Grow(now time.Time, p Problem) (next Shape, call []int) {
 	if t.beatenSince = cmp.Or(t.beatenSince, now); now.Sub(t.beatenSince) < Patience && !p.presses(best, present) {
 		return present, call
 	}
+	if grows := len(best.used()) > len(present.used()) || p.unloadsHost(best, present); !grows {
+		if !t.rest.over(now) {
+			return present, call
+		}
+		t.rest.noteMove(now)
+	}
 	t.guessed, t.beatenSince = p.Rate == 0, time.Time{}
 	return best, call
 }
@@ -150,7 +158,11 @@ func (t *Tree) Waiting() bool { return !t.beatenSince.IsZero() }
 func (p Problem) presses(s, present Shape) bool {
 	wait, _ := p.cost(s)
 	was, use := p.cost(present)
-	return wait < was*(1-pressingGain) || use > overfull || s.carried()-present.carried() > max(fewReaders, p.Readers-s.carried())
+	return wait < was*(1-pressingGain) || use > overfull || p.unloadsHost(s, present)
+}
+
+func (p Problem) unloadsHost(s, present Shape) bool {
+	return s.carried()-present.carried() > max(fewReaders, p.Readers-s.carried())
 }
 
 // present returns the shape in which nobody moves, and the readers that have no place get one.
