@@ -50,6 +50,7 @@ func (p *peer) hasLost(space string, reporter, source *peer) {
 }
 
 func TestALinkedDeviceSharesSourcesUntilItIsRetired(t *testing.T) {
+	slow.Test(t)
 	_, laptop, source, _ := withSource(t)
 	phone := laptop.link("phone")
 	phone.reads("tips:tip", "a tip")
@@ -86,6 +87,7 @@ func TestRecoveryBringsSourcesBack(t *testing.T) {
 }
 
 func TestSourcesOutliveTheDeviceThatLinkedThisOne(t *testing.T) {
+	slow.Test(t)
 	for name, flags := range map[string][]string{"by its key": nil, "with the recovery file": {"--recovery-file"}} {
 		t.Run(name, func(t *testing.T) {
 			_, laptop, source, recovery := withSource(t)

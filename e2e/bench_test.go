@@ -32,6 +32,7 @@ func TestBenchmarkRuns(t *testing.T) {
 }
 
 func TestBenchmarkPartsRun(t *testing.T) {
+	slow.Test(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("these parts read /proc")
 	}

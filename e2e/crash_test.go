@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestSavedWriteSurvivesOneFailure(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name string
@@ -106,6 +108,7 @@ func TestWipedHostAndLaptopBecomeWhole(t *testing.T) {
 }
 
 func TestAllHostsRestartAtOnce(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 2)
 	owner, reader := people[0], people[1]
 	owner.run("space", "create", "desk")

@@ -223,6 +223,7 @@ func TestLinkingNeedsNoCommunityPeer(t *testing.T) {
 }
 
 func TestPassphraseProtectsTheKey(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	laptop, words := emptyHome(t, "laptop"), savedOnWindows(t, "tide ledger owl\r\n")
 	id := ask[client.Identity](laptop, "init", "--name", "reporter", "--passphrase-file", words)

@@ -18,6 +18,7 @@ import (
 
 	"harborline/client"
 	"harborline/internal/ui/cluster"
+	"harborline/tools/slow"
 )
 
 // inOwnNetwork runs the test again in a network namespace of its own, and reports whether this is that run.
@@ -60,6 +61,7 @@ func certify(t *testing.T, ip string, lasts time.Duration) (certFile, keyFile st
 }
 
 func TestALaptopBehindAFirewallThatPassesOnly443SavesAndReceives(t *testing.T) {
+	slow.Test(t)
 	if !inOwnNetwork(t) {
 		return
 	}

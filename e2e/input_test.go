@@ -18,6 +18,7 @@ import (
 	"harborline/client"
 	"harborline/internal/identity"
 	"harborline/internal/net/wire"
+	"harborline/tools/slow"
 )
 
 // exportedRecords makes a space that lives on owner alone, and returns its ID and the lines of its records.
@@ -104,6 +105,7 @@ func TestBadRecordFilesAreRefused(t *testing.T) {
 }
 
 func TestGarbageOnTheWireHarmsNothing(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 1, 2)
 	host, author, reader := hosts[0], people[0], people[1]
 	author.run("space", "create", "desk")

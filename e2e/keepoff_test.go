@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestASpaceIsKeptOffOneDeviceAndComesBackWithANewKey(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 1, 1)
 	laptop, colleague, recovery := emptyHome(t, "laptop"), people[0], filepath.Join(t.TempDir(), "recovery")
 	laptop.run("init", "--name", "reporter", "--recovery-file", recovery)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestAPublishersNameReplacesNoFileOfTheFollowers(t *testing.T) {
@@ -45,6 +46,7 @@ func TestAnExportPlantsNoRepository(t *testing.T) {
 }
 
 func TestASourcesFolderTellsNothingOfTheirMachine(t *testing.T) {
+	slow.Test(t)
 	_, people := network(t, 1, 1)
 	reporter, source, dir := people[0], emptyHome(t, "source"), t.TempDir()
 	link := ask[client.Invitation](reporter, "source", "invite", "--yes", "tips").Link

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestASourceIsToldWhatIsWrongWithTheProxy(t *testing.T) {
+	slow.Test(t)
 	_, people := network(t, 1, 1)
 	link, file := ask[client.Invitation](people[0], "source", "invite").Link, savedOnWindows(t, "a tip")
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestEveryOfflineListingSaysOnceAsOfWhen(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 1, 1)
 	p := people[0]
 	p.run("space", "create", "desk")

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestTrusteesReplaceTheOnlyOwnerWhoseSuccessorOffboardsAFreelancer(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 4, 5)
 	founder, deputy, freelancer, lawyer, chair := people[0], people[1], people[2], people[3], people[4]
 	founder.run("space", "create", "desk", "--host", hosts[0].Card, "--host", hosts[1].Card, "--host", hosts[2].Card)

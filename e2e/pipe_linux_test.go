@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 // terminalSaying returns a terminal at which a line has been typed.
@@ -59,6 +60,7 @@ func TestAPipeIsNeverReadTwice(t *testing.T) {
 }
 
 func TestAnInterruptedPipelineWritesNothing(t *testing.T) {
+	slow.Test(t)
 	_, people := network(t, 0, 1)
 	owner := people[0]
 	owner.run("space", "create", "desk", "--no-hosts")

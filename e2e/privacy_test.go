@@ -9,12 +9,14 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 // secretSize is large enough that a peer's traffic shows whether a secret went to it.
 const secretSize = 2 << 20
 
 func TestHashGrantsNothing(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 4)
 	editor, insider, member, stranger := people[0], people[1], people[2], people[3]
 	editor.run("space", "create", "paper")

@@ -43,6 +43,7 @@ func (p *peer) learnsByItself(wanted func(client.Followed) bool) {
 }
 
 func TestAStrangerFollowsAPublicDocumentUntilItIsWithdrawn(t *testing.T) {
+	slow.Test(t)
 	_, people := network(t, 3, 3)
 	editor, stranger, latecomer := people[0], people[1], people[2]
 	space := ask[struct{ Space string }](editor, "space", "create", "paper").Space
@@ -94,6 +95,7 @@ func TestAStrangerFollowsAPublicDocumentUntilItIsWithdrawn(t *testing.T) {
 }
 
 func TestAHostThatMissedAWithdrawalDoesNotAnswer(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 2)
 	editor, stranger := people[0], people[1]
 	editor.run("space", "create", "paper")

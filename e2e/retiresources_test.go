@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestRetiringADeviceSucceedsWithSeveralSources(t *testing.T) {
+	slow.Test(t)
 	for _, lost := range []string{"phone", "laptop"} {
 		t.Run(lost, func(t *testing.T) {
 			_, laptop, source, recovery := withSource(t)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestRevocationCutsOffInvitees(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 3, 4)
 	owner, editor, invitee, colleague := people[0], people[1], people[2], people[3]
 	owner.run("space", "create", "desk")

@@ -11,10 +11,12 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"harborline/internal/ui/cluster"
+	"harborline/tools/slow"
 )
 
 // TestScripts runs the sessions in testdata, which pin what users and their scripts see.
 func TestScripts(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	harborline := binary(t)
 	testscript.Run(t, testscript.Params{

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/slow"
 )
 
 func TestGetAndLsSayThatSomethingIsSetAside(t *testing.T) {
@@ -52,6 +53,7 @@ func TestGetAndLsSayThatSomethingIsSetAside(t *testing.T) {
 }
 
 func TestADisputedTextIsNotReadUntilAWriterChooses(t *testing.T) {
+	slow.Test(t)
 	_, people := network(t, 1, 3)
 	owner, author, colleague := people[0], people[1], people[2]
 	owner.run("space", "create", "desk", "--no-hosts")

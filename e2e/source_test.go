@@ -132,6 +132,7 @@ func sockets(t *testing.T, pid int) (ports []int) {
 }
 
 func TestSourceSendsThroughAProxyAndLearnsNothing(t *testing.T) {
+	slow.Test(t)
 	hosts, people := network(t, 2, 2)
 	reporter, editor := people[0], people[1]
 	newsroom := ask[client.Space](editor, "space", "create", "newsroom-name")
@@ -348,6 +349,7 @@ func TestASourceIsShownACodeOnlyOnceItLeadsBack(t *testing.T) {
 }
 
 func TestAReportersSourcesGoThroughTheirProxy(t *testing.T) {
+	slow.Test(t)
 	hosts, _ := network(t, 1, 0)
 	proxy, reporter := startProxy(t, nil), emptyHome(t, "reporter")
 	reporter.run("init", "--name", "rita", "--recovery-file", filepath.Join(t.TempDir(), "recovery"))

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // The readers lose their relays, and each asks a slow host for the writes that it misses, one at a time.
 // The host needs ten seconds to send all those copies, but no time to list them.
 func TestAHostWithAFullUplinkListsAMissedWriteAtOnce(t *testing.T) {
+	slow.Test(t)
 	w, s := tellStory(newWorld(t, 1), 1, 20, 4)
 	host := s.hosts[0]
 	host.restartWith(mbit(2.8))

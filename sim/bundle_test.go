@@ -8,9 +8,11 @@ import (
 	"harborline/internal/sync/bundle"
 	ports "harborline/internal/sync/connect"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 func TestNoBundleIsMadeFromAPreview(t *testing.T) {
+	slow.Test(t)
 	w, a := newOldRoom(t, 3)
 	a.admit()
 	pack := func() error {

@@ -9,6 +9,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // writeInChunks writes a new document of eight chunks, which a slow uplink sends in as many pieces.
@@ -27,6 +28,7 @@ func (s *story) writeInChunks(by *peer, path string) *write {
 }
 
 func TestAWriteIsPassedOnWhileItIsBeingUploaded(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 40, 6)
 	s.capLinks(mbit(100))
 	author := s.readers[0]
@@ -119,6 +121,7 @@ func (s *story) countLargeFrames() map[*peer]int {
 }
 
 func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
+	slow.Test(t)
 	w, s := tellStory(newWorld(t, 1), 3, 130, 12) // So many that no host carries for another.
 	s.capLinks(mbit(100))
 	away, missed := s.missWrites(40)
@@ -134,6 +137,7 @@ func TestABacklogThatManyReadersShareGoesByTheirRelays(t *testing.T) {
 }
 
 func TestARelayAnswersNobodyFromItsMemory(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 60, 12)
 	s.breaks()
 	wr := s.edit(time.Second, s.readers...)
@@ -155,6 +159,7 @@ func TestARelayAnswersNobodyFromItsMemory(t *testing.T) {
 
 // Its readers would ask for each write that it was not sent, so its requests would never end.
 func TestARelayThatIsLateIsFedWhileItAsksForBlobs(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 60, 12)
 	_, old := s.missWrites(20)
 	relay := s.busiest(s.relays)

@@ -11,6 +11,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/tools/slow"
 )
 
 func (d *desk) count(p *peer, kind item.Kind) int {
@@ -34,6 +35,7 @@ func (d *desk) sleepForMonths(sleeper *peer) {
 }
 
 func TestEnvelopesAreCollectedAndADeviceThatWasAwayStillReads(t *testing.T) {
+	slow.Test(t)
 	d := newDesk(t, 3)
 	before := d.write(d.ann, d.root, "before")
 	for i := range 100 { // So many readers that their envelopes follow the write.

@@ -20,6 +20,7 @@ import (
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 var damageSeed = flag.Uint64("damage", 1, "the seed that chooses which entry of each kind is damaged, and where")
@@ -294,6 +295,7 @@ func TestADamagedPeerAnswersAsItsSoundTwinOrNotAtAll(t *testing.T) {
 }
 
 func TestADeviceLeavesAHostWhoseDiskFailsEveryRead(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 3)
 	failing := n.primaryOf(n.ada)
 	n.ada.node.Commit()

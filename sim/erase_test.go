@@ -12,6 +12,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 // desk is a space with three hosts, an owner, an admin and two writers.
@@ -128,6 +129,7 @@ func (d *desk) newcomerReads(writes ...*write) {
 }
 
 func TestAnErasedVersionLeavesEveryDiskAndLaterOnesStayReadable(t *testing.T) {
+	slow.Test(t)
 	for _, hosts := range []int{0, 1, 3} {
 		d := newDesk(t, hosts)
 		first := d.story(d.ann, 900_000)
@@ -370,6 +372,7 @@ func TestAnErasureMakesRoomWhenEveryHostsDiskIsFull(t *testing.T) {
 }
 
 func TestOneVersionIsErasedThoughEveryHostIsFull(t *testing.T) {
+	slow.Test(t)
 	for limit, fill := range map[string]func(*peer){
 		"disk": func(host *peer) {
 			host.node.Commit()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/tools/slow"
 )
 
 func TestANewcomerLeavesAThiefsHostOnceItMeetsTheRealMembers(t *testing.T) {
@@ -120,6 +121,7 @@ func appointedIntoAThiefsLine(t *testing.T, retire func(bureau)) (*world, bureau
 }
 
 func TestANewHostLeavesAThiefsLineOfRosters(t *testing.T) {
+	slow.Test(t)
 	retire := func(n bureau, g *authority.Graph) ([]*authority.Record, error) {
 		notice, err := n.recovery.Retire(n.laptop.device.Chain(), n.owner.id)
 		n.w.must(err)

@@ -12,6 +12,7 @@ import (
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // reenrolments returns device records for one chain, each a head of its own. They need no signature.
@@ -70,6 +71,7 @@ func TestNewMemberBringsItsOwnGrant(t *testing.T) {
 }
 
 func TestFloodOfHeadsStopsNoWrite(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 1)
 	n.ada.crash()
 	n.cam.crash()

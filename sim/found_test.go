@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"harborline/tools/slow"
+)
 
 // These schedules each found a fault. A change to the protocol can give a seed another course, so they prove most when they fail.
 
@@ -9,5 +13,6 @@ func TestAnAdminAndTheHostsDoNotTrimAndCopyASalvageWithoutEnd(t *testing.T) { pl
 func TestACutThatComesBackToItsSignerIsStillPending(t *testing.T) { playSchedule(t, 9030, 0, long) }
 
 func TestASlowDeviceFillsInASalvageFromAnotherThatItHolds(t *testing.T) {
+	slow.Test(t)
 	playPreviewed(t, 1492, deviceDownlinks)
 }

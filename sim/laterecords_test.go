@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // link opens or cuts the way between two peers, in both directions.
@@ -34,6 +35,7 @@ func (n newsroom) cutBehindGrants(grants int) authority.RecordID {
 }
 
 func TestAccessIsNotCalledCurrentWhileACutWaitsBehindOtherRecords(t *testing.T) {
+	slow.Test(t)
 	const slowLink = 0.1
 	slowOthers := func(n newsroom, host *peer) {
 		for _, other := range n.hosts {

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 // These tests try the ways in which a listing can fail to reach a light device, or to stay there.
@@ -108,6 +109,7 @@ func TestAnItemThatWasDroppedWhileItSeemedOnItsWayIsSentAgain(t *testing.T) {
 }
 
 func TestALightDeviceIsNotCurrentWhileTheComparisonForAnImportStalls(t *testing.T) {
+	slow.Test(t)
 	for name, then := range map[string]func(n newsroom, host *peer){
 		"and nothing else happens":    func(newsroom, *peer) {},
 		"and it is previewed":         func(_ newsroom, host *peer) { host.previews = true; host.restart() },

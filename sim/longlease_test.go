@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/tools/slow"
 )
 
 const longLease = time.Hour
@@ -26,6 +27,7 @@ func newShutdown(t *testing.T, withAHost bool) (*world, bureau) {
 }
 
 func TestALongLeaseOutlastsARestartAndEndsOnTime(t *testing.T) {
+	slow.Test(t)
 	for name, c := range map[string]struct {
 		withAHost bool
 		stop      func(bureau)
@@ -50,6 +52,7 @@ func TestALongLeaseOutlastsARestartAndEndsOnTime(t *testing.T) {
 }
 
 func TestAClockThatIsSetBackDoesNotLengthenALease(t *testing.T) {
+	slow.Test(t)
 	for name, mishap := range map[string]func(*peer){
 		"while it lasts": func(p *peer) {
 			p.w.run(50 * time.Minute)

@@ -9,9 +9,11 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 func TestAListingIsNotUpToDateWhileAPreviewLeavesHeadsOut(t *testing.T) {
+	slow.Test(t)
 	w, a := newOldRoom(t, 1)
 	const heads = protocol.MaxPreviewedHeads + 5
 	base := a.latest["doc0"].entry

@@ -88,6 +88,7 @@ func TestAFrozenRelayOfSlowHostsDelaysNoWriteForLong(t *testing.T) {
 }
 
 func TestAnIdleRelaySaysWhenItHasRoomAgain(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 40, 6)
 	_, busy := tellStory(w, 3, 40, 0)
 	busy.owner.restart()

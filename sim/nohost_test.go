@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"harborline/tools/slow"
 )
 
 // quietNewsroom is a space in which nobody has written for a while, and only one device can be called.
@@ -28,6 +30,7 @@ func quietNewsroom(t *testing.T, hostCount int, quietFor time.Duration) (s *spac
 
 // A writer notices at once. An idle reader hears from its host every 3 s, waits 1 s for an answer, and 0.7 s for the other hosts.
 func TestAQuietSpaceTurnsToColleaguesSoonAfterLosingEveryHost(t *testing.T) {
+	slow.Test(t)
 	faults := map[string]func(*peer){"frozen": func(p *peer) { p.pause(time.Minute) }, "killed": (*peer).crash}
 	for name, fail := range faults {
 		for _, hostCount := range []int{3, 5} {

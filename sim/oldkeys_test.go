@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/tools/slow"
 )
 
 const removals = 300
@@ -100,6 +101,7 @@ func (a *oldRoom) mustHaveAllKeys() {
 }
 
 func TestANewcomerReadsBeforeTheOldKeysCome(t *testing.T) {
+	slow.Test(t)
 	w, a := newRoomOfOldKeys(t)
 	a.admitAmongOldKeys()
 	w.within(20*time.Second, "the old keys come", func() bool {
@@ -112,6 +114,7 @@ func TestANewcomerReadsBeforeTheOldKeysCome(t *testing.T) {
 }
 
 func TestANewcomerWritesAndRestartsAmongOldKeys(t *testing.T) {
+	slow.Test(t)
 	w, a := newRoomOfOldKeys(t)
 	a.admitAmongOldKeys()
 	own := a.rewrite(a.newcomer, "new")
@@ -130,6 +133,7 @@ func TestANewcomerWritesAndRestartsAmongOldKeys(t *testing.T) {
 }
 
 func TestADeviceThatReturnsReadsBeforeTheKeysThatItMissedCome(t *testing.T) {
+	slow.Test(t)
 	_, a := newRoomOfOldKeys(t, func(a *oldRoom) {
 		a.w.must(a.grant(a.owner, a.newcomer, a.root, authority.Write))
 		a.converge(10 * time.Second)

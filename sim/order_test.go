@@ -14,6 +14,7 @@ import (
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 // resetClock stops the peer in good order, and starts it with its clock so far ahead.
@@ -126,6 +127,7 @@ func (n bureau) edit() *write {
 }
 
 func TestAWriteSavedBeforeItsAuthorsRemovalStaysTheDocument(t *testing.T) {
+	slow.Test(t)
 	for name, m := range mishaps() {
 		t.Run(name, func(t *testing.T) {
 			var work *write
@@ -138,6 +140,7 @@ func TestAWriteSavedBeforeItsAuthorsRemovalStaysTheDocument(t *testing.T) {
 }
 
 func TestAnEditAfterAConfirmedRemovalWaitsForReview(t *testing.T) {
+	slow.Test(t)
 	all := mishaps()
 	for i, name := range []string{"her host's", "a voter's"} {
 		for _, skew := range []time.Duration{year, -year, 5 * time.Second, -5 * time.Second} {

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/tools/slow"
 )
 
 func TestAnAuthorWhoHasLostTheStoreReadsWhileTheirOwnHistoryComesBack(t *testing.T) {
+	slow.Test(t)
 	t.Run("in one run", func(t *testing.T) { playOwnHistoryComingBack(t, func(*peer) {}) })
 	t.Run("with a restart", func(t *testing.T) {
 		playOwnHistoryComingBack(t, func(author *peer) {

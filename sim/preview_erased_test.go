@@ -3,9 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"harborline/tools/slow"
 )
 
 func TestAnErasedHeadOfAPreviewUncoversNoOldText(t *testing.T) {
+	slow.Test(t)
 	w, a := newOldRoom(t, 1)
 	a.admit()
 	latest := a.latest["doc4"]

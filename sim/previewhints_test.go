@@ -7,9 +7,11 @@ import (
 
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 func TestAPreviewBringsWhatHasYetToReachTheReadersCarrier(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 40, 6)
 	for _, host := range s.hosts {
 		host.previews = true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline/internal/net/mesh"
+	"harborline/tools/slow"
 )
 
 // rent gives each of an office's community peers, in their order, the provider that one letter names.
@@ -24,6 +25,7 @@ func (d office) dependsOnOneProvider() bool {
 }
 
 func TestASpaceOnOneProviderSpreadsAndThenOutlivesIt(t *testing.T) {
+	slow.Test(t)
 	for hosts, providers := range map[int]string{3: "aabbccaa", 5: "aaaaabbcca"} {
 		w, d := newOffice(t, len(providers), hosts, hosts)
 		d.rent(providers)

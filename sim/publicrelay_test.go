@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/tools/slow"
 )
 
 // A relay cannot tell whether a public version from before a reader came is still current, so it sends none.
 func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 10, 12)
 	s.owner.start()
 	w.run(5 * time.Second)
@@ -37,6 +39,7 @@ func TestANewcomerWithARelayGetsEarlierPublicDocuments(t *testing.T) {
 }
 
 func TestABacklogOfPublicDocumentsGoesByTheRelays(t *testing.T) {
+	slow.Test(t)
 	w, s := tellStory(newWorld(t, 1), 3, 130, 12)
 	s.capLinks(mbit(100))
 	s.owner.start()

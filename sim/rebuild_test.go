@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/sync/replicate"
 	"harborline/internal/sync/store"
+	"harborline/tools/slow"
 )
 
 // startsWithoutArchive has the host read its store with no archive and do nothing more, and then start again.
@@ -44,6 +45,7 @@ func TestAStartArchivesHistoryWhileItReadsIt(t *testing.T) {
 }
 
 func TestAStartArchivesThinningsWhileItReadsThem(t *testing.T) {
+	slow.Test(t)
 	c := newChronicle(t)
 	y := c.newStory(c.ann, 800)
 	c.follow(y)

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/identity"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // countRecords counts the records that are sent from now on, by receiver and then by sender.
@@ -46,6 +47,7 @@ func allHave(records []*authority.Record, peers ...*peer) func() bool {
 }
 
 func TestALongRunOfRecordsReachesEachDeviceOnceAndAllHostsSendIt(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 3)
 	var readers []*peer
 	for i := range 12 {
@@ -78,6 +80,7 @@ func TestALongRunOfRecordsReachesEachDeviceOnceAndAllHostsSendIt(t *testing.T) {
 }
 
 func TestACutBehindALongRunArrivesThoughAHostFreezes(t *testing.T) {
+	slow.Test(t)
 	for _, after := range []time.Duration{0, 30 * time.Millisecond} { // Before its offer, and before the answer.
 		for frozen := range 3 {
 			t.Run(fmt.Sprintf("host %d after %v", frozen, after), func(t *testing.T) {
@@ -111,6 +114,7 @@ func TestALiveWritePassesARunOfGrants(t *testing.T) {
 }
 
 func TestAnEditCitesALongRunOnlyIfItsAuthorsLevelNeedsIt(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 3)
 	w.run(15 * time.Second)
 	n.ada.downlink.rate, n.ben.downlink.rate = mbit(2), mbit(2.5)

@@ -8,9 +8,11 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 func TestBlobsThatWereAskedForBeforeAScopeWasLostHoldUpNoOthersOnceTheyHaveCome(t *testing.T) {
+	slow.Test(t)
 	w, a := newArchive(t, 3, 30, 200_000)
 	w.run(10 * time.Second)
 	var asked []item.ID

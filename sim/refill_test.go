@@ -7,10 +7,12 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 // The spaces share the links, so each by itself comes at a trickle.
 func TestAHostWithManySpacesIsSentEachWriteOnce(t *testing.T) {
+	slow.Test(t)
 	const spaces, each, size, rate = 40, 24, 5000, 4
 	arrivals := map[string]func(w *world, all []*space, hosts []*peer) *peer{
 		"wiped": func(_ *world, _ []*space, hosts []*peer) *peer {

@@ -187,6 +187,7 @@ func TestTheOtherHostsShareReadersWhereThereIsNoPool(t *testing.T) {
 }
 
 func TestASlowRelayGetsFewerReadersThanAFastOne(t *testing.T) {
+	slow.Test(t)
 	w, s := newStory(t, 60, 2)
 	slow, fast := s.relays[0], s.relays[1]
 	slow.restartWith(mbit(20))

@@ -14,6 +14,7 @@ import (
 	"harborline/internal/net/mesh"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 // community runs a keeper on every community peer of a world, and stands in for their directories.
@@ -207,6 +208,7 @@ func TestEveryHostIsDestroyedInTurnWithNoOwnerAndNothingPausesOrIsLost(t *testin
 }
 
 func TestFiveHostsWaitLongForOneAndBrieflyForTwo(t *testing.T) {
+	slow.Test(t)
 	w, d := newOffice(t, 9, 5, 5)
 	records := d.records()
 	d.peers[0].crash()
@@ -244,6 +246,7 @@ func TestAPartitionStartsNoStormAndItsMinorityChangesNothing(t *testing.T) {
 }
 
 func TestALeavingOrFullHostIsReplacedAndANamedOneIsNot(t *testing.T) {
+	slow.Test(t)
 	w, d := newOffice(t, 6, 3, 3)
 	leaving, full, fullToo := d.peers[0], d.peers[1], d.peers[3]
 	fullToo.setQuota(100_000)
@@ -282,6 +285,7 @@ func TestAHostThatComesBackInTimeStaysAndItsLearnerGoes(t *testing.T) {
 }
 
 func TestASpaceWithManyHostsShrinksAndNewPeersTakeTheirShare(t *testing.T) {
+	slow.Test(t)
 	w, d := newOffice(t, 8, 8, 5)
 	d.whileDelivering(10*time.Minute, "the space shrinks", func() bool { return len(d.hosts()) == 5 })
 	if slices.ContainsFunc(d.peers[:5], func(p *peer) bool { return !slices.Contains(d.hosts(), p) }) {

@@ -8,6 +8,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // onAReplacedHost has Ada write on a host that is cut off with her, before her removal or after it. The other hosts then replace that one.
@@ -39,6 +40,7 @@ func onAReplacedHost(t *testing.T, late bool, apart, after func(office)) (d offi
 }
 
 func TestNoSingleClockMakesALateEditOnAReplacedHostEarly(t *testing.T) {
+	slow.Test(t)
 	for name, who := range map[string]func(office) *peer{
 		"her host's": func(d office) *peer { return d.peers[0] },
 		"a voter's":  func(d office) *peer { return d.peers[1] },

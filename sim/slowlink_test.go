@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"harborline/tools/slow"
 )
 
 // The hosts' answers wait behind each other on the device's own link, so one that seems silent has usually sent already.
 func TestADeviceOnASlowLinkGetsEachLargeItemOnce(t *testing.T) {
+	slow.Test(t)
 	for _, rate := range []float64{0.5, 2} {
 		w, n := newNewsroom(t, 3)
 		n.ada.node.Commit()

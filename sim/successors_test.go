@@ -12,6 +12,7 @@ import (
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 // replace has the other hosts put a new peer in the place of one, which dies or is drained.
@@ -97,6 +98,7 @@ func (d office) awayWithLastCopy() (away *peer, saved []item.ID) {
 }
 
 func TestAHostThatReturnsAfterManyReplacementsHandsOverItsLastCopy(t *testing.T) {
+	slow.Test(t)
 	for _, drained := range []bool{false, true} {
 		for later := 1; later <= 5; later++ {
 			t.Run(fmt.Sprintf("%d later, drained: %v", later, drained), func(t *testing.T) {

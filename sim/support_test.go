@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/tools/slow"
 )
 
 // shown lists each document's heads on a peer, and how many of its versions are set aside.
@@ -75,6 +76,7 @@ func TestAHostThatReportedAnErasureAsALearnerIsBelievedWhenItVouches(t *testing.
 }
 
 func TestADepartedWritersWorkOutlivesGenerationsOfHosts(t *testing.T) {
+	slow.Test(t)
 	for _, relays := range []bool{false, true} {
 		t.Run(fmt.Sprint("they were relays ", relays), func(t *testing.T) {
 			w, d := newOffice(t, 15, 3, 3)

@@ -98,6 +98,7 @@ func TestTypingIsThinned(t *testing.T) {
 }
 
 func TestAnotherWritersSaveNeverMakesASaveSuperseded(t *testing.T) {
+	slow.Test(t)
 	d := newDesk(t, 3)
 	y := d.newStory(d.ann, 100)
 	y.types(20)
@@ -184,6 +185,7 @@ func TestAVersionIsThinnedOnlyOnceWhatReplacesItIsSaved(t *testing.T) {
 }
 
 func TestThinningNeverStopsAndLeavesRoomForAPersonsErasure(t *testing.T) {
+	slow.Test(t)
 	d := newDesk(t, 3)
 	for _, p := range append([]*peer{d.owner}, d.hosts...) {
 		p.overhead = 16 << 10

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harborline/tools/slow"
 )
 
 // takeTurns has some people add a word each in turn, at their own end of the story.
@@ -40,6 +42,7 @@ func TestTypingByTurnsIsThinnedLikeOnePersons(t *testing.T) {
 }
 
 func TestWhatAColleagueTookOutOutlivesEveryThinning(t *testing.T) {
+	slow.Test(t)
 	d := newDesk(t, 3)
 	y := d.newStory(d.ann, 20)
 	y.takeTurns(20, d.ann, d.bert)

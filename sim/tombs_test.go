@@ -15,6 +15,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/replicate"
+	"harborline/tools/slow"
 )
 
 // playThinning adds to a schedule a story that is typed, thinned and erased from. Peers with an archive and without must agree about it.
@@ -134,6 +135,7 @@ func (c *chronicle) mustKeepInMemory(most int, peers ...*peer) {
 func (c *chronicle) follow(y *typist) { c.saves = []*write{y.last} }
 
 func TestThinnedHistoryLeavesMemoryAndIsNotReadAtAStart(t *testing.T) {
+	slow.Test(t)
 	c := newChronicle(t)
 	y := c.newStory(c.ann, 800)
 	c.follow(y)
@@ -160,6 +162,7 @@ func TestThinnedHistoryLeavesMemoryAndIsNotReadAtAStart(t *testing.T) {
 }
 
 func TestAnArchivedThinningStillRefusesItsSaves(t *testing.T) {
+	slow.Test(t)
 	for _, loseArchive := range []bool{false, true} {
 		c := newChronicle(t)
 		y := c.newStory(c.ann, 800)

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"harborline/internal/authority"
+	"harborline/tools/slow"
 )
 
 func TestARemovalWaitsForWhoeverMayStillServeByTheOldLease(t *testing.T) {
+	slow.Test(t)
 	const old = 20 * time.Minute
 	removed := func(n bureau, p *peer) { n.w.must(n.remove(n.owner, p, n.root)); n.w.run(20 * time.Second) }
 	shorten := func(n bureau) { n.setLease(n.owner, authority.DefaultLease); n.w.run(20 * time.Second) }

@@ -100,6 +100,7 @@ func TestLiveWritesPassAReconnectWave(t *testing.T) {
 }
 
 func TestOverloadedSpaceLeavesOthersTheirSpeed(t *testing.T) {
+	slow.Test(t)
 	w, host, big, small := newCappedHost(t)
 	began, before := w.now, host.uplink.carried
 	const writes, size = 100, 30_000 // Ten times what the host can carry.
@@ -225,6 +226,7 @@ func TestOverloadedHostHoldsWritersBackAndLosesNothing(t *testing.T) {
 }
 
 func TestNewcomerToALargeGraphGetsItOnceAndSendsNoneBack(t *testing.T) {
+	slow.Test(t)
 	w, n := newNewsroom(t, 3)
 	size := n.missGrants(n.ada, 1500)
 	w.run(5 * time.Second)

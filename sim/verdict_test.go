@@ -10,6 +10,7 @@ import (
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
+	"harborline/tools/slow"
 )
 
 // mustBeDisputed requires that some peers give no text for a write's document, also after a restart.
@@ -62,6 +63,7 @@ func TestALateEditStaysLateWhenItsAuthorsRemovalIsDamagedAndFetchedAgain(t *test
 }
 
 func TestAWriteWhoseSaverWasRemovedTooIsDisputed(t *testing.T) {
+	slow.Test(t)
 	for _, hosts := range []int{3, 0} {
 		for _, onHost := range []bool{false, true}[:min(hosts+1, 2)] {
 			for _, saverFirst := range []bool{true, false} {

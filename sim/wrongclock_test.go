@@ -7,6 +7,7 @@ import (
 
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
+	"harborline/tools/slow"
 )
 
 const (
@@ -111,6 +112,7 @@ func TestAFastClockThinsNoFreshTyping(t *testing.T) {
 func (d *desk) levelOf(p, on *peer) authority.Level { return on.graphs[d.id].DeviceLevel(p.id, d.root) }
 
 func TestOneWrongClockNeitherEndsNorProlongsAccess(t *testing.T) {
+	slow.Test(t)
 	for _, hosts := range []int{0, 1, 2, 3} {
 		for _, wrong := range []string{"a host", "the granter", "the guest"} {
 			for _, by := range []time.Duration{year, -year} {

@@ -15,6 +15,7 @@ import (
 
 	"harborline/internal/content/seal"
 	"harborline/internal/sync/item"
+	"harborline/tools/slow"
 )
 
 // prose is made-up words, some far more common than others.
@@ -90,6 +91,7 @@ func TestTheSumOfAWritesBlobsGivesOnlyItsSizeClass(t *testing.T) {
 // Where a text is cut depends on its random key, so the cost is judged over several. Of 150 keys, the
 // median save sent 1,424 to 1,756 bytes, and over 1,700 with two. The fourth here is one of those.
 func TestEditsInOnePlaceSendLittleAndLeaveFewChunks(t *testing.T) {
+	slow.Test(t)
 	var medians []int
 	for key := range uint64(6) {
 		cryptotest.SetGlobalRandom(t, key+1)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"harborline/tools/slow"
 )
 
 // claim is a sentence of a made-up story. Its subject is in no other, and each side that rewords it changes its own end of it.
@@ -92,6 +94,7 @@ func (s story) edit(r *rand.Rand, firstNew int, reword func(*claim)) (edited sto
 }
 
 func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
+	slow.Test(t)
 	merges := 0
 	const seeds = 2000
 	for seed := range uint64(seeds) {
@@ -177,6 +180,7 @@ type source struct {
 }
 
 func TestNoMergeGivesOneRecordsChangeToAnother(t *testing.T) {
+	slow.Test(t)
 	interview := func(s source) string {
 		return fmt.Sprintf("## Interview\n\nMay be named: %s.\n\nMet %s.\n\nSpoke with %s.\n\n", s.Consent, s.Met, s.Name)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/tools/slow"
 )
 
 func TestAnyOneAddressIsEnoughToJoin(t *testing.T) {
@@ -79,6 +80,7 @@ func TestAPeerOutbidsItsOwnAdvertFromAFasterClock(t *testing.T) {
 }
 
 func TestSidesOfAPartitionGiveEachOtherUpAndMeetAgain(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	w := newWorld(t, 6, quick)
 	w.partition(w.hosts[:3]...)

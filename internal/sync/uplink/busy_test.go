@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"harborline/tools/slow"
 )
 
 // On an overloaded machine every timer and every echo is late, which looks like a queue at any pace.
@@ -45,6 +47,7 @@ func TestAStallOfEveryReaderLeavesTheCapacityAlone(t *testing.T) {
 
 // Readers that are short of CPU each have a queue of their own, however slowly the host sends.
 func TestReadersThatGrowBusyDoNotRatchetTheCapacityDown(t *testing.T) {
+	slow.Test(t)
 	for seed := range uint64(8) {
 		b := newBench(100)
 		b.rand = rand.New(rand.NewPCG(seed, 2))

@@ -14,6 +14,7 @@ import (
 	"harborline/internal/content/merge"
 	"harborline/internal/content/ytext"
 	"harborline/internal/peer"
+	"harborline/tools/slow"
 	"harborline/tools/testnet"
 )
 
@@ -288,6 +289,7 @@ func TestWhatAnEditorMayJoin(t *testing.T) {
 }
 
 func TestARevisionMadeOfflineIsApartHoweverRecent(t *testing.T) {
+	slow.Test(t)
 	t.Parallel()
 	d := newDesk(t, "It cost 4 million.")
 	start := d.open()
