@@ -77,6 +77,8 @@ type Document struct {
 	Executable bool  `json:"executable,omitempty"`
 	// Moved marks a deleted document that went on in another place. It takes no more writes.
 	Moved bool `json:"moved,omitempty"`
+	// HeldBack marks a guest's copy that has no text, and so is Deleted, only until the team sends its next one.
+	HeldBack bool `json:"held_back,omitempty"`
 	// Concurrent lists the other versions that nothing has built on yet.
 	Concurrent []string `json:"concurrent,omitempty"`
 	// SetAside counts the versions that wait for review.

@@ -53,8 +53,8 @@ func (s sharedStory) awaitHeld(t *testing.T) {
 
 func (s sharedStory) wantNeverSent(t *testing.T, word string) {
 	t.Helper()
-	for _, v := range must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t) {
-		if text, _ := s.gus.ReadAll(t.Context(), testnet.Doc(s.copy), v.Version); strings.Contains(string(text), word) {
+	for _, text := range s.storedTexts(t) {
+		if strings.Contains(text, word) {
 			t.Errorf("the guest has %q", text)
 		}
 	}

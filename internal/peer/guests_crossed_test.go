@@ -36,8 +36,8 @@ func TestAColleaguesConcurrentSaveTakesNoWordsFromAGuest(t *testing.T) {
 	s.branch(t, shared, "Zero\n\n"+sharedText, "Zero.\n\n"+sharedText)
 	s.tend(t)
 	s.gus.AwaitText(s.copy, "Zero.\n\n"+sharedText+"\nFour.\n")
-	for _, v := range must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t) {
-		if text := string(must(s.gus.ReadAll(t.Context(), testnet.Doc(s.copy), v.Version))(t)); text != sharedText && !strings.Contains(text, "Four") {
+	for _, text := range s.storedTexts(t) {
+		if text != sharedText && !strings.Contains(text, "Four") {
 			t.Errorf("the guest was given %q", text)
 		}
 	}
@@ -104,7 +104,7 @@ func TestAnAdminWithoutHistoryErasesAVersionFromTheGuestsCopyToo(t *testing.T) {
 	cy.Write(storyDoc, "Somebody.\n", client.Saved)
 	hal.AwaitText(his.copy, "Somebody.\n")
 	must(cy.Erase(ctx, eraseOf(storyDoc, slip.Version)))(t)
-	until(t, "the version to leave the copy", func() bool { return len(must(hal.Log(ctx, testnet.Doc(his.copy)))(t)) == 2 })
+	until(t, "the version to leave the copy", func() bool { return len(his.stored(t)) == 2 })
 	his.wantNeverSent(t, "Ines")
 }
 
@@ -152,7 +152,7 @@ func TestAnErasedVersionLeavesTheGuestsConflictCopyToo(t *testing.T) {
 	s.awaitConflictCopy(t, his)
 	until(t, "the guest's versions", func() bool {
 		ours, _ := s.editor.Log(ctx, testnet.Doc(s.copy))
-		return len(ours) >= len(must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t))
+		return len(ours) >= len(s.stored(t))
 	})
 	s.tend(t)
 	s.editor.Write(storyDoc, "Nobody says.\n", client.Saved)

@@ -54,7 +54,7 @@ func TestAGuestGetsOneDocumentAndNothingElse(t *testing.T) {
 	s.reporter.Write(storyDoc, "Corrected.\n", client.Saved)
 	s.gus.AwaitText(s.copy, "Corrected.\n")
 
-	listed, log := must(s.gus.List(ctx, s.group, client.ListOptions{Deleted: true}))(t), must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t)
+	listed, log := must(s.gus.List(ctx, s.group, client.ListOptions{Deleted: true}))(t), s.stored(t)
 	if threads := must(s.gus.Comments(ctx, testnet.Doc(s.copy)))(t).Threads; len(listed) != 1 || len(log) != 2 || len(threads) > 0 {
 		t.Errorf("the guest has %+v, with the history %+v and the comments %+v", listed, log, threads)
 	}
@@ -295,7 +295,7 @@ func TestAVersionThatTheTeamErasesLeavesTheGuestsCopy(t *testing.T) {
 	slip := must(s.editor.Stat(ctx, testnet.Doc(storyDoc)))(t).Version
 	must(s.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(storyDoc), Version: slip}))(t)
 	until(t, "the guest's history to lose it", func() bool {
-		return !slices.ContainsFunc(must(s.gus.Log(ctx, testnet.Doc(s.copy)))(t), func(v client.Version) bool { return v.Size == int64(len("Ines Duarte is the clerk.\n")) })
+		return !slices.Contains(s.storedTexts(t), "Ines Duarte is the clerk.\n")
 	})
 	s.gus.AwaitText(s.copy, "One.\n\nTwo.\n\nThree.\n")
 	s.editor.AwaitText(storyDoc, "One.\n\nTwo.\n\nThree.\n")

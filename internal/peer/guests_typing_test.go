@@ -145,8 +145,7 @@ func TestAnErasureReachesAGuestWhoIsTyping(t *testing.T) {
 	slip := log[slices.IndexFunc(log, func(v client.Version) bool { return v.Size == int64(len(sharedText)) })]
 	must(s.editor.Running.Guests.Vault.EraseVersions(t.Context(), at.Scope, at.Resource, []item.ID{must(item.ParseID(slip.Version))(t)}))(t)
 	until(t, "the guest to lose the erased version", func() bool {
-		now := must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t)
-		return !slices.ContainsFunc(now, func(v client.Version) bool { return v.Size == slip.Size })
+		return !slices.ContainsFunc(s.stored(t), func(v vault.Revision) bool { return v.Size == slip.Size })
 	})
 }
 

@@ -24,13 +24,12 @@ func TestAGuestsCopyLosesTheTitleThatItsOriginalHasLost(t *testing.T) {
 				c.ana.Write(renamed.String(), next, client.Saved)
 			}
 			until(t, "the guest to get the new title", func() bool {
-				docs, _ := gus.List(ctx, shared.Group, client.ListOptions{Deleted: true})
-				return len(docs) == 1 && docs[0].Path == "Interview.md"
+				doc, _ := gus.Stat(ctx, his)
+				return doc.Path == "Interview.md"
 			})
 			must(c.ana.Erase(ctx, eraseOf(renamed.String(), first.Version)))(t)
 			until(t, "the guest's history to lose the old one", func() bool {
-				log, err := gus.Log(ctx, his)
-				return err == nil && len(log) > 0 && !strings.Contains(fmt.Sprint(log), "Ines")
+				return !strings.Contains(fmt.Sprint(sharedStory{gus: gus, copy: shared.Group + ":Interview.md"}.stored(t)), "Ines")
 			})
 		})
 	}

@@ -212,7 +212,7 @@ func TestAGuestsSuggestionOutlastsTheErasureOfItsVersion(t *testing.T) {
 	s.editor.Write(storyDoc, "Two.\n\nThree.\n", client.Saved)
 	s.gus.AwaitText(s.copy, "Two.\n\nThree.\n")
 	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, first.String())))(t)
-	until(t, "the guest to lose the version", func() bool { return len(must(s.gus.Log(t.Context(), testnet.Doc(s.copy)))(t)) == 1 })
+	until(t, "the guest to lose the version", func() bool { return len(s.stored(t)) == 1 })
 	mustDecide(t, s.editor, storyDoc, thread, true)
 	s.gus.AwaitText(s.copy, "Two.\n\nFour.\n")
 }

@@ -100,7 +100,7 @@ func (s *Service) ListPage(scope string, opts schema.ListOptions, after string, 
 	}
 	docs, authorOf := make([]schema.Document, 0, len(entries)), s.Catalog.AuthorsIn(in.Space)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Path, opts.Prefix) {
+		if strings.HasPrefix(entry.Path, opts.Prefix) && !s.Catalog.IsHeldBack(entry) {
 			doc := s.Finder.DescribeDocument(s.listed(entry), authorOf)
 			doc.OnlySetAside = entry.OnlySetAside()
 			doc.Undecided = opts.Undecided && s.Settler().Undecided(s.Life.Ctx, entry)
@@ -150,10 +150,15 @@ func (s *Service) Stat(doc schema.Doc) (schema.Document, error) {
 		return schema.Document{}, err
 	}
 	entry, err := s.Finder.Unlocked(at.Scope, func() (vault.Entry, error) {
-		if doc.Resource == "" {
+		if doc.Resource == "" && !s.Catalog.IsGuestOf(at.Doc()) {
 			return s.Vault.Lookup(at.Scope, doc.Path)
 		}
 		entry, err := s.Vault.Stat(at.Scope, at.Resource, item.ID{})
+		if doc.Resource == "" && s.Catalog.IsHeldBack(entry) {
+			return entry, locate.ErrHeldBack()
+		} else if doc.Resource == "" {
+			return s.Vault.Lookup(at.Scope, doc.Path)
+		}
 		if err == nil && !entry.Deleted {
 			entry.Path = s.Vault.NameOf(entry)
 		}

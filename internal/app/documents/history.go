@@ -25,19 +25,28 @@ func (s *Service) LogPage(doc schema.Doc, after string, limit int) ([]schema.Ver
 		return nil, err
 	}
 	names := s.Names.In(at.Scope.Space)
-	if after == "" && limit == 0 {
-		versions, err := s.history(at, names)
-		return versions, locate.About(doc, err)
-	}
 	last, err := s.Finder.Version(at, after)
 	if err != nil {
 		return nil, err
+	}
+	if after == "" && limit == 0 || s.Catalog.IsGuestOf(at.Doc()) {
+		versions, err := s.history(at, names)
+		return pageOf(versions, last, limit), locate.About(doc, err)
 	}
 	log, err := s.Vault.LogBefore(at.Scope, at.Resource, last, cmp.Or(limit, schema.MaxPage))
 	if err != nil {
 		return nil, locate.About(doc, err)
 	}
 	return s.describeLog(at, log, vault.Spells(slices.Concat(log, s.Vault.Revisions(at.Scope, at.Resource, last))), names), nil
+}
+
+// pageOf cuts a page from a whole history. Nothing comes after a version that is not in it.
+func pageOf(versions []schema.Version, after item.ID, limit int) []schema.Version {
+	if after != (item.ID{}) {
+		at := slices.IndexFunc(versions, func(v schema.Version) bool { return v.Version == after.String() })
+		versions = versions[cmp.Or(at+1, len(versions)):]
+	}
+	return versions[:min(len(versions), cmp.Or(limit, len(versions)))]
 }
 
 var actionNames = map[document.Action]schema.Action{
@@ -51,6 +60,11 @@ func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Vers
 	if err != nil {
 		return nil, err
 	}
+	shown, err := s.Catalog.ShownVersions(at.Doc())
+	if err != nil {
+		return nil, err
+	}
+	log = slices.DeleteFunc(log, func(r vault.Revision) bool { return !shown(r.Version) })
 	return s.describeLog(at, log, vault.Spells(log), names), nil
 }
 

@@ -117,6 +117,9 @@ func (s *Service) Restore(ctx context.Context, doc schema.Doc, version string, o
 		}
 		old, err := s.Finder.VersionOf(s.Finder.OwnerOf(at, doc, version), version)
 		if err == nil {
+			err = s.Finder.CheckShown(locate.Document{Scope: at.Scope, Resource: old.Resource}, old.Version)
+		}
+		if err == nil {
 			err = s.Disclosure.PassAgain(ctx, old, opts.Consent)
 		}
 		if err != nil {

@@ -32,6 +32,7 @@ func (s *Service) SaveTyped(ctx context.Context, save schema.TypedSave) (schema.
 		if err != nil {
 			return vault.Entry{}, err
 		}
+		save.Revive = save.Revive || s.Catalog.IsHeldBack(story.Current) // The team gets what its guest was typing.
 		ready, err := story.Prepare(save)
 		if err != nil {
 			return vault.Entry{}, err
@@ -91,6 +92,9 @@ func (s *Service) Typed(ctx context.Context, req schema.TypedRequest) (schema.Ty
 		s.Life.LogFailure("settling concurrent versions", err)
 	}
 	authorOf := s.Catalog.AuthorsIn(at.Scope.Space)
+	if story.Shown, err = s.Catalog.ShownVersions(at.Doc()); err != nil {
+		return schema.Typed{}, locate.About(req.Doc, err)
+	}
 	typed, err := story.CatchUp(req, s.listed(story.Current), authorOf)
 	typed.Erasures = s.Node.Eraser.CountFor(at.Scope.Space, at.Scope.ID, at.Resource)
 	typed.Document = s.Finder.DescribeDocument(story.Current, authorOf)

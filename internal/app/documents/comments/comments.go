@@ -147,10 +147,24 @@ func (s *Service) List(ctx context.Context, doc schema.Doc) (schema.Comments, er
 				shown.Was = was
 			}
 		}
+		if s.Catalog.IsGuestOf(d.Doc()) {
+			withoutEarlierWords(&shown)
+		}
 		out.Threads = append(out.Threads, shown)
 	}
 	slices.SortStableFunc(out.Threads, func(a, b schema.Thread) int { return cmp.Compare(starts[a.ID], starts[b.ID]) })
 	return out, ctx.Err()
+}
+
+// withoutEarlierWords leaves a thread only what it quotes from the current text.
+func withoutEarlierWords(t *schema.Thread) {
+	t.Was = ""
+	if s := t.Suggestion; s != nil && (t.Passage == nil || t.Passage.Quote != s.Original) {
+		s.Original = ""
+		if t.Passage == nil || t.Passage.Quote != s.Replacement {
+			s.Replacement = ""
+		}
+	}
 }
 
 // findComment finds a comment by its ID or the start of it, and the thread that it is in.

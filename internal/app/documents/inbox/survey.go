@@ -161,6 +161,12 @@ func (v scopeSurvey) addChanges(changes []*change) {
 
 func (v scopeSurvey) addRun(kind schema.InboxKind, run []*change, count int) {
 	first, last := run[0], run[len(run)-1]
+	if doc := (vault.Doc{Scope: v.in, Resource: first.resource}); v.Catalog.IsGuestOf(doc) {
+		if last.deleted { // It is only held back.
+			return
+		}
+		first = &change{resource: first.resource} // A guest has no earlier text to compare with.
+	}
 	e := entry{
 		kind: kind, doc: locate.Document{Scope: v.in, Resource: first.resource}, first: first.parent, latest: last.id, home: v.in,
 		author: last.author, passedOn: last.action == document.Mirrored, written: last.written, count: count, unread: map[subject][]time.Time{},

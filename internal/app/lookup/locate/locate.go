@@ -214,7 +214,16 @@ func (f *Finder) Version(at Document, text string) (item.ID, error) {
 }
 
 // FindVersion finds a document and one of its versions. No version means the current one, as the zero ID.
+// It is for reading, so it finds only what the user may be shown.
 func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID, error) {
+	at, id, err := f.findVersion(doc, version)
+	if err == nil && id != (item.ID{}) {
+		err = About(doc, f.CheckShown(at, id))
+	}
+	return at, id, err
+}
+
+func (f *Finder) findVersion(doc schema.Doc, version string) (Document, item.ID, error) {
 	if at, id, ok := f.held(doc, version); ok {
 		return at, id, nil
 	}
@@ -235,7 +244,9 @@ func (f *Finder) FindVersion(doc schema.Doc, version string) (Document, item.ID,
 	} else if version == "" {
 		_, err = f.Unlocked(at.Scope, func() (vault.Entry, error) {
 			entry, err := f.Vault.Stat(at.Scope, at.Resource, item.ID{})
-			if entry.Deleted && doc.Resource == "" {
+			if f.Catalog.IsHeldBack(entry) {
+				err = ErrHeldBack()
+			} else if entry.Deleted && doc.Resource == "" {
 				err = fmt.Errorf("%w: it was deleted", vault.ErrNotFound)
 			}
 			return entry, err
@@ -291,7 +302,7 @@ func (f *Finder) DescribeDocument(entry vault.Entry, authorOf func(identity.Devi
 		State: apitypes.State(f.Node.Writes.State(entry.Scope.Space, entry.Version)), Deleted: entry.Deleted,
 		Executable: entry.Mode&0o100 != 0, SetAside: entry.SetAside, Disputed: apitypes.IDs(entry.Disputed), Damaged: entry.Damaged,
 		Moved: entry.Action == document.MovedAway, OnlineOnly: !f.Vault.AvailableOffline(entry), Pinned: entry.Pinned,
-		PassedOn: passedOn,
+		PassedOn: passedOn, HeldBack: f.Catalog.IsHeldBack(entry),
 	}
 	if entry.Previewed {
 		doc.State = apitypes.State(replicate.Saved) // A host has it.

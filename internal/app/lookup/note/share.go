@@ -11,6 +11,9 @@ const ShareTopic = "share/"
 // GuestTopic with a group's ID after it holds the name that its guest goes by, for those of the team who cannot read the group.
 const GuestTopic = "share-guest/"
 
+// TakenTopic with a group's ID after it holds the latest versions of its copy that have been taken into the original. The group has it too.
+const TakenTopic = "share-taken/"
+
 // HeldTopic with a group's ID after it tells them that a version is held back from the guest.
 // It counts the times that a hold began or ended. So the highest count is the latest, whatever the clocks say, and it is odd during a hold.
 const HeldTopic = "share-held/"

@@ -111,8 +111,7 @@ func (s *Story) crossingOf(ctx context.Context, a, b *version) (_ crossing, ok b
 	if !typedA || !typedB || !passedA && !passedB || s.crossedErasure(a) || s.crossedErasure(b) {
 		return crossing{}, false
 	}
-	both, oldest := ofA.and(ofB), s.version(s.history.Oldest())
-	inCopy := oldest != nil && s.open(oldest) == nil && oldest.entry.Action == document.Mirrored
+	both, inCopy := ofA.and(ofB), s.Current.Resource == vault.GuestCopyOf(s.Current.Scope)
 	switch {
 	case passedA && passedB && (inCopy || s.takenTwice(a, b)): // They may be the same words, from two admins' devices.
 		return crossing{}, false

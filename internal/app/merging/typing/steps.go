@@ -73,14 +73,23 @@ func (s *Story) follow(base []*version, origin item.ID, authorOf func(identity.D
 		if err != nil {
 			return out, err
 		}
-		if out.Reset = theirs != origin || len(base) == 0 || !ahead; out.Reset {
-			known, origin = nil, theirs
+		reset := theirs != origin || len(base) == 0 || !ahead
+		if reset {
+			known = nil
 		}
-		p := plan{Story: s, origin: origin, authorOf: authorOf, placed: map[*version]int{}, steps: out.Steps}
-		if _, err := p.reach(target, known); err != nil {
+		p := plan{Story: s, origin: theirs, authorOf: authorOf, placed: map[*version]int{}, steps: out.Steps}
+		switch _, err := p.reach(target, known); {
+		case err != nil:
 			return out, err
+		case !p.revealsHidden(known):
+			out.Reset, out.Steps, origin = reset, p.steps, theirs
+		case len(base) == 1 && len(target) > 1 && slices.Contains(target, base[0]): // It keeps its own text until the heads are merged.
+			target = base
+		default:
+			anew := beginAt(s.Current.Version.String())
+			anew.Overlap = out.Overlap
+			return anew, nil
 		}
-		out.Steps = p.steps
 	}
 	for _, v := range target {
 		out.Base = append(out.Base, v.ID.String())
@@ -99,6 +108,16 @@ type plan struct {
 	steps        []schema.TypedStep
 	placed       map[*version]int
 	plain, bytes int
+}
+
+// revealsHidden reports whether the steps would give an editor a version that it lacks, and may not be shown.
+func (p *plan) revealsHidden(known []*version) bool {
+	for v := range p.placed {
+		if p.Shown != nil && !p.Shown(v.ID) && !p.includes(known, []*version{v}) {
+			return true
+		}
+	}
+	return false
 }
 
 // reach adds the steps that take an editor from known to the tips, and returns their indexes.

@@ -26,6 +26,8 @@ import (
 type Story struct {
 	// Current is the version that readers get.
 	Current vault.Entry
+	// Shown, if set, says which versions an editor may be given.
+	Shown func(item.ID) bool
 
 	settler resolve.Settler
 	now     time.Time

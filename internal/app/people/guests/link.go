@@ -15,12 +15,9 @@ import (
 	"harborline/internal/sync/item"
 )
 
-// takenTopic, with a group's ID, holds the latest versions of its copy that have been taken into the original.
-const takenTopic = "share-taken/"
-
 // IsProgress reports whether a note only says how far a copy is in step, which gives no work but a [Keeper]'s.
 func IsProgress(topic string) bool {
-	return slices.ContainsFunc([]string{takenTopic, note.HeldTopic, askedTopic, answeredTopic}, func(kind string) bool { return strings.HasPrefix(topic, kind) })
+	return slices.ContainsFunc([]string{note.TakenTopic, note.HeldTopic, askedTopic, answeredTopic}, func(kind string) bool { return strings.HasPrefix(topic, kind) })
 }
 
 // link ties a document to its copy.
@@ -142,13 +139,18 @@ func (s *Service) revoke(l link, keep authority.RecordID) (cuts []*authority.Rec
 // taken returns the versions of a copy that those who were admins then say they took into the original. Their ancestors are taken too.
 func (s *Service) taken(l link) map[item.ID]bool {
 	taken := map[item.ID]bool{}
-	for _, head := range slices.Concat(catalog.ShareNotes[[]item.ID](s.Catalog, l.team, takenTopic, l.group.ID)...) {
+	for _, head := range slices.Concat(catalog.ShareNotes[[]item.ID](s.Catalog, l.team, note.TakenTopic, l.group.ID)...) {
 		taken[head] = true
 	}
 	return taken
 }
 
+// markTaken tells the guest too, whose device then stops showing that work as its own.
 func (s *Service) markTaken(l link, heads []item.ID) error {
-	_, err := s.Vault.SetNote(l.team, takenTopic+l.group.ID.String(), codec.Marshal(heads))
-	return err
+	for _, in := range []vault.Scope{l.group, l.team} {
+		if _, err := s.Vault.SetNote(in, note.TakenTopic+l.group.ID.String(), codec.Marshal(heads)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

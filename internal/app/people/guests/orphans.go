@@ -93,9 +93,9 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 	return err
 }
 
-// conflictCopies returns those in the share's group that were made of erased versions. Only the guest is shown them.
-func (r *round) conflictCopies() (unchanged, edited []vault.Entry, _ error) {
-	for _, version := range r.Node.Eraser.ErasedItems(r.group.Space, r.copyID()) {
+// conflictCopies returns those in the share's group that were made of some versions. Only the guest is shown them.
+func (r *round) conflictCopies(of []item.ID) (unchanged, edited []vault.Entry, _ error) {
+	for _, version := range of {
 		made, err := r.settler().ConflictCopy(r.group, version)
 		if errors.Is(err, vault.ErrNotFound) {
 			continue
@@ -115,9 +115,13 @@ func (r *round) conflictCopies() (unchanged, edited []vault.Entry, _ error) {
 	return unchanged, edited, nil
 }
 
-// eraseConflictCopies spares those that the guest has edited, since the team does not have that work.
-func (r *round) eraseConflictCopies() error {
-	unchanged, _, err := r.conflictCopies()
+func (r *round) erasedVersions() []item.ID {
+	return r.Node.Eraser.ErasedItems(r.group.Space, r.copyID())
+}
+
+// eraseConflictCopiesOf spares those that the guest has edited, since the team does not have that work.
+func (r *round) eraseConflictCopiesOf(versions []item.ID) error {
+	unchanged, _, err := r.conflictCopies(versions)
 	for _, made := range unchanged {
 		if _, err := r.Vault.EraseDocument(r.ctx, r.group, made.Resource); err != nil {
 			return err
@@ -129,7 +133,8 @@ func (r *round) eraseConflictCopies() error {
 // EditedCopies returns the conflict copies of a document's erased versions that its guests have edited, and that stay.
 func (s *Service) EditedCopies(ctx context.Context, at locate.Document) (all []vault.Entry, _ error) {
 	for _, l := range s.linksOf(at) {
-		_, edited, err := s.newRound(ctx, l, new(sums)).conflictCopies()
+		r := s.newRound(ctx, l, new(sums))
+		_, edited, err := r.conflictCopies(r.erasedVersions())
 		if err != nil {
 			return nil, err
 		}

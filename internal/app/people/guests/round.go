@@ -24,6 +24,7 @@ import (
 //     The copy of an ended share is deleted instead.
 //  3. A version of the copy whose twin is gone has been erased by the team, and is erased too, with any conflict copy that was made of it.
 //  4. What the guest has written in any other document of the group is kept for review.
+//  5. The team's earlier texts are destroyed where no edit of the guest's can need them.
 type round struct {
 	*Service
 	link
@@ -66,7 +67,7 @@ func (r *round) attempt(agreed item.ID) error {
 	if waits, err := r.awaitsPause(settled); err != nil {
 		return err
 	} else if waits {
-		return errors.Join(errTyping, r.eraseConflictCopies())
+		return errors.Join(errTyping, r.eraseConflictCopiesOf(r.erasedVersions()))
 	}
 	if err := r.takeIn(settled); err != nil { // 1
 		return err
@@ -76,7 +77,7 @@ func (r *round) attempt(agreed item.ID) error {
 	} else {
 		err = r.removeCopy(settled)
 	}
-	return errors.Join(err, r.eraseOrphans(settled), r.eraseConflictCopies(), r.keepStrays(r.team)) // 3, 4
+	return errors.Join(err, r.eraseOrphans(settled), r.eraseConflictCopiesOf(r.erasedVersions()), r.keepStrays(r.team), r.dropSuperseded()) // 3, 4, 5
 }
 
 func (r *round) load() (err error) {

@@ -101,7 +101,8 @@ async function decide(draft, { kept, other, copy }, reword) {
       reword && h('.actions', suggestion && button('Use both changes', choose(() => suggestion)), button('Use the copy’s wording', choose(() => there)),
         Boolean(here.trim() && there.trim()) && button('Keep both', choose((passage) => both(passage, there)))));
   }
-  draw(await openChoices(draft, kept, other));
+  await openChoices(draft, kept, other).then(draw, (error) => (error.code === 'not_found'
+    ? fill(list, h('p', 'The two versions can no longer be compared here. The other wording is in the copy.')) : Promise.reject(error)));
   await dialog({
     title: 'Which wording is right?',
     body: [list, h('p', 'The copy is ', link(docHref(copy), named(baseName(copy.path))), '. Both wordings stay in the history.')],

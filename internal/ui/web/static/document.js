@@ -51,15 +51,24 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
     };
     const edit = () => {
       [editing, showing] = [true, undefined];
-      editor(body, signal, doc, { showState, sought: hit?.words, passages: comments?.passages, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)) });
+      editor(body, signal, doc, { showState, sought: hit?.words, passages: comments?.passages, nameOf: (person) => personName(names, person), notText: () => showFile((refused = doc.version)), heldBack });
+    };
+    const showHold = () => {
+      [editing, showing] = [false, undefined];
+      fill(body, empty('The new text has not been sent to you yet', 'The team has changed this document. It comes back here once an admin of theirs has looked at it.'));
+    };
+    /** The hold may have ended since the editor heard of it. */
+    const heldBack = () => {
+      showHold();
+      call('document', ref(at)).then(draw, failed);
     };
 
     function showHeading() {
       if (!doc || !scopeOf(scope)) return;
       const otherSide = scopeOf(scope).for_guest ? 'the team' : 'a guest';
-      fill(byline, 'Changed by ', doc.passed_on ? otherSide : named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
+      fill(byline, 'Changed by ', doc.passed_on || doc.held_back ? otherSide : named(someone(names, doc.author)), doc.written && ', ' + when(doc.written));
       const line = lineage(scopeOf(scope));
-      const key = JSON.stringify([doc.path, doc.deleted, doc.moved, doc.set_aside, doc.disputed, doc.damaged, doc.online_only, doc.pinned, line, mayPublish(scope)]);
+      const key = JSON.stringify([doc.path, doc.deleted, doc.held_back, doc.moved, doc.set_aside, doc.disputed, doc.damaged, doc.online_only, doc.pinned, line, mayPublish(scope)]);
       if (shownHeading === key) return;
       shownHeading = key;
       const trail = crumbs(line);
@@ -77,7 +86,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
       ], may('write', scope) && button('Erase', () => erase(doc, erased.signal)));
       const toHistory = tab !== 'history' && link(docHref(at, 'history'), 'Open history', '.button');
       fill(notes,
-        doc.deleted && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
+        doc.deleted && !doc.held_back && banner('warn', doc.moved ? 'This document was moved to another space or group. Its history and comments stay here.' : 'This document was deleted. An earlier version can be restored.', toHistory),
         doc.disputed && banner('bad', `This document’s text is disputed: nobody can tell whether a change was made before or after its author’s device lost access. ${may('write', scope) ? 'Accept or decline it in the history.' : 'A writer has to choose.'}`, toHistory),
         doc.set_aside > 0 && !doc.disputed && may('write', scope) && banner('warn', `${count(doc.set_aside, 'version')} arrived after ${doc.moved ? 'the move' : 'the author’s device lost access'}. Nothing of that is in the document unless someone accepts it.`, toHistory),
         doc.damaged && banner('bad', explain({ code: 'damaged' })));
@@ -90,6 +99,30 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
       fill(page, empty('This document has been erased'));
     }
 
+    function failed(error) {
+      if (error.erased) return showErased();
+      if (editing || tab !== '') return; // those views report for themselves
+      fill(body, error.code === 'not_found' ? empty('There is nothing to show yet', 'It has not reached this device, or all its versions wait for review in its history.') : banner('bad', explain(error)));
+      showing = undefined;
+    }
+
+    function draw(latest) {
+      if (signal.aborted) return;
+      doc = latest;
+      if (comments) comments.ended = Boolean(doc.deleted);
+      showHeading();
+      if (tab !== '') return showState(doc.state);
+      if (editing) return;
+      const unsent = draftOf(resource)?.unsent;
+      if (doc.held_back && !unsent) return showHold();
+      if (doc.disputed && !unsent) {
+        showing = undefined;
+        return fill(body, empty('There is no current text', 'Both texts are in the history.'));
+      }
+      if (!unsent && (doc.version === refused || doc.deleted || mail || isOpaque(doc))) return showFile();
+      edit();
+    }
+
     live({
       signal,
       when: aboutDocument(resource),
@@ -98,25 +131,8 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
         if (tab === '' && !editing && !latest.deleted && !isMarkdown(latest.path) && !isOpaque(latest)) mail ??= await call('view/mail', ref(at)).catch(() => undefined); // the editor says why
         return latest;
       },
-      failed: (error) => {
-        if (error.erased) return showErased();
-        if (editing || tab !== '') return; // those views report for themselves
-        fill(body, error.code === 'not_found' ? empty('There is nothing to show yet', 'It has not reached this device, or all its versions wait for review in its history.') : banner('bad', explain(error)));
-        showing = undefined;
-      },
-      draw: (latest) => {
-        doc = latest;
-        if (comments) comments.ended = Boolean(doc.deleted);
-        showHeading();
-        if (tab !== '') return showState(doc.state);
-        if (editing) return;
-        if (doc.disputed && !draftOf(resource)?.unsent) {
-          showing = undefined;
-          return fill(body, empty('There is no current text', 'Both texts are in the history.'));
-        }
-        if (!draftOf(resource)?.unsent && (doc.version === refused || doc.deleted || mail || isOpaque(doc))) return showFile();
-        edit();
-      },
+      failed,
+      draw,
     });
     liveNames(signal, scope, (known) => showHeading((names = known)));
     if (tab === 'history') historyView(body, signal, at, wanted);

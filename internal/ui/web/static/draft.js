@@ -7,7 +7,7 @@ import { Broken, Replica } from './replica.js';
 import { aboutErasure, listen, may, refresh } from './store.js';
 
 /**
- * @typedef {{ scope: string, resource: string, path: string, version: string, state: string, deleted?: boolean, moved?: boolean }} Doc
+ * @typedef {{ scope: string, resource: string, path: string, version: string, state: string, deleted?: boolean, moved?: boolean, held_back?: boolean }} Doc
  * @typedef {import('./replica.js').Step} Step
  * @typedef {{ document: Doc, sum?: string, base: string[], origin: string, reset?: boolean, base_gone?: boolean, erasures?: number, steps: Step[], whole?: boolean, overlap?: boolean, conflicts?: Conflict[] }} Typed
  * @typedef {{ kept: string, other: string, copy: Doc }} Conflict
@@ -84,9 +84,9 @@ export class Draft extends EventTarget {
     return this.unsent && Boolean(this.failure || this.orphaned);
   }
 
-  /** Set while the document is deleted. One that has moved still takes what was typed before the tab knew, which the peer passes on. */
+  /** Set while the document is deleted. One that has moved still takes what was typed before the tab knew, which the peer passes on. So does one that is held back from its guest. */
   get orphaned() {
-    return Boolean(this.doc.deleted && !this.doc.moved);
+    return Boolean(this.doc.deleted && !this.doc.moved && !this.doc.held_back);
   }
 
   /** It is a state of the document only while every reader gets the text that is shown. */
@@ -227,10 +227,12 @@ export class Draft extends EventTarget {
    * @returns {Promise<News>}
    */
   async #takeIn({ document: doc, sum, base, origin, reset, base_gone, erasures = 0, steps, whole, overlap, conflicts = [] }) {
+    if (doc.held_back) return this.#giveBack(doc);
     if (erasures !== this.#erasures) this.replica?.undoer.clear(); // it could bring back what was erased
     this.#erasures = erasures;
     const replica = reset || !this.replica ? this.#newReplica() : this.replica;
-    const differ = (/** @type {string} */ text, /** @type {string} */ version) => call('changes', { ...ref(doc), text, version });
+    const differ = (/** @type {string} */ text, /** @type {string} */ version) => call('changes', { ...ref(doc), text, version })
+      .catch((error) => Promise.reject(error.code === 'not_found' && !error.erased ? new Broken('a version is no longer shown', { cause: error }) : error));
     // A clash may have put the start of the user's sentence in a copy. The rest is saved on the old base, and goes there too.
     const clashed = conflicts.some(({ copy }) => !this.conflicts.has(copy.resource)) && !doc.deleted;
     const shown = await replica.takeIn(steps, differ, String(base) === doc.version ? sum : undefined, clashed);
@@ -256,6 +258,17 @@ export class Draft extends EventTarget {
     // The wait leaves the join to whoever is typing. It is random so that idle tabs do not all join, again and again.
     if (moved && this.#joinable) this.#joinTimer = setTimeout(() => this.sync({ join: true }), (agreed ? 1000 : 200) * (1 + 2 * Math.random()));
     return { steps, overlap: moved && overlap, conflicted: conflicts.length > 0 };
+  }
+
+  /**
+   * Drops a text that the team has taken back from its guest, once what was typed in it has been saved.
+   * @param {Doc} doc
+   */
+  #giveBack(doc) {
+    this.doc = doc;
+    if (this.unsent) this.#later(0);
+    else this.discard();
+    return {};
   }
 
   /** @param {News} [detail] */

@@ -21,12 +21,13 @@ const notices = {
  * @param {HTMLElement} el
  * @param {AbortSignal} pageSignal
  * @param {import('./draft.js').Doc} doc
- * @param {{ showState: (state: string) => void, notText: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string, sought?: string }} page
+ * @param {{ showState: (state: string) => void, notText: () => void, heldBack: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string, sought?: string }} page
  */
-export function editor(el, pageSignal, doc, { showState, notText, nameOf, passages, sought }) {
+export function editor(el, pageSignal, doc, { showState, notText, heldBack, nameOf, passages, sought }) {
   const closing = new AbortController();
   const signal = AbortSignal.any([pageSignal, closing.signal]);
   const draft = openDraft(doc, signal);
+  if (!draft.replica) draft.doc = doc; // the one that it has may be from a hold that has ended
   const writable = may('write', doc.scope);
   const markdown = isMarkdown(doc.path);
 
@@ -65,6 +66,10 @@ export function editor(el, pageSignal, doc, { showState, notText, nameOf, passag
     if (draft.failure?.code === 'not_text' && !draft.unsent) {
       closing.abort();
       return notText();
+    }
+    if (draft.doc.held_back && !draft.replica) {
+      closing.abort();
+      return heldBack();
     }
     sheet.bind();
     passages?.place();

@@ -5,7 +5,7 @@ import { avatar, banner, fill, h, named, spans } from './dom.js';
 import { erase } from './erase.js';
 import { download } from './files.js';
 import { latestAnswer } from './latest.js';
-import { aboutDocument, changed, live, may } from './store.js';
+import { aboutDocument, changed, live, may, scopeOf } from './store.js';
 import { button, checkbox, paged, primary, select, toast } from './ui.js';
 import { count, docHref, explain, personName, size, subject, when } from './words.js';
 
@@ -43,7 +43,7 @@ function summary(v) {
   if (v.action === 'conflicted') return v.from ? 'Conflict: one text was kept as a copy' : 'Kept from a conflict';
   if (actions[v.action]) return actions[v.action];
   if (v.deleted) return 'Deleted';
-  if (!v.from) return 'Created';
+  if (!v.from) return v.parents?.length ? 'Edited' : 'Created';
   if (v.from.deleted) return 'Restored';
   if (v.earlier.every((parent) => parent && !parent.locked && parent.path !== v.path)) return `Renamed from ${v.from.path}`;
   return v.saves === 0 || (v.parents.length > 1 && !v.typed) ? 'Combined versions' : 'Edited';
@@ -60,7 +60,11 @@ export function historyView(el, signal, at, wanted) {
     const entries = spells(versions, everySave);
     const selected = entries.find((v) => v.version === chosen) ?? entries.find((v) => v.spell === versions.find((old) => old.version === chosen)?.spell)
       ?? entries.find(toReview) ?? entries[0];
-    if (!selected) return;
+    if (!selected) {
+      shown = '';
+      fill(rows);
+      return fill(detail);
+    }
     chosen = selected.version;
     const current = versions.find((v) => v.current);
     paged(rows, entries, (v) => h('li', button([
@@ -80,7 +84,8 @@ export function historyView(el, signal, at, wanted) {
     draw();
   }
 
-  fill(el, h('.history', h('', checkbox('Show every save', { onchange: (e) => draw((everySave = e.target.checked)) }), rows), detail));
+  const guest = scopeOf(at.scope).for_guest && !scopeOf(at.scope).original;
+  fill(el, guest && banner('note', 'As a guest you have the current text, and your own changes until the team has taken them in.'), h('.history', h('', checkbox('Show every save', { onchange: (e) => draw((everySave = e.target.checked)) }), rows), detail));
   live({ signal, when: aboutDocument(at.resource), gap: 500, load: () => call('history', at), draw: take, failed: (error) => fill(rows, h('li', banner('bad', explain(error)))) });
 }
 

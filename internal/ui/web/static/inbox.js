@@ -85,7 +85,7 @@ function doer(e) {
 }
 
 /** @param {Entry} e */
-const deed = (e) => deeds[e.kind] ?? (e.deleted ? 'deleted or moved' : e.from ? 'changed' : 'added');
+const deed = (e) => deeds[e.kind] ?? (e.deleted ? 'deleted or moved' : e.from || e.passed_on ? 'changed' : 'added');
 
 /** @param {Entry} e */
 export const headline = (e) => h('span', named(doer(e)), ` ${deed(e)} `, named(e.path), e.kind === 'import' && ` and ${count(e.count - 1, 'other document')}`);
@@ -115,7 +115,7 @@ function row(e) {
   open.addEventListener('click', () => markRead([e]).catch(report));
   return h('li.row', avatar(doer(e), e.author),
     h('span.what', open, e.text && h('span.was', named(e.text)), h('small', named(place(e.scope)), ' · ', when(e.time))),
-    e.kind === 'change' && !e.deleted && button('See what changed', () => showDifference(e), { 'data-key': 'difference' + e.entry }),
+    e.kind === 'change' && !e.deleted && (e.from || !e.passed_on) && button('See what changed', () => showDifference(e), { 'data-key': 'difference' + e.entry }),
     button('Mark as read', () => markRead([e]), { style: '.link', 'data-key': 'read' + e.entry }));
 }
 

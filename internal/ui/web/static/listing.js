@@ -59,6 +59,7 @@ export function listing(el, signal, scope, deleted, within = '', depth = 0) {
     if (entries.length) fill(rows, paged(h('ul.rows'), entries, row, paging));
     else if (lockedIn(scope)) fill(rows);
     else if (deleted) fill(rows, empty('Nothing has been deleted', 'A deleted document waits here with its history, and can be restored.'));
+    else if (scopeOf(scope).for_guest) fill(rows, empty('There is nothing to read just now', 'The document shows here once the team has sent you its latest text.'));
     else fill(rows, empty('No documents yet', writable && 'Write one, or drop files and folders here.'));
   }
 

@@ -1,0 +1,21 @@
+package locate
+
+import (
+	"harborline/internal/sync/item"
+	"harborline/schema"
+)
+
+// CheckShown refuses a version that a guest is not shown.
+func (f *Finder) CheckShown(at Document, version item.ID) error {
+	shown, err := f.Catalog.ShownVersions(at.Doc())
+	if err == nil && !shown(version) {
+		return schema.Errorf(schema.CodeNotFound, "a guest has only the current text, and their own work that the team has yet to take in")
+	}
+	return err
+}
+
+// ErrHeldBack is the answer to a guest who asks for a copy that the team has taken back for now.
+func ErrHeldBack() error {
+	return schema.Errorf(schema.CodeNotFound, "the team has changed this document, and has yet to send you the new text").
+		WithHint("it comes once an admin of the team has looked at it")
+}
