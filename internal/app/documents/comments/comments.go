@@ -237,7 +237,7 @@ func (s *Service) Comment(ctx context.Context, req schema.CommentRequest) (schem
 		case req.Passage != nil:
 			current := s.texts(ctx).of(d.Document, d.current.Version)
 			if current == "" && d.current.Size > 0 {
-				return e, schema.Errorf(schema.CodeNotText, "passages can be marked only in text that the editor opens, and that is on this device").WithHint("comment on the whole document")
+				return e, s.texts(ctx).whyNotText(d.current)
 			}
 			at, err := find(current, *req.Passage)
 			if err != nil {

@@ -7,60 +7,18 @@ import (
 	"unicode"
 
 	"harborline/internal/content/merge"
+	"harborline/internal/content/passage"
 )
 
-// The same words may be said of two people. A diff cannot tell whose have stayed, so what it finds is checked here.
-
-// agreement counts the words that are the same before two passages, and after them.
-type agreement struct{ before, after int }
-
-func agreementOf(a span, inA string, b span, inB string) agreement {
-	left, right := 0, 0
-	for left < min(a.Start, b.Start, maxSurroundings) && inA[a.Start-left-1] == inB[b.Start-left-1] {
-		left++
-	}
-	for right < min(len(inA)-a.End, len(inB)-b.End, maxSurroundings) && inA[a.End+right] == inB[b.End+right] {
-		right++
-	}
-	before, after := inA[a.Start-left:a.Start], inA[a.End:a.End+right]
-	if goesOnAt(inA, a.Start-left-1) || goesOnAt(inB, b.Start-left-1) {
-		before = strings.TrimLeftFunc(before, inWord)
-	}
-	if goesOnAt(inA, a.End+right) || goesOnAt(inB, b.End+right) {
-		after = strings.TrimRightFunc(after, inWord)
-	}
-	return agreement{len(wordsOf(before)), len(wordsOf(after))}
-}
-
-// goesOnAt reports whether a byte may be part of a word, which then agrees only in part.
-func goesOnAt(text string, i int) bool {
-	return 0 <= i && i < len(text) && (text[i] > unicode.MaxASCII || inWord(rune(text[i])))
-}
-
-func (a agreement) beats(other agreement) bool {
-	return a != other && a.before >= other.before && a.after >= other.after
-}
-
-// hasRival reports whether the same words at another place, in either text, have as good a claim to be the passage.
-func (s span) hasRival(before string, now span, after string) bool {
-	quote, own := s.of(before), agreementOf(s, before, now, after)
-	for _, at := range occurrences(before, now.of(after)) {
-		if other := now.shifted(at - now.Start); (other.End <= s.Start || s.End <= other.Start) && !own.beats(agreementOf(other, before, now, after)) {
-			return true
-		}
-	}
-	for _, at := range occurrences(after, quote) {
-		if now.of(after) == quote && at != now.Start && !own.beats(agreementOf(s, before, s.shifted(at-s.Start), after)) {
-			return true
-		}
-	}
-	return false
-}
+// A passage may keep its words and yet come to be about someone else. A suggestion on it then no longer fits.
 
 // keepsSubject reports whether a passage is still about the same: most of its sentence is there, and no name
 // has taken the place of another in its [span.setting].
 func (s span) keepsSubject(before string, now span, after string) bool {
-	old, kept := wordsOf(s.sentence(before).of(before)), vocabulary(now.paragraph(after).of(after))
+	old, kept := slices.Collect(passage.Words(s.sentence(before).of(before))), map[string]bool{}
+	for word := range passage.Words(now.paragraph(after).of(after)) {
+		kept[word] = true
+	}
 	if lost := slices.DeleteFunc(slices.Clone(old), func(word string) bool { return kept[word] }); 2*len(lost) > len(old) {
 		return false
 	}

@@ -5,10 +5,6 @@ const (
 	maxText = 16 << 10
 	// maxRemarks bounds the comments, replies and resolvings that a device adds to one document's.
 	maxRemarks = 5000
-	// A passage that stands once in each of two texts is the same one, if it is distinct bytes long with its surroundings.
-	distinct = 48
-	// maxSurroundings is how many bytes on each side may tell two like passages apart.
-	maxSurroundings = 8 << 10
 	// sameStart is how many bytes of a long word stay if it is only spelt anew.
 	sameStart = 4
 	// maxTexts is how many versions one request keeps in memory.

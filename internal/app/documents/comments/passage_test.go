@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"harborline/internal/content/merge"
+	"harborline/internal/content/passage"
 )
 
 // marked returns a text without its brackets, and the span that they were around.
@@ -31,7 +32,7 @@ func TestAPassageFollowsEdits(t *testing.T) {
 	} {
 		before, at := marked(c[0])
 		after, want := marked(c[1])
-		got, found := at.follow(before, after, merge.Diff)
+		got, found := at.follow(passage.Between(before, after, merge.Diff))
 		if found != (want.Start >= 0) || found && got != want {
 			t.Errorf("from %q to %q: got %v, %v", c[0], c[1], got, found)
 		}
@@ -45,7 +46,7 @@ func FuzzAFollowedPassageCanBeFoundAgain(f *testing.F) {
 		if !at.fits(before) || strings.Contains(after, "\r") || strings.TrimSpace(at.of(before)) == "" {
 			return
 		}
-		if now, found := at.follow(before, after, merge.Diff); found {
+		if now, found := at.follow(passage.Between(before, after, merge.Diff)); found {
 			if again, err := find(after, *now.passage(after)); err != nil || again != now {
 				t.Errorf("%v became %v, %v", now, again, err)
 			}

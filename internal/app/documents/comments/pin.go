@@ -1,6 +1,7 @@
 package comments
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
@@ -14,8 +15,10 @@ import (
 	"harborline/internal/base/codec"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
+	"harborline/internal/content/passage"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/schema"
 )
 
 // pin is a passage of one version. It has none of the words, and no hash of
@@ -32,8 +35,8 @@ type texts struct {
 	catalog *catalog.Catalog
 	settler resolve.Settler
 	// read has the latest few. An empty text cannot be read here.
-	read  *lru.Cache[versionOf, string]
-	diffs *lru.Cache[[2]string, []merge.Edit]
+	read *lru.Cache[versionOf, string]
+	maps *lru.Cache[[2]string, *passage.Map]
 }
 
 type versionOf struct {
@@ -43,17 +46,17 @@ type versionOf struct {
 
 func (s *Service) texts(ctx context.Context) *texts {
 	read, _ := lru.New[versionOf, string](maxTexts) // only a size below 1 fails
-	diffs, _ := lru.New[[2]string, []merge.Edit](maxTexts)
-	return &texts{ctx, s.Vault, s.Catalog, resolve.Settler{Vault: s.Vault, Node: s.Node}, read, diffs}
+	maps, _ := lru.New[[2]string, *passage.Map](maxTexts)
+	return &texts{ctx, s.Vault, s.Catalog, resolve.Settler{Vault: s.Vault, Node: s.Node}, read, maps}
 }
 
-func (x *texts) diff(before, after string) []merge.Edit {
-	edits, known := x.diffs.Get([2]string{before, after})
+func (x *texts) between(before, after string) *passage.Map {
+	m, known := x.maps.Get([2]string{before, after})
 	if !known {
-		edits = confined.Diff(x.ctx, before, after)
-		x.diffs.Add([2]string{before, after}, edits)
+		m = passage.Between(before, after, func(old, now string) []merge.Edit { return confined.Diff(x.ctx, old, now) })
+		x.maps.Add([2]string{before, after}, m)
 	}
-	return edits
+	return m
 }
 
 func (x *texts) of(at locate.Document, version item.ID) string {
@@ -69,6 +72,18 @@ func (x *texts) of(at locate.Document, version item.ID) string {
 	}
 	x.read.Add(versionOf{at, version}, text)
 	return text
+}
+
+// whyNotText says why a version has no passages.
+func (x *texts) whyNotText(version vault.Entry) error {
+	if r, err := x.vault.Open(version.Scope, version.Resource, version.Version); err == nil && version.Size <= typing.MaxText {
+		content, err := io.ReadAll(r)
+		if _, otherwise := typing.ToEditor(bytes.ReplaceAll(content, []byte("\r"), nil)); err == nil && otherwise {
+			return schema.Errorf(schema.CodeNotText, "passages cannot be marked in this file, since its lines end in more than one way, or in a lone carriage return").
+				WithHint("save it with LF or CRLF throughout, or comment on the whole document")
+		}
+	}
+	return schema.Errorf(schema.CodeNotText, "passages can be marked only in UTF-8 text of up to %d MiB that is on this device", typing.MaxText>>20).WithHint("comment on the whole document")
 }
 
 // quote returns the words at a pin, or none if they cannot be read here.
@@ -98,7 +113,7 @@ func (x *texts) place(t thread, at locate.Document, version item.ID) (span, bool
 		}
 		now, known := arrivals.Get(journey{p, version})
 		if !known {
-			if now, _ = p.Span.follow(before, text, x.diff); x.ctx.Err() == nil {
+			if now, _ = p.Span.follow(x.between(before, text)); x.ctx.Err() == nil {
 				arrivals.Add(journey{p, version}, now)
 			}
 		}

@@ -134,14 +134,6 @@ func wordsOf(text string) []string {
 	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !inWord(r) })
 }
 
-func vocabulary(text string) map[string]bool {
-	words := map[string]bool{}
-	for _, word := range wordsOf(text) {
-		words[word] = true
-	}
-	return words
-}
-
 // suggestion describes a thread's, if it has one.
 func (x *texts) suggestion(t thread, d discussion) *schema.Suggestion {
 	if !t.suggests() {
