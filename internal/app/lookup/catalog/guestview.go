@@ -34,7 +34,10 @@ func (c *Catalog) ShownVersions(doc vault.Doc) (shown func(item.ID) bool, _ erro
 		return nil, err
 	}
 	taken := map[item.ID]bool{}
-	notes, _ := c.Vault.Notes(doc.Scope, note.TakenTopic+doc.Scope.ID.String()) // without one, work only looks unaccepted for longer
+	notes, err := c.Vault.Notes(doc.Scope, note.TakenTopic+doc.Scope.ID.String())
+	if vault.Unknown(err) {
+		return nil, err
+	}
 	for _, n := range notes {
 		var heads []item.ID
 		_ = codec.Unmarshal(n.Value, &heads) // a malformed one names none
