@@ -104,7 +104,7 @@ func (wa *watch) checkListing(p *peer, scope authority.ScopeID) {
 		if it.Scope != scope || shown[it.ID] || wa.erasedOn(p, wr) || wa.erasedAhead(p, wr) || !wa.onMajority(g, it.ID) {
 			continue
 		}
-		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) && !wa.setAsideWithItsBase(p, wr) {
+		if g.Entitled(it.Author, scope, authority.Write, it.Grants, g.Heads()) && !wa.setAsideWithItsBase(p, wr) && !wa.setAsideAhead(p, wr) {
 			w.t.Fatalf("at %v: %s calls its listing up to date without %.6s", w.now.Sub(epoch), p, it.ID)
 		}
 	}
@@ -126,6 +126,15 @@ func (wa *watch) setAsideWithItsBase(p *peer, wr *write) bool {
 		}
 	}
 	return false
+}
+
+// setAsideAhead reports whether a device that takes its listing from a host has yet to get a write, and a host has set that aside with its base.
+func (wa *watch) setAsideAhead(p *peer, wr *write) bool {
+	hasSetAside := func(id identity.DeviceID) bool {
+		host := wa.w.byID[id]
+		return host.running() && host.graphs[wa.id] != nil && wa.setAsideWithItsBase(host, wr)
+	}
+	return p.node.Freshness(wa.id, wr.entry.Scope.ID).HistoryToCome && !p.has(wa.id, wr.entry.Version) && slices.ContainsFunc(p.graphs[wa.id].Hosts(), hasSetAside)
 }
 
 // erasedAhead reports whether a device that takes its listing from a host holds an order to erase a write, and a host has acted on that.

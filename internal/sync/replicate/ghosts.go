@@ -195,7 +195,8 @@ func (s *space) withoutGhosts(it *item.Item) (parents, needs []item.ID) {
 	} else {
 		parents, _, _ = d.lineage(it.Parents)
 	}
-	return parents, slices.DeleteFunc(slices.Clone(it.Needs), d.isGhost)
+	// A part that is parked here, and that no order takes, is about to be placed. Its version would seem whole without it.
+	return parents, slices.DeleteFunc(slices.Clone(it.Needs), func(id item.ID) bool { return d.isGhost(id) && (s.parked.byID[id] == nil || d.erasedID(id)) })
 }
 
 // link ties a version to its nearest ancestors in the index. Its depth counts the ghosts between.

@@ -65,7 +65,7 @@ func (d *document) onTrust() (list []*entry) {
 	if !slices.ContainsFunc(sc.signers, func(sg *signer) bool { return !sg.live }) {
 		return nil
 	}
-	for _, versions := range [][]*entry{d.versions, sc.s.entries(slices.Collect(maps.Values(d.unleased)))} {
+	for _, versions := range [][]*entry{d.versions, sc.s.entries(slices.Collect(maps.Values(d.unleased))), sc.s.entries(slices.Collect(maps.Values(d.belated)))} {
 		for _, e := range versions {
 			if !e.signer.live && e.supported && (sc.heldOver || sc.keepsViewOf(e.signer) || e.unapproved()) {
 				list = append(list, e)

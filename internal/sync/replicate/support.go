@@ -32,6 +32,8 @@ type document struct {
 	approvals approvals
 	// unleased has each removed writer's last version that no lease had followed when the cut came. It may be archived.
 	unleased map[*signer]item.ID
+	// belated has each removed writer's last version that came after the cut, in this run. It may be archived too.
+	belated map[*signer]item.ID
 	setAside int
 	damaged  int
 	blobs    docBlobs
@@ -115,7 +117,9 @@ func (d *document) add(version *entry) {
 		version.depth = max(version.depth, parent.depth+1)
 	}
 	d.versions = append(d.versions, version)
-	d.setAside++
+	if d.setAside++; !version.signer.live {
+		put(&d.belated, version.signer, version.id)
+	}
 }
 
 // support marks a version and its ancestors as supported, and reports whether that was news.
