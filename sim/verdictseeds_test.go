@@ -25,5 +25,14 @@ func TestSchedulesThatEndedInAWrongVerdict(t *testing.T) {
 	runSchedule(t, 1201474, "", func(t *testing.T) { playWrongClocks(t, 1201474) })
 	runSchedule(t, 7714016, "", func(t *testing.T) { playWrongClocks(t, 7714016) })
 	runSchedule(t, 900714, "", func(t *testing.T) { playRelayed(t, 900714) })
+	runSchedule(t, 901653, "", func(t *testing.T) { playRepairing(t, 901653) })
+	runSchedule(t, 902552, "", func(t *testing.T) { playPreviewed(t, 902552, deviceDownlinks) })
 	runSchedule(t, 631683, "", func(t *testing.T) { playLate(t, 631683) })
+}
+
+// In these schedules a version of several parts is erased before all its parts have left its author.
+func TestSchedulesWithAnErasedVersionThatLacksAPart(t *testing.T) {
+	slow.Test(t)
+	runSchedule(t, 900730, "", func(t *testing.T) { playErasing(t, 900730) })
+	runSchedule(t, 901986, "", func(t *testing.T) { playPreviewed(t, 901986, hostUplinks) })
 }

@@ -355,9 +355,10 @@ func (sc *scope) withdrawHidden() {
 
 // holdsUpItem reports whether an item waits for one of the order's targets. Its signer hides those, and may have the only copy.
 // That is so even if the order can no longer come into force: another peer may have placed the item before it knew.
+// It is so for the signer too, who may have lost the scope and be fetching it again.
 func (o *order) holdsUpItem() bool {
 	parked := &o.entry.scope.s.parked
-	return !o.entry.own() && slices.ContainsFunc(o.Targets, func(t item.Target) bool { return parked.waitsLongFor(t.ID) })
+	return slices.ContainsFunc(o.Targets, func(t item.Target) bool { return parked.waitsLongFor(t.ID) })
 }
 
 // advance takes an order as far as it can go without writing an item.
