@@ -33,7 +33,7 @@ type document struct {
 	// unleased has each removed writer's last version that no lease had followed when the cut came. It may be archived.
 	unleased map[*signer]item.ID
 	// belated has each removed writer's last version that came after the cut, in this run. It may be archived too.
-	belated map[*signer]item.ID
+	belated  map[*signer]item.ID
 	setAside int
 	damaged  int
 	blobs    docBlobs
