@@ -26,6 +26,8 @@ type network struct {
 	apart func(a, b *peer) bool
 	// withhold, if set, picks frames that are never sent, as if they were stuck in a long queue.
 	withhold func(from *end, frame []byte) bool
+	// writes counts the writes to all sockets.
+	writes uint64
 }
 
 // packet is some bytes on a connection, and the frame that they complete, if any. One of no size closes it.
@@ -65,6 +67,7 @@ func (e *end) WriteParts(parts []wire.Part) error {
 	if e.closed {
 		return io.ErrClosedPipe
 	}
+	e.owner.w.net.writes++
 	for _, part := range parts {
 		frame := e.join(part)
 		withheld := e.withheld[part.Slot]

@@ -9,6 +9,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+
+	"harborline/internal/base/cost"
 )
 
 // SealOverhead is how much longer Seal's result is than its message.
@@ -60,6 +62,7 @@ func (k *keys) EncryptionKey() EncryptionKey { return EncryptionKey(k.decryption
 
 // Sign signs msg for one purpose. A signature never verifies in another domain.
 func (k *keys) Sign(domain string, msg []byte) [64]byte {
+	cost.Signing.Count()
 	return [64]byte(ed25519.Sign(k.signing, signed(domain, msg)))
 }
 

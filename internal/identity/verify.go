@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	"harborline/internal/base/cost"
 )
 
 // ErrSignature reports a signature that does not verify.
@@ -13,6 +15,7 @@ var ErrSignature = errors.New("bad signature")
 
 // Verify reports whether sig is key's signature of msg in domain.
 func Verify(key DeviceID, domain string, msg []byte, sig [64]byte) bool {
+	cost.Verifying.Count()
 	message := signed(domain, msg)
 	if verifiedSignatures == nil {
 		return ed25519.Verify(key[:], message, sig[:])

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"harborline/internal/authority"
+	"harborline/internal/base/cost"
 	"harborline/internal/content/seal"
 	"harborline/internal/identity"
 	"harborline/internal/sync/item"
@@ -225,6 +226,7 @@ func (s *scope) isListed(id item.ID) bool {
 // unseal calls open with what may open a version or a note, until it succeeds. A device uses
 // every key that it has, whether or not it would be given the epoch today.
 func (s *scope) unseal(it *item.Item, open func(seal.Opener) error) error {
+	cost.OpeningVersion.Count()
 	secret, err := s.secret(it.Epoch)
 	if err == nil {
 		return open(secret)

@@ -30,6 +30,7 @@ import (
 	"harborline/internal/base/agenda"
 	"harborline/internal/base/await"
 	"harborline/internal/base/bootmem"
+	"harborline/internal/base/cost"
 	"harborline/internal/identity"
 	"harborline/internal/sync/archive"
 	"harborline/internal/sync/carry"
@@ -224,6 +225,7 @@ func Open(cfg Config) (*Node, error) {
 // lock takes the node's lock and reads the clock. Every way in comes through
 // here, so a process that was suspended notices before it answers anything.
 func (n *Node) lock() {
+	cost.Locking.Count()
 	if n.mu.Lock(); n.opening { // However long a start takes, all that it reads dates from its beginning.
 		return
 	}
