@@ -15,6 +15,8 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [What is signed after a removal is void, by the hosts' votes](late-cuts.md) | No wrong verdict in about 58,600 states of a model, where every simpler rule had some |
 | [Dated receipts order a write and its author's removal](dated-receipts.md) | None of 1,089 saved writes set aside in the simulation, against 63 of 909 |
 | [A departed writer's version is in time, late or disputed](verdicts.md) | No saved write gives way to an older text in the simulation |
+| [A retirement gives no access back](unjudged-removals.md) | Voters who never had the chance to see a removal cannot call it void |
+| [Without hosts, stored stopwatches order a write and a removal](stopwatches.md) | No restart loses them, and no setting of a clock makes a late edit early |
 | [Some saved writes stay disputed](what-stays-disputed.md) | Each looks just like a late edit to every peer that remains |
 | [A replaced host is believed by a key that it never stores](run-keys.md) | A write outlives the replacement of its cut-off host, and a seized disk backdates nothing |
 | [Owners change by a record, in place](owners.md) | A detained owner can be replaced, and the space keeps its history and links |

@@ -8,9 +8,10 @@ Each row has two histories. Every peer that remains gets the same bytes in both,
 | Its saver was removed or dismissed too, before anyone who remains had the write | The author signs an edit after her removal. The saver, who is no longer trusted, signs a receipt with the earlier date |
 | Its host was cut off, restarted, saved it, and was replaced. No other host has the new process's [run key](run-keys.md) | The host was seized when it fell silent. After the removal its disk is started with the clock set back, and saves her edit |
 | Its host was cut off, and was replaced before the removal | The replaced process is hostile, and signs the earlier date with its run key |
-| Without hosts, the colleague's device restarted between the removal and meeting the remover's | Its clock was slow, it got the edit after the removal, and the clock was right after the restart |
-| Without hosts, the remover's device restarted in that time | Its clock was fast when it made the cut, and right after the restart |
-| Without hosts, the write led the cut by less than a fifteenth of the time until the two met | One clock ran 3% fast and the other 3% slow, as the lease allows |
+| Without hosts, the remover's machine rebooted between the removal and the next meeting with the saver, and no earlier meeting helps | The machine was off for long, the edit was made meanwhile, and the clock was then set back |
+| Without hosts, the saver's machine was off for longer than the write led the removal, and no earlier meeting helps | It got the edit after the removal, rebooted at once, and its clock was then set ahead |
+| Without hosts, the write led the cut by less than a fifteenth of the time to either meeting of the two | One clock ran 3% fast and the other 3% slow, as the lease allows |
+| Without hosts, only readers had it, or nobody but its author | The author signs an edit after her removal, and a reader says that he had it before. His word would give him the power to write |
 
 A signature can prove that it was made after something, by citing it. It cannot prove that it was made before. That takes a witness, and in the first three rows the only one is a peer that the space has stopped trusting.
 
@@ -23,10 +24,9 @@ A signature can prove that it was made after something, by citing it. It cannot 
 | Keep the run key on disk, or in memory that outlives the process | Whoever has the disk, or the running machine, backdates with the unchanged program |
 | Believe a replaced host's process for later removals | A former host keeps for good a power that the threat model ends at its replacement |
 | Without hosts, go by wall clocks | One wrong clock makes a late edit count |
-| Without hosts, store comparisons of devices' clocks, to have a second measure | Not built, so the two rows about restarts hold only for processes that had never met. It would take a stored date for every version |
 
-Without hosts, a write also stays disputed if only readers had it, or its remover is the admin of a group alone. Those two are not limits: a reader's word is not taken, and such an admin is not told.
+An earlier meeting helps if the saver's machine ran on from it until the write. [Stopwatches](stopwatches.md) has the method.
 
 ## A second opinion
 
-A model tester tried to refute this by reading. The first three rows stood. The next two hold only for a reboot, since the boot's ID and its clock outlast a process. The last holds only for devices that have never met, since counting from their last meeting could order the write and the removal. So those three are open bugs, and no limits.
+A model tester tried to refute this by reading. The first three rows stood. The next two hold only for a reboot, since the boot's ID and its clock outlast a process. The last holds only for devices that have never met, since counting from their last meeting could order the write and the removal. So those three were bugs. They have been fixed, and the rows without hosts above are what is left. Nobody has yet tried to refute those.

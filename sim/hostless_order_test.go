@@ -61,8 +61,3 @@ func TestWithoutHostsNoClockMakesALateEditEarly(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownIssueWithoutHostsAWriteIsDisputedIfItsSaverRestartsAfterTheRemoval(t *testing.T) {
-	n, early, _ := savedApart(t, theOwner, func(bureau) {}, func(n bureau) { n.ben.resetClock(0) })
-	early.mustBeDisputed(n.owner, n.ben)
-}

@@ -359,15 +359,14 @@ func TestAWriteThatCitesAVoidCutIsKept(t *testing.T) {
 	w.within(time.Minute, "the colleague whom it cut reads the write", work.reaches(n.ben))
 }
 
-func TestAnOwnersDeviceVoidsALateCutWhereThereAreNoHosts(t *testing.T) {
+func TestAnOwnersDeviceVoidsALateSettingWhereThereAreNoHosts(t *testing.T) {
 	w, n := newBureau(t, 0)
-	w.must(n.grant(n.owner, n.ada, n.root, authority.Admin))
-	w.run(5 * time.Second)
-	r := n.turnRogue(n.ada)
-	w.net.split(n.ada, n.cam)
+	n.linkLaptop()
+	r := n.turnRogue(n.laptop)
+	w.net.split(n.laptop, n.cam)
 	w.run(15 * time.Second)
-	n.cut(n.ada)
-	r.remove(n.ben)
+	n.retireLaptop()
+	r.sign(one(r.graph.SetLease(r.device, authority.NoLease)))
 	r.neverHurts(n.owner)
 	w.run(15 * time.Second)
 	w.net.heal()

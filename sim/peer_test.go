@@ -191,7 +191,7 @@ func (p *peer) start() {
 		Free:   func() (int64, bool) { return p.diskSize - p.disk.Used(), p.diskSize > 0 },
 		Memory: p.memory, Hosted: p.hosted, Budget: p.budget, Overhead: p.overhead, NeverWait: true, AlwaysPreview: p.previews,
 		Archive: p.archive, ArchiveBatch: p.archiveBatch, MustRestart: p.noteMustRestart, OwnCard: func() identity.Card { return p.card },
-		Now: now, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: p.observe})
+		Now: now, Uptime: p.uptime, Slept: func() time.Duration { return p.slept }, Audit: p.audit, Observe: p.observe})
 	w.must(err)
 	p.node.SetLending(p.lendRate)
 	p.vault = vault.New(vault.Config{Device: p.device, Node: p.node, Now: now, NeverWait: true, ExportDir: filepath.Join(w.exports, fmt.Sprint(p.name, "-", p.life)), Observe: p.checkAnnounced})
@@ -247,6 +247,14 @@ func (p *peer) restoreInPlace(backup *crashfs.Mem) {
 // clock is the peer's own idea of the time.
 func (p *peer) clock() time.Time {
 	return p.w.now.Add(time.Duration(p.drift*float64(p.w.now.Sub(epoch)-p.steadyFor)) - p.slept + p.skew)
+}
+
+// uptime is its machine's boot clock.
+func (p *peer) uptime() (boot string, since time.Duration) {
+	if boot = "kept up"; p.memory == nil {
+		boot = fmt.Sprint(len(p.boots))
+	}
+	return boot, p.clock().Add(p.slept - p.skew).Sub(epoch)
 }
 
 // sleep is a pause in which the clock stands still too, as a laptop's does.

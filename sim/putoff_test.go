@@ -133,7 +133,10 @@ func TestARetirementThatWasPutOffEndsHostsThatCameAfterIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFirstHostsEndIfAnotherOwnersDeviceGetsTheNoticeFirst(t *testing.T) {
+// firstHostsCrossANotice has a second device of the owner's hear of a retirement before either has heard of the first hosts.
+// One of the two then meets the colleagues first.
+func firstHostsCrossANotice(t *testing.T, phoneFirst bool) (devices []*peer, n bureau) {
+	t.Helper()
 	w, n := newBureau(t, 0)
 	n.linkLaptop()
 	phone := n.laptop
@@ -144,12 +147,38 @@ func TestKnownIssueFirstHostsEndIfAnotherOwnersDeviceGetsTheNoticeFirst(t *testi
 	n.laptop.crash()
 	n.putOffRetirement()
 	w.run(time.Minute)
+	if w.net.heal(); phoneFirst {
+		for _, p := range []*peer{n.ada, n.ben, n.cam, n.spare[0]} {
+			w.net.cut[[2]*peer{n.owner, p}], w.net.cut[[2]*peer{p, n.owner}] = true, true
+		}
+	} else {
+		w.net.split(phone)
+	}
+	w.run(time.Minute)
 	w.net.heal()
 	w.run(2 * time.Minute)
-	for _, p := range []*peer{n.owner, phone, n.ada} {
-		if g := p.graphs[n.id]; !g.Reviewed(n.laptop.device.Chain()) {
+	devices = []*peer{n.owner, phone, n.ada}
+	for _, p := range devices {
+		if !p.graphs[n.id].Reviewed(n.laptop.device.Chain()) {
 			t.Errorf("on %s the retirement is not final", p)
-		} else if len(g.Hosts()) > 0 {
+		}
+	}
+	return devices, n
+}
+
+func TestFirstHostsThatARetirementKeepsStayOnEveryDevice(t *testing.T) {
+	devices, n := firstHostsCrossANotice(t, false)
+	for _, p := range devices {
+		if len(p.graphs[n.id].Hosts()) == 0 {
+			t.Errorf("%s has no host", p)
+		}
+	}
+}
+
+func TestKnownIssueFirstHostsEndIfAnotherOwnersDeviceGetsTheNoticeFirst(t *testing.T) {
+	devices, n := firstHostsCrossANotice(t, true)
+	for _, p := range devices {
+		if len(p.graphs[n.id].Hosts()) > 0 {
 			t.Errorf("on %s the host stays, so this is no known issue any more", p)
 		}
 	}

@@ -205,31 +205,35 @@ func TestUnsavedWorkIsExportedWhenAccessIsLost(t *testing.T) {
 
 func TestALateCutIsShownAndReissued(t *testing.T) {
 	t.Parallel()
-	ctx := t.Context()
-	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
-	space := newSpace(t, ana, "desk").Space
+	ctx, host := t.Context(), testnet.Community(t, 1)[0]
+	ana, ben, cleo := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host), testnet.Device(t, "Cleo")
+	space := newSpace(t, ana, "desk", host).Space
 	cleo.Stop()
 	must(ana.Grant(ctx, client.GrantRequest{Who: cleo.Self.Card, Scope: "desk", Level: client.Write}))(t)
-	dan := testnet.Device(t, "Dan")
+	dan := testnet.Device(t, "Dan", host)
 	ana.Share(dan, "desk", client.Admin)
 	ana.Share(ben, "desk", client.Admin)
 
 	ana.Stop()
 	dan.Stop()
-	must(ben.Revoke(ctx, client.RevokeRequest{Who: cleo.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
+	ben.Stop()
+	apart := new(blockable)
+	apart.blocked.Store(host.Config.Listen, true)
+	ben.Config.Network = apart
+	must(ben.Start().Revoke(ctx, client.RevokeRequest{Who: cleo.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
 	var export bytes.Buffer
 	if err := ben.ExportRecords(ctx, "desk", &export); err != nil {
 		t.Fatal(err)
 	}
 	ben.Stop()
 	ana.Start()
-	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk", Waiting: client.Waiting{NoWait: true}}))(t)
+	must(ana.Revoke(ctx, client.RevokeRequest{Who: ben.Self.Card, Scope: "desk"}))(t)
 	late := strings.Fields(export.String())
 	slices.Reverse(late)
 	if got := must(ana.ImportRecords(ctx, strings.NewReader(strings.Join(late, "\r\n"))))(t); got.Added != 1 || got.Known != len(late)-1 {
 		t.Fatalf("the import is %+v", got)
 	}
-	until(t, "the owner, who had the removal first, to find it void", func() bool {
+	until(t, "the owner to find it void, since the host had the removal first", func() bool {
 		return must(ana.Can(ctx, cleo.Self.Card, client.Write, "desk"))(t).Allowed
 	})
 	export.Reset()
@@ -237,6 +241,7 @@ func TestALateCutIsShownAndReissued(t *testing.T) {
 		t.Fatal(err)
 	}
 	ana.Stop()
+	host.Stop()
 	cleo.Start()
 	must(cleo.ImportRecords(ctx, strings.NewReader(export.String())))(t)
 	if cuts := must(cleo.LateCuts(ctx, space))(t); len(cuts) != 0 {
@@ -244,7 +249,7 @@ func TestALateCutIsShownAndReissued(t *testing.T) {
 	}
 	cleo.Stop()
 
-	// An admin who has the cut first, and no owner's vote, cannot know.
+	// An admin who has the cut first, and no host's vote, cannot know.
 	dan.Start()
 	must(dan.ImportRecords(ctx, strings.NewReader(strings.Join(late, "\n"))))(t)
 	must(dan.ImportRecords(ctx, &export))(t)

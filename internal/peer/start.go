@@ -25,6 +25,7 @@ import (
 	"harborline/internal/base/await"
 	"harborline/internal/base/bootmem"
 	"harborline/internal/base/osfile"
+	"harborline/internal/base/uptime"
 	"harborline/internal/content/public"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -212,6 +213,7 @@ func (p *Peer) openStore() (err error) {
 		Alias:        p.Self.IsAlias,
 		Store:        p.store,
 		Memory:       memory,
+		Uptime:       uptime.Read,
 		Archive:      old,
 		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,

@@ -6,6 +6,11 @@ import (
 	"harborline/internal/sync/protocol"
 )
 
+func TestAWitnessTellsOnlyThoseWhoHoldTheScope(t *testing.T) {
+	s := newStory(t)
+	s.expect(&protocol.Evidence{Dated: &protocol.Dated{}, Witnessed: &protocol.Witnessed{Scope: s.desk}}, s.host, s.reporter)
+}
+
 func TestDatedReceiptsAreShownOnlyToHosts(t *testing.T) {
 	s := newStory(t)
 	s.expect(&protocol.Dated{}, s.host, s.reporter, s.colleague, s.former)

@@ -179,7 +179,9 @@ func Decide(to identity.DeviceID, v View, m protocol.Message) Verdict {
 	case *protocol.Confirm:
 		return v.Content(to, m.Scope)
 	case *protocol.Evidence:
-		if !IsHost(v.Graph, to) && !v.standsInForHosts(to) && !v.removesWithoutHosts(to) { // It may name items of any scope.
+		if m.Witnessed != nil { // It names one item, of that scope.
+			return v.Content(to, m.Witnessed.Scope)
+		} else if !IsHost(v.Graph, to) && !v.standsInForHosts(to) { // It may name items of any scope.
 			return Drop
 		}
 		return v.Content(to, v.Graph.Space().Root())
@@ -312,9 +314,4 @@ func (v View) shelf(to identity.DeviceID, s protocol.Set) Verdict {
 func (v View) isRoster(raw []byte) bool {
 	id, err := authority.IDOf(raw)
 	return err == nil && v.Graph.Has(id) && v.Graph.Record(id).Kind() == authority.KindRoster
-}
-
-// removesWithoutHosts reports whether a device is an admin's of a whole space that has none. It reads every scope.
-func (v View) removesWithoutHosts(device identity.DeviceID) bool {
-	return len(v.Graph.Hosts()) == 0 && v.Graph.DeviceLevel(device, v.Graph.Space().Root()) == authority.Admin
 }

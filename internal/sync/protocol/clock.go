@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"harborline/internal/authority"
+	"harborline/internal/sync/clocks"
 )
 
 // Clock is a second opinion on the date, for a peer that is about to end or destroy something by its own.
@@ -13,6 +14,8 @@ type Clock struct {
 	Now int64
 	// Ended is the latest of the space's end dates that has come by the sender's clock, or zero.
 	Ended authority.EndDate
+	// Stopwatch is set among the members of a space without hosts.
+	Stopwatch clocks.Moment
 }
 
 func (*Clock) tag() tag { return tagClock }
@@ -22,14 +25,22 @@ func (m *Clock) encode(b []byte) ([]byte, [][]byte) {
 	if m.Ended != 0 {
 		b = binary.BigEndian.AppendUint64(b, uint64(m.Ended))
 	}
+	if m.Stopwatch.Run != 0 {
+		b = m.Stopwatch.AppendTo(b)
+	}
 	return b, nil
 }
 
 func (d *decoder) clock() Message {
 	m := &Clock{Now: int64(d.Uint64())}
-	if d.Len() > 0 {
+	if d.Len() > 0 && d.Len() != clocks.MomentSize {
 		if m.Ended = authority.EndDate(d.Uint64()); m.Ended == 0 {
 			d.err = errors.New("an end date of zero")
+		}
+	}
+	if d.Len() > 0 {
+		if m.Stopwatch = clocks.ReadMoment(&d.Reader); m.Stopwatch.Run == 0 {
+			d.err = errors.New("a reading of no stopwatch")
 		}
 	}
 	return m

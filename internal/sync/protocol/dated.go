@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"harborline/internal/authority"
 	"harborline/internal/base/flat"
 	"harborline/internal/identity"
 	"harborline/internal/sync/clocks"
@@ -25,6 +26,14 @@ type Evidence struct {
 	// Age is how long ago the date was, by the sender's clock.
 	Age   time.Duration
 	Dated *Dated
+	// Witnessed is set in a space without hosts, if the sender is the signer and had the item before the cut came.
+	Witnessed *Witnessed
+}
+
+// Witnessed says when a device got an item of some scope, and when it says so, both by its own stopwatch.
+type Witnessed struct {
+	Scope      authority.ScopeID
+	Held, Sent clocks.Moment
 }
 
 // RunKey tells a fellow host the key with which the sender's process signs a second copy of each Dated.
@@ -68,7 +77,11 @@ func (m *RunKey) encode(b []byte) ([]byte, [][]byte) { return flat.AppendKey(b, 
 func (m *Dated) encode(b []byte) ([]byte, [][]byte) { return m.AppendTo(b), nil }
 
 func (m *Evidence) encode(b []byte) ([]byte, [][]byte) {
-	return m.Dated.encode(binary.BigEndian.AppendUint64(flat.AppendKey(b, m.Signer), uint64(m.Age)))
+	b = m.Dated.AppendTo(binary.BigEndian.AppendUint64(flat.AppendKey(b, m.Signer), uint64(m.Age)))
+	if w := m.Witnessed; w != nil {
+		b = w.Sent.AppendTo(w.Held.AppendTo(flat.AppendKey(b, w.Scope)))
+	}
+	return b, nil
 }
 
 func (d *decoder) dated() *Dated {
@@ -79,5 +92,9 @@ func (d *decoder) dated() *Dated {
 }
 
 func (d *decoder) evidence() *Evidence {
-	return &Evidence{Signer: d.Key(), Age: time.Duration(d.Uint64()), Dated: d.dated()}
+	m := &Evidence{Signer: d.Key(), Age: time.Duration(d.Uint64()), Dated: d.dated()}
+	if d.Len() > 0 {
+		m.Witnessed = &Witnessed{Scope: d.Key(), Held: clocks.ReadMoment(&d.Reader), Sent: clocks.ReadMoment(&d.Reader)}
+	}
+	return m
 }

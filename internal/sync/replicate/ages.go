@@ -25,8 +25,14 @@ const (
 
 // channelClock is what the two ends of a channel have said of their clocks.
 type channelClock struct {
-	ours, theirs    protocol.Clock
+	ours, theirs    toldTime
 	saidAt, heardAt time.Time
+}
+
+// toldTime is what a channel keeps of a [protocol.Clock].
+type toldTime struct {
+	Now   int64
+	Ended authority.EndDate
 }
 
 // reading returns what a clock reads now, that read so many seconds at some moment.
@@ -64,12 +70,16 @@ func (c *channel) tellClock(ended authority.EndDate) {
 	if exact {
 		m.Now = s.n.now.Unix()
 	}
-	x.ours, x.saidAt = m, s.n.now
+	if exact && hostless {
+		m.Stopwatch = s.moment()
+	}
+	x.ours, x.saidAt = toldTime{m.Now, m.Ended}, s.n.now
 	c.sendWithin(waitFor(!dates), controlLane, &m)
 }
 
 func (c *channel) onClock(m *protocol.Clock) {
-	if c.clock.theirs, c.clock.heardAt = *m, c.link.n.now; c.space != nil {
+	if c.clock.theirs, c.clock.heardAt = (toldTime{m.Now, m.Ended}), c.link.n.now; c.space != nil {
+		c.noteMeeting(m.Stopwatch)
 		c.space.expiries.allege() // A write may follow at once.
 		c.space.wakeIn(0)
 	}

@@ -21,11 +21,6 @@ type arrivals struct {
 	// leased is the last entry of the store that was there when a lease began.
 	leased store.Ref
 	atCut  map[authority.RecordID]cutArrival
-	// grown has how far the store had got when, while there were no hosts. made has when this process made each of its cuts.
-	grown clocks.Growth
-	made  map[authority.RecordID]time.Time
-	// atStart is the last entry of the store from before this run.
-	atStart store.Ref
 	// recent are the arrivals since, in order.
 	recent []arrival
 	// applying counts the batches of records that are being put into force. A lease that begins meanwhile
@@ -116,7 +111,7 @@ func (as *arrivals) append(st *stored, payload []byte, from *channel) (err error
 	if st.ref, err = n.disk.append(b, it.Raw, payload); err == nil {
 		a.ref = st.ref
 		if as.recent = append(as.recent, a); s.hostless() {
-			as.grown.Note(uint64(st.ref), n.now)
+			s.markMoment(grownBy, nil)
 		}
 	}
 	return err
@@ -152,7 +147,7 @@ func (as *arrivals) noteRecord(r *authority.Record, had, leased store.Ref, local
 	came := cutArrival{had: had, leased: leased, own: local && s.standsBehind(r)}
 	if !s.n.opening {
 		if came.at = s.n.clock(); came.own && len(s.graph.Hosts()) == 0 {
-			put(&as.made, r.ID(), came.at)
+			s.markMoment(madeAt, flat.AppendKey(nil, r.ID()))
 		}
 	}
 	if put(&as.atCut, r.ID(), came); !s.n.opening && !s.n.cfg.Community && (came.own || s.graph.IsOwner(s.n.self) || len(s.graph.Hosts()) == 0) {
@@ -281,8 +276,7 @@ func (found *storedArrivals) readRecord(as *arrivals, ref store.Ref) {
 
 // resume follows the reading of the store, when it is known who has been cut.
 func (as *arrivals) resume() {
-	as.atStart = as.space.n.cfg.Store.Last()
-	as.grown.Note(uint64(as.atStart), as.space.n.born)
+	as.space.resumeMoments()
 	as.passOnCutOff()
 	as.recent = slices.Clone(slices.DeleteFunc(as.recent, func(a arrival) bool { return a.ref <= as.leased }))
 }

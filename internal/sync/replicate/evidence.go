@@ -1,8 +1,10 @@
 package replicate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline/internal/authority"
@@ -21,6 +23,8 @@ import (
 type evidence struct {
 	space *space
 	list  []*datedReceipt
+	// bySignature has the first of each in the list.
+	bySignature map[[64]byte]*datedReceipt
 	// added counts those that have come since the list was last pruned.
 	added int
 	// before has what this node has judged to be so.
@@ -48,6 +52,8 @@ type datedReceipt struct {
 	// at is the date by this node's clock, on the word of whoever brought it. That clock may have been reset, so a host goes
 	// by claimed, the same moment by the monotonic clock. It is zero after a restart, and a sleep only makes it seem later.
 	at, claimed time.Time
+	// testimony is set on a witness's word, in a space without hosts. It is said again after a restart.
+	testimony *testimony
 	// ruleBy is set once a judge has put off its verdict for want of votes.
 	ruleBy time.Time
 	// due is set once an author of its items is known to be cut, and shownOn are the channels that have had it since.
@@ -77,8 +83,8 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 	byDevice := m.Dated.Verify(m.Signer)
 	return l.on(number, func(c *channel) error {
 		s := c.space
-		if m.Dated.Date.IsZero() && m.Signer != c.link.peer { // Nothing signs its age.
-			m.Age = 0
+		if m.Signer != c.link.peer { // Nothing signs that.
+			m.Witnessed = nil
 		}
 		if c.membership != authority.Stranger && s.hearsEvidence() && s.graph.Membership(m.Signer) != authority.Stranger &&
 			(byDevice || s.evidence.runKeys.signed(m.Signer, m.Dated)) && s.evidence.withinRation(c, m.Dated) {
@@ -91,16 +97,21 @@ func (l *Link) prepareEvidence(number protocol.Channel, m *protocol.Evidence) fu
 func (ev *evidence) take(m *protocol.Evidence) {
 	n := ev.space.n
 	r := &datedReceipt{Dated: m.Dated, signer: m.Signer, at: n.clock().Add(-m.Age), claimed: n.now.Add(-m.Age), due: true}
-	if i := slices.IndexFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }); i >= 0 {
-		if m.Age != 0 || !r.Date.IsZero() {
-			ev.list[i].at, ev.list[i].claimed = r.at, r.claimed
+	if m.Witnessed != nil {
+		r.testimony = &testimony{*m.Witnessed, ev.space.moment()}
+	}
+	if old := ev.bySignature[r.Signature]; old != nil {
+		if !r.Date.IsZero() {
+			old.at, old.claimed = r.at, r.claimed
 		}
+		old.testimony, old.due = cmp.Or(r.testimony, old.testimony), old.due || r.testimony != nil
+		r = old
 	} else if r.IDs = ev.worthKeeping(r); len(r.IDs) > 0 {
 		ev.keep(r)
 		n.disk.lastRepair = max(n.disk.lastRepair, r.ref) // The sender may erase its copy once its items are confirmed.
 		n.disk.wantSync()
 	}
-	ev.reconsider()
+	ev.consider(r)
 }
 
 // worthKeeping returns a receipt's items. One with no date can name all that a former host held, so it loses those that need nobody's word here.
@@ -108,8 +119,14 @@ func (ev *evidence) worthKeeping(r *datedReceipt) []item.ID {
 	s := ev.space
 	return slices.DeleteFunc(slices.Clone(r.IDs), func(id item.ID) bool {
 		e := s.item(id)
-		return r.Date.IsZero() && e != nil && e.supported && !e.scope.staleSupport && e.ref <= s.arrivals.leased
+		return r.Date.IsZero() && r.testimony == nil && e != nil && e.supported && !e.scope.staleSupport && e.ref <= s.arrivals.leased
 	})
+}
+
+func (ev *evidence) add(r *datedReceipt) {
+	if ev.list = append(ev.list, r); ev.bySignature[r.Signature] == nil {
+		put(&ev.bySignature, r.Signature, r)
+	}
 }
 
 // leavesWithHolder reports whether this node has lost the scope of someone else's item, and may be the peer that saved it.
@@ -137,7 +154,7 @@ func (ev *evidence) nameWhatIsHandedOver() (begun bool) {
 			}
 		}
 		for batch := range slices.Chunk(list, protocol.MaxIDs) {
-			ev.list = append(ev.list, &datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock(), due: true})
+			ev.add(&datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock(), due: true})
 		}
 	}
 	return begun
@@ -155,7 +172,7 @@ func (ev *evidence) addOwn(a arrival, e *entry) {
 	if a.datedBack {
 		ev.keep(r)
 	} else {
-		ev.list = append(ev.list, r)
+		ev.add(r)
 	}
 }
 
@@ -166,12 +183,12 @@ func (ev *evidence) keep(r *datedReceipt) {
 	}
 	b := binary.BigEndian.AppendUint64(flat.AppendKey(meta(tagDatedReceipt, s.id, 256), r.signer), uint64(r.at.UnixNano()))
 	r.ref, _ = s.n.disk.append(r.AppendTo(b)) // On a full disk it lasts as long as the process.
-	ev.list = append(ev.list, r)
+	ev.add(r)
 }
 
 // restore reads one at the start.
 func (ev *evidence) restore(r *flat.Reader, ref store.Ref) {
-	ev.list = append(ev.list, &datedReceipt{ref: ref, signer: r.Key(), at: time.Unix(0, int64(r.Uint64())), Dated: protocol.ReadDated(r)})
+	ev.add(&datedReceipt{ref: ref, signer: r.Key(), at: time.Unix(0, int64(r.Uint64())), Dated: protocol.ReadDated(r)})
 }
 
 // prune drops the receipts that are of no more use, and then the oldest stored ones if there are too many.
@@ -207,6 +224,9 @@ func (ev *evidence) drop(unwanted func(*datedReceipt) bool) {
 	var refs []store.Ref
 	ev.list = slices.DeleteFunc(ev.list, func(r *datedReceipt) bool {
 		gone := unwanted(r)
+		if gone && ev.bySignature[r.Signature] == r {
+			delete(ev.bySignature, r.Signature)
+		}
 		if gone && r.ref != 0 {
 			refs = append(refs, r.ref)
 		}
@@ -236,7 +256,7 @@ func (ev *evidence) nameWhatMayBeSaved() {
 	})
 	for batch := range slices.Chunk(ids(unsure), protocol.MaxIDs) {
 		r := &datedReceipt{Dated: protocol.SignDated(s.n.cfg.Device, clocks.Date{}, batch), signer: s.n.self, at: s.n.clock()}
-		if !slices.ContainsFunc(ev.list, func(old *datedReceipt) bool { return old.Signature == r.Signature }) {
+		if ev.bySignature[r.Signature] == nil {
 			ev.keep(r)
 		}
 	}
@@ -255,9 +275,13 @@ func (ev *evidence) afterCut() {
 }
 
 // reconsider follows anything that may let a receipt be shown or judged.
-func (ev *evidence) reconsider() {
+func (ev *evidence) reconsider() { ev.consider(ev.list...) }
+
+// consider follows a change that bears only on some receipts.
+func (ev *evidence) consider(receipts ...*datedReceipt) {
 	s := ev.space
-	if ev.askedAt.IsZero() && !slices.ContainsFunc(ev.list, func(r *datedReceipt) bool { return r.due && (!s.signsAsHost() || len(ev.undecided(r)) > 0) }) {
+	signs := sync.OnceValue(s.signsAsHost)
+	if ev.askedAt.IsZero() && !slices.ContainsFunc(receipts, func(r *datedReceipt) bool { return r.due && (!signs() || len(ev.undecided(r)) > 0) }) {
 		return
 	}
 	if s.wakeIn(0); ev.askedAt.IsZero() {
@@ -324,10 +348,18 @@ func (ev *evidence) show() {
 			}
 			r.shownOn = append(slices.DeleteFunc(r.shownOn, func(old *channel) bool { return old.closed }), c)
 			for _, m := range ev.toShow(r) {
-				c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: r.age(s.n), Dated: m})
+				c.send(storedLane, &protocol.Evidence{Signer: r.signer, Age: r.age(s.n), Dated: m, Witnessed: s.testify(r)})
 			}
 		}
 	}
+}
+
+// age returns how long ago a receipt's date was, if it has one.
+func (r *datedReceipt) age(n *Node) time.Duration {
+	if r.Date.IsZero() {
+		return 0
+	}
+	return n.clock().Sub(r.at)
 }
 
 // toShow returns a receipt as it is sent. A judge takes its date and its age for two clocks, but in one that this node gave as a host

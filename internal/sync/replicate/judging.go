@@ -185,9 +185,9 @@ func (r *datedReceipt) hasDate(id [32]byte) bool {
 }
 
 // mayChange reports whether the receipt has yet to have a final verdict for a version.
-// A restart alone changes nothing, so a dispute from before it is heard again only on a new vote.
+// A restart alone changes nothing, so a dispute from before it is heard again only on a new vote, or on a witness's word.
 func (r *datedReceipt) mayChange(version *entry) bool {
-	return !slices.ContainsFunc(r.verdictsOn(version), func(v verdict) bool { return !v.Disputed || v.restored && !version.hasNewVote() })
+	return r.testimony != nil || !slices.ContainsFunc(r.verdictsOn(version), func(v verdict) bool { return !v.Disputed || v.restored && !version.hasNewVote() })
 }
 
 // hasNewVote reports whether a host's first vote for a cut of an item's signer has come since the start.

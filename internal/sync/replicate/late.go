@@ -221,7 +221,7 @@ func (lr *lateRecords) judge() {
 	}
 	s.putOff.follow()
 	for _, c := range s.channels {
-		if r := c.records.keptOut; r != nil && lr.verdict(r) != votes.Open {
+		if r := c.records.keptOut; r != nil && lr.verdict(r).Decided() {
 			c.link.port.Close() // It sends the record again on a new connection.
 		}
 	}

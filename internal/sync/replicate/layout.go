@@ -103,6 +103,8 @@ const (
 	tagPutOff
 	// tagSpacer has the Ref of a record's first entry, and a body of zeros that keeps the next copy out of that one's sectors. It is passed over.
 	tagSpacer
+	// tagMoment has a clocks.Stopwatch, a momentKind and what that calls for.
+	tagMoment
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

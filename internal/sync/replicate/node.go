@@ -56,6 +56,8 @@ type Config struct {
 	Store  *store.Store
 	// Memory, if set, carries a host's proofs over a restart of the process.
 	Memory bootmem.Note
+	// Uptime, if set, reads the machine's boot clock, which measures time over a restart of the process. The boot's name may be empty.
+	Uptime func() (boot string, since time.Duration)
 	// Archive, if set, takes old versions out of memory. ArchiveBatch, if set, is how many at a time while the node is small, and is for tests.
 	Archive      *archive.Archive
 	ArchiveBatch int

@@ -28,6 +28,9 @@ func (s *space) standsBehind(cut *authority.Record) bool {
 // removersArrival returns when a cut came. A colleague's relay of a retirement that was put off dates from this device's own.
 func (s *space) removersArrival(cut authority.RecordID) cutArrival {
 	first, r := s.arrivals.atCut[cut], s.graph.Record(cut)
+	if made, known := s.madeHere(cut); known && !first.own { // Someone has relayed this device's notice.
+		first.had, first.own = made.ref, true
+	}
 	if r == nil || !s.putOff.relayedBy(r) {
 		return first
 	}

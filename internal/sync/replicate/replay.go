@@ -145,6 +145,8 @@ func (n *Node) replay() error {
 			}
 		case tagEnacted, tagLinking:
 			s.restoreStage(tag, ref, r.Key(), r.Key())
+		case tagMoment:
+			s.noteMoment(&r, ref)
 		case tagHeldBy:
 			s.noteDate(ref, int64(r.Uint64()))
 		case tagShown:

@@ -91,6 +91,7 @@ type space struct {
 	evidence evidence
 	recounts recounts
 	ages     ages
+	moments  moments
 
 	// Items on their way to being safe.
 	outbox    outbox

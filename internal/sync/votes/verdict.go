@@ -18,14 +18,19 @@ const (
 	Upheld
 	// Void means that most hosts had the removal first.
 	Void
+	// Unjudged is for a removal that may have been confirmed by peers whose votes are not to be had. It stays in force, and an admin reviews it.
+	Unjudged
 )
+
+// Decided reports whether the votes have shown which came first.
+func (v Verdict) Decided() bool { return v == Upheld || v == Void }
 
 // Electorate is whose votes count.
 type Electorate struct {
 	// Hosts are those that are known to be confirmed.
 	Hosts []identity.DeviceID
-	// Owners are the owners' devices, in a space that has no hosts. They are not expected
-	// to be online, so one of them is enough, and one that upholds a record outweighs the others.
+	// Owners are the owners' devices, in a space that has no hosts. They are not expected to be online,
+	// so one of them is enough, and one that upholds a record outweighs the others. They make no removal void.
 	Owners []identity.DeviceID
 	// Earlier are the sets of hosts before those. What most of them once opposed stays void.
 	Earlier []Term
@@ -80,6 +85,33 @@ func (v *Vote) countsIn(terms []Term, g *authority.Graph, ender authority.Record
 	})
 }
 
+// beyondJudging reports whether a removal may have been confirmed where no vote can show it, before ender was:
+//
+//  1. the space has no hosts, or got its first ones after ender; or
+//  2. a recovery key gave up hosts that the removal had not seen go, and most of those have not opposed it.
+//
+// Neither turns on the hosts that the removal cites, so its signer cannot choose to have no judges.
+func (b *Book) beyondJudging(e Electorate, g *authority.Graph, r *authority.Record, ender authority.RecordID) bool {
+	if !g.OnlyRemoves(r) {
+		return false
+	} else if len(e.Hosts) == 0 && len(e.Unconfirmed) == 0 {
+		return true
+	}
+	terms := append(slices.Clip(e.Earlier), Term{Hosts: e.Hosts})
+	for i, t := range e.Earlier {
+		switch end := g.Record(t.EndedBy); {
+		case end == nil || g.Covers(r.Seen(), t.EndedBy):
+		case len(t.Hosts) == 0 && g.Covers([]authority.RecordID{t.EndedBy}, ender):
+			return true
+		case end.Warrant() == authority.Recovered:
+			if !most(t.Hosts, func(host identity.DeviceID) bool { return b.opposed(host, terms[i:], g, r, ender) }) {
+				return !b.opposedByMost(Electorate{Hosts: t.Hosts, Earlier: e.Earlier[:i]}, g, r, ender)
+			}
+		}
+	}
+	return false
+}
+
 // opposedByMost reports whether most hosts of some term opposed a record. A vote from after that term counts only if the
 // change that ended it had seen the ender. Otherwise the next hosts may have confirmed the record without them, and
 // an ender that claims an old past could choose its own judges. Only the present hosts judge by a withdrawal:
@@ -121,7 +153,8 @@ func most(voters []identity.DeviceID, test func(identity.DeviceID) bool) bool {
 // seen. So a majority that opposes a record overlaps every majority that could confirm it.
 // A host stops withholding when the hosts change, so a vote opposes nothing among later hosts than its own.
 func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verdict {
-	id, enders := r.ID(), g.Enders(r)
+	id, all := r.ID(), g.Enders(r)
+	enders := slices.DeleteFunc(slices.Clone(all), func(ender authority.RecordID) bool { return b.beyondJudging(e, g, r, ender) })
 	supports := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && v.supports(g, id) }
 	knowsVoid := func(voter identity.DeviceID) bool { v := b.Latest(voter); return v != nil && lists(v.Void, id) }
 	ownerOpposed := func(ender authority.RecordID) bool {
@@ -133,12 +166,18 @@ func (b *Book) Judge(g *authority.Graph, r *authority.Record, e Electorate) Verd
 		return len(e.Hosts) > 0 && !most(e.Hosts, func(host identity.DeviceID) bool { return !knowsVoid(host) })
 	}
 	switch {
+	case len(e.Hosts) == 0 && r.Appoints() && g.KeptByRetire(r): // Devices that got it in time have those hosts, and so cast no vote.
+		return Upheld
 	case slices.ContainsFunc(enders, func(ender authority.RecordID) bool { return b.opposedByMost(e, g, r, ender) }):
 		return Void
 	case most(e.Hosts, supports), slices.ContainsFunc(e.Owners, supports):
 		return Upheld
 	case most(e.Hosts, knowsVoid), slices.ContainsFunc(enders, ownerOpposed):
 		return Void
+	case len(enders) == 0 && len(all) > 0 && slices.ContainsFunc(e.Owners, knowsVoid): // Later work may rest on a verdict that is stored.
+		return Void
+	case len(enders) == 0 && len(all) > 0 && !g.IsVoid(id):
+		return Unjudged
 	case (r.Kind() == authority.KindSuccession || e.awaits(g, id)) && len(enders) > 0 && halfKnowVoid():
 		return Void // Half will do, since while such a record is in force it hides who the hosts have been, and so whose votes count.
 	case !g.IsVoid(id) && g.Displaces(r) && halfKnowVoid():

@@ -79,6 +79,9 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 			}
 		}
 	}
+	if !s.Self.Card().Retired(target) {
+		s.Node.Cuts.NoteRetiring(notice)
+	}
 	s.planSalvage(target)
 	if err := s.ExtendCard(identity.Card{Retirements: []identity.Retirement{notice}}); err != nil {
 		return schema.Retirement{}, err

@@ -1,0 +1,12 @@
+//go:build !linux && !darwin
+
+package uptime
+
+import (
+	"errors"
+	"time"
+)
+
+func bootID() string { return "" }
+
+func sinceBoot() (time.Duration, error) { return 0, errors.ErrUnsupported }
