@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"slices"
 
 	"harborline/internal/app/local/input"
@@ -101,27 +102,32 @@ func (s *Service) ReceiveGrantNotice(received mesh.Notice) error {
 		}
 	case authority.Stranger:
 	}
-	kept := false
-	err = s.Pending.Edit(func(pending map[string]PendingNotice) error {
-		fromSender := 0
-		for _, other := range pending {
-			if other.From == notice.From {
-				fromSender++
-			}
+	if err := s.Pending.Edit(func(pending map[string]PendingNotice) error {
+		if !hasRoomFor(notice, pending) {
+			return errTooManyWaiting
 		}
-		if kept = len(pending) < maxPendingNotices && fromSender < maxNoticesPerSender; kept {
-			pending[notice.id()] = notice
-		}
+		pending[notice.id()] = notice
 		return nil
-	})
-	switch {
-	case err != nil:
-	case kept:
-		s.Watchers.Publish(events.Happening{Kind: schema.EventNotice})
-	default:
-		s.Log.Warn("dropped a stranger's notice: too many are waiting")
+	}); err != nil {
+		return err
 	}
-	return err
+	s.Watchers.Publish(events.Happening{Kind: schema.EventNotice})
+	return nil
+}
+
+// errTooManyWaiting leaves a notice in the mailbox. It comes again once the user has answered others.
+var errTooManyWaiting = errors.New("too many strangers' grants are waiting for consent")
+
+func hasRoomFor(notice PendingNotice, pending map[string]PendingNotice) bool {
+	others, fromSender := 0, 0
+	for id, other := range pending {
+		if id == notice.id() {
+			continue
+		} else if others++; other.From == notice.From {
+			fromSender++
+		}
+	}
+	return others < maxPendingNotices && fromSender < maxNoticesPerSender
 }
 
 // hasAnswered reports whether this device has the grant that a link names, or has stopped asking for its space.
