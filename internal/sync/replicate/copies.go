@@ -46,13 +46,15 @@ func (n *Node) Copies() (all Copies) {
 	return all
 }
 
-// LedRosters returns the hosts of each space in which this node is the first of those in reach.
-func (n *Node) LedRosters() (rosters [][]identity.DeviceID) {
+// LedRosters returns the hosts of each space in which this node is the first of those that answer for it.
+// A host that does not sync with this node, as during an upgrade, answers for itself if it is up.
+func (n *Node) LedRosters(up map[identity.DeviceID]bool) (rosters [][]identity.DeviceID) {
 	n.lock()
 	defer n.unlock()
 	for _, s := range n.order {
 		if s.host && !slices.ContainsFunc(s.graph.Hosts(), func(id identity.DeviceID) bool {
-			return codec.CompareIDs(id, n.self) < 0 && s.standingOf(id)&^protocol.Declined != 0
+			inReach := slices.ContainsFunc(s.channels, func(c *channel) bool { return c.link.peer == id && c.link.well() })
+			return codec.CompareIDs(id, n.self) < 0 && (s.standingOf(id)&^protocol.Declined != 0 || !inReach && up[id])
 		}) {
 			rosters = append(rosters, slices.Clone(s.graph.Hosts()))
 		}

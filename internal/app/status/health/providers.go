@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"harborline/internal/identity"
 	"harborline/schema"
 )
 
@@ -29,8 +30,11 @@ func (all stakes) worstFirst() []schema.Provider {
 
 // ownStakes covers the spaces that this peer answers for, so that the sum over all peers has each once.
 func (m *Monitor) ownStakes() []schema.Provider {
-	all := stakes{}
-	for _, hosts := range m.Node.LedRosters() {
+	all, up := stakes{}, map[identity.DeviceID]bool{}
+	for _, peer := range m.Mesh.Directory() {
+		up[peer.Key] = !peer.Down
+	}
+	for _, hosts := range m.Node.LedRosters(up) {
 		providers := m.Mesh.ProvidersOf(hosts)
 		for _, p := range slices.Compact(slices.Sorted(slices.Values(providers))) {
 			stake := schema.Provider{Name: string(p), Spaces: 1, WouldLoseAll: p.Count(providers) / len(providers)}
