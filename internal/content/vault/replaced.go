@@ -25,7 +25,7 @@ const sparedTopic = "erased-before/"
 
 // replacing returns the nonce for a document at the path of a deleted one, or zero if it does not count as a replacement.
 func (s *scope) replacing(old view) (nonce [32]byte) {
-	if old.version != nil && !s.public && old.rank() == final && old.item.Author == s.v.me && len(old.doc.Heads) == 1 {
+	if old.version != nil && !s.public && old.rank() == final && old.item.Author == s.v.me {
 		return SeedReplacing(old.doc.Resource)
 	}
 	return nonce
