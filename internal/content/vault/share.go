@@ -69,6 +69,8 @@ func (s *scope) shareOf(doc replicate.Document, given func(item.ID) bool) (sh sh
 			why = seal.Belated
 		case errors.Is(err, document.ErrInvalid): // Its key opens nothing, and shows that there is nothing to wait for.
 			sh.current = append(sh.current, head)
+		case known && shown.version == nil: // No version is known to win over it.
+			why = seal.Unexplained
 		case known && len(sh.current) > 0 && slices.Contains(doc.Heads[i:], sh.current[0]):
 			why = seal.Overruled
 		case !known:

@@ -48,6 +48,8 @@ func (s *scope) showBeside(shown view, hidden withheldHeads) (view, error) {
 	switch ended := shown.version != nil && shown.rank() >= final; { // No edit wins over that.
 	case hidden.departed:
 		return view{doc: shown.doc}, ErrWithheld
+	case hidden.unexplained && len(shown.edited) == 0 && !shown.locked && shown.unread == nil: // Someone holds it back, whatever others say of its heads.
+		return view{doc: shown.doc}, ErrWithheld
 	case !ended && (hidden.leads || hidden.unexplained && slices.ContainsFunc(shown.edited, unmentioned)) || (shown.locked || hidden.overruled && shown.version == nil) && len(shown.edited) == 0:
 		return view{doc: shown.doc, locked: true}, ErrNoKey
 	case len(hidden.belated) == len(shown.doc.Heads): // What replaced their text has been erased.
