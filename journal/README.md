@@ -139,6 +139,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [A folder records what it is about to do](folder-crash.md) | A crash neither repeats a word nor brings back a name that was cut |
 | [A folder asks whether a file is open, and matches all renames at once](folders-beside-programs.md) | Renaming 200,000 files loses no history, against about 148,000 |
 | [The first run is a page of the web app](first-run.md) | A newcomer needs no terminal |
+| [A returning device settles its own work](own-work-first.md) | Offline edits wait for the catch-up, and are made again after a move or an erasure |
 
 ## The program
 

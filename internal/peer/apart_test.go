@@ -115,7 +115,9 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 				c.ben.Write("news:story.md", "The port was sold.\n", client.Local)
 				late = c.ben.Write("news:story.md", bensEdit, client.Local)
 			})
-			c.awaitVersion(c.cat, late.Version)
+			if !invited {
+				c.awaitVersion(c.cat, late.Version)
+			}
 			c.awaitPaths(c.cat, "news")
 			if waiting := must(c.cat.SetAside(ctx, "news"))(t); len(waiting) > 0 {
 				t.Errorf("someone who stayed behind is asked to review %+v", waiting)
@@ -132,6 +134,10 @@ func TestAStoryMovedToAClosedPlaceDoesNotComeBackThroughAnOfflineEdit(t *testing
 			c.awaitReview(c.ana, 0)
 			c.awaitPaths(c.ben, "news")
 
+			if invited { // His saves never left his device, and are gone from the old place.
+				c.wantNeverSent([]client.Written{late})
+				late.Version = c.story.Version
+			}
 			_, err := c.ben.Put(ctx, old, strings.NewReader("again"), client.WriteOptions{Base: late.Version, Fork: true})
 			wantCode(t, err, client.CodeMoved)
 			_, err = c.ben.Restore(ctx, old, late.Version, local)
@@ -455,7 +461,7 @@ func TestARedactionWhoseOldTextWasErasedOutlastsWorkDoneApart(t *testing.T) {
 		"two edits": {func(c *colleagues) { // so that his side is the longer
 			c.ben.Write("news:story.md", draft+"More follows.\n", client.Local)
 			c.ben.Write("news:story.md", bensEdit, client.Local)
-		}, "news:story.md", 2, strings.Replace(anasEdit, "waited", "[...]", 1)},
+		}, "news:story.md", 1, bothEdit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newColleagues(t)
@@ -487,7 +493,7 @@ func TestARedactionOutlastsALaterEditThoughSomeoneElseErasedTheOldText(t *testin
 		log, _ := c.cat.Log(t.Context(), testnet.Doc("news:story.md"))
 		return slices.ContainsFunc(log, func(v client.Version) bool { return len(v.Parents) > 1 })
 	})
-	c.cat.AwaitText("news:story.md", strings.Replace(anasEdit, "waited", "[...]", 1))
+	c.cat.AwaitText("news:story.md", bothEdit)
 }
 
 func TestARenameBringsAnErasedTextBackOnlyIfTheEraserHadSeenIt(t *testing.T) {
@@ -527,11 +533,8 @@ func TestARenameStandsInOnlyForTheVersionThatItWasMadeFrom(t *testing.T) {
 			must(c.ana.Erase(t.Context(), eraseOf("news:final.md", version)))(t)
 		}
 	}, func() { c.ben.Write("news:story.md", bensEdit, client.Local) })
-	until(t, "a conflict copy", func() bool {
-		listed, err := c.cat.List(t.Context(), "news", client.ListOptions{})
-		return err == nil && len(listed) == 2
-	})
-	c.cat.AwaitText("news:final.md", strings.Replace(anasEdit, "waited", "[...]", 1))
+	c.cat.AwaitText("news:final.md", bothEdit)
+	c.awaitPaths(c.cat, "news", "final.md")
 }
 
 func TestAnUnseenRenameOfAnErasedVersionGivesAMergeOnlyItsName(t *testing.T) {

@@ -115,8 +115,8 @@ func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 	}{
 		"another paragraph": {first: namedStory, cut: cutStory, edit: namedStory + lastWords, merged: cutStory + lastWords},
 		"the same sentence": {first: namedStory, cut: cutStory, edit: extended},
-		"erased":            {first: namedStory, cut: cutStory, edit: namedStory + lastWords, erase: true},
-		"only erased":       {first: namedStory, cut: draft, edit: namedStory + lastWords, erase: true},
+		"erased":            {first: namedStory, cut: cutStory, edit: namedStory + lastWords, merged: cutStory + lastWords, erase: true},
+		"only erased":       {first: namedStory, cut: draft, edit: namedStory + lastWords, merged: draft + lastWords, erase: true},
 		"a Word file":       {first: asWord(t, namedStory), cut: asWord(t, cutStory), edit: asWord(t, "Robin Example")},
 		"a photo":           {first: "\x00Robin", cut: "\x00", edit: "\x00Robin!", merged: "\x00", stays: true},
 	} {
@@ -160,7 +160,9 @@ func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 				if c.merged != "" {
 					want = []string{c.merged}
 				}
-				n.awaitVersion(n.cat, his)
+				if !c.erase { // Otherwise it never leaves his device.
+					n.awaitVersion(n.cat, his)
+				}
 				if now := n.stat(n.cat, "news:story.md"); now.Version == his {
 					t.Error("Ben's version is current")
 				}
@@ -170,7 +172,10 @@ func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 				if c.stays && !slices.Equal(n.stat(n.cat, "news:story.md").Concurrent, []string{his}) {
 					t.Error("Cat is not shown his version")
 				}
-				n.wantUnread(dan.Start(), his)
+				if dan.Start(); c.erase {
+					his = must(n.ana.Log(ctx, testnet.Doc("news:story.md")))(t)[0].Parents[1] // It stands for his.
+				}
+				n.wantUnread(dan, his)
 				n.awaitTexts(dan, want[0])
 			})
 		}

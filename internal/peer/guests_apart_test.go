@@ -68,6 +68,7 @@ func TestAGuestsEditOfAnErasedVersionBringsNothingBack(t *testing.T) {
 	s.guestWritesApart(sharedText+"\nFour.\n", his)
 	s.editor.Write(storyDoc, cut, client.Saved)
 	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, erased)))(t)
+	s.gus.Config.NoSettling = true // His device would merge it before it left.
 	s.gus.Start()
 	s.awaitConflictCopy(t, his)
 	s.gus.AwaitText(s.copy, cut)
@@ -232,6 +233,7 @@ func TestAGuestsEditOfAnErasedVersionWaitsForReviewIfTheStoryHasGone(t *testing.
 			must(s.editor.Erase(ctx, client.EraseRequest{Doc: testnet.Doc(storyDoc), Version: erased}))(t)
 			s.reporter.AwaitText(storyDoc, "One.\n")
 			s.editor.Stop()
+			s.gus.Config.NoSettling = true // His device would merge it before it left.
 			s.gus.Start()
 			until(t, "his edit to be saved", func() bool {
 				log, _ := s.gus.Log(ctx, testnet.Doc(s.copy))

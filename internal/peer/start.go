@@ -211,6 +211,7 @@ func (p *Peer) openStore() (err error) {
 		Community:    p.role == mesh.RoleCommunity,
 		HostsOnly:    p.role == mesh.RoleSource || p.Self.IsAlias,
 		Alias:        p.Self.IsAlias,
+		Settles:      !p.config.NoSettling,
 		Store:        p.store,
 		Memory:       memory,
 		Uptime:       uptime.Read,
@@ -384,7 +385,8 @@ func (p *Peer) hostsFor(owners []identity.PersonID) bool {
 // newSettleWatcher returns what settles this device's work in the background.
 func (p *Peer) newSettleWatcher() *resolve.Watcher {
 	current := func(in vault.Scope) bool { return p.node.Freshness(in.Space, in.ID).State.Current() }
-	return resolve.NewWatcher(p.settler(), current, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
+	leaving := func(doc item.ResourceID) bool { return p.Documents.Moves().IsLeaving(doc) }
+	return resolve.NewWatcher(p.settler(), current, leaving, func(err error) { p.life.LogFailure("settling concurrent versions", err) })
 }
 
 // serveCaller syncs with a peer that dialled this one, until the connection ends.

@@ -77,6 +77,21 @@ func (v *Vault) EraseVersions(ctx context.Context, in Scope, resource item.Resou
 	return v.erasing(ctx, in, resource, func(x *eraser) error { return x.eraseVersions(ctx, item.Listed, versions) })
 }
 
+// DropUnsent thins away versions that this device has withheld, so that they never leave it.
+// It fails with [ErrChanged] if another has been built on one of them, or one has been sent meanwhile.
+func (v *Vault) DropUnsent(ctx context.Context, of Doc, versions []item.ID) error {
+	dropped := func(id item.ID) bool { return slices.Contains(versions, id) }
+	_, err := v.erasing(ctx, of.Scope, of.Resource, func(x *eraser) error {
+		if slices.ContainsFunc(x.history, func(r replicate.Revision) bool {
+			return dropped(r.ID) && !v.node.Writes.Withheld(of.Scope.Space, r.ID) || !dropped(r.ID) && slices.ContainsFunc(r.Parents, dropped)
+		}) {
+			return ErrChanged
+		}
+		return x.eraseVersions(ctx, item.Thinned, versions)
+	})
+	return err
+}
+
 // MayErase reports why this device may not erase some versions of a document, or with none all of it.
 func (v *Vault) MayErase(ctx context.Context, in Scope, resource item.ResourceID, versions []item.ID) error {
 	_, err := v.erasing(ctx, in, resource, func(x *eraser) error {

@@ -71,6 +71,7 @@ func (v *Vault) Handle(e replicate.Event) {
 		if v.itemsErased(id, e.Resource) && e.Kind == replicate.ItemsErased {
 			if s, err := v.scope(id); err == nil {
 				s.lookForGaps(e.Resource)
+				s.resume()
 			}
 			v.config.Observe(Event{Kind: Erased, Scope: id, Resource: e.Resource})
 		}

@@ -144,6 +144,8 @@ func (q *sendQueue) head(lane laneID) *outgoing {
 // foresee returns what the gate would say about a queued item.
 func (q *sendQueue) foresee(view gate.View, o *outgoing) gate.Verdict {
 	switch {
+	case o.entry.withhold():
+		return gate.Drop
 	case o.message != nil:
 		return gate.Decide(q.channel.link.peer, view, o.message)
 	case o.gone():
@@ -365,7 +367,7 @@ func (q *sendQueue) fit(lane laneID, most int) (items []*outgoing, bytes int) {
 	bytes = queue[0].size() - q.channel.link.writer.offsetOf(lane, queue[0])
 	count := 1
 	held := func(o *outgoing) bool {
-		return q.channel.pushBack.mayBeHeld(o) || q.channel.space.outbox.awaitsWarning(lane, o.entry)
+		return q.channel.pushBack.mayBeHeld(o) || q.channel.space.outbox.awaitsWarning(lane, o.entry) || o.entry.withheld()
 	}
 	for ; count < len(queue) && queue[count].isItem() && !held(queue[count]) && bytes+queue[count].size() <= most; count++ {
 		bytes += queue[count].size()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline/internal/sync/item"
 	"harborline/internal/sync/protocol"
 )
 
@@ -79,6 +80,19 @@ func (d channelDelivery) resend(e *entry) { d.c.queue.resend(e) }
 
 // sendStored sends items from the store, ahead of any backlog.
 func (d channelDelivery) sendStored(list []*entry) { d.c.queue.addStored(storedLane, list, 0) }
+
+// sendBacklog sends items that a comparison has left out. A large one yields as it would have there.
+func (d channelDelivery) sendBacklog(list []*entry) {
+	size := 0
+	for _, e := range list {
+		size += int(e.size)
+	}
+	if size > item.MaxPayload {
+		d.c.queue.addStored(bulkLane, list, protocol.Bulk)
+	} else {
+		d.sendStored(list)
+	}
+}
 
 // busy reports whether content, or a message about it, waits to be sent.
 func (d channelDelivery) busy() bool {

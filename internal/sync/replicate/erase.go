@@ -220,7 +220,9 @@ func (er *Eraser) Peril(space authority.SpaceID, resource item.ResourceID) (p Pe
 			p.Versions = append(p.Versions, e.id)
 		}
 	}
-	p.Doubted = ids(d.doubted())
+	if !d.keepsErased() { // Those may yet be dropped, and their salvage would keep erased bytes for nothing.
+		p.Doubted = ids(d.doubted())
+	}
 	return p
 }
 

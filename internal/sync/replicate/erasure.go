@@ -57,7 +57,7 @@ type order struct {
 	salvage []item.ID
 	stage   stage
 	came    time.Time
-	// graceUntil is set while thinned saves stay, because this device has work to merge that builds on them.
+	// graceUntil is set while its targets stay, because this device has work to merge that builds on them.
 	graceUntil time.Time
 	// took is when it took effect.
 	took time.Time
@@ -244,7 +244,9 @@ func (o *order) harm() (worst harm) {
 				if !o.reaches(e.signer.device) || !slices.Equal(t.Parents, d.parentsOf(e)) {
 					return overreach
 				}
-				targets[t.ID], first = true, first.or(e)
+				if targets[t.ID] = true; !o.dropsUnsent(e) {
+					first = first.or(e)
+				}
 			}
 		}
 	}
@@ -271,6 +273,11 @@ func (o *order) harm() (worst harm) {
 		}
 	}
 	return worst
+}
+
+// dropsUnsent reports whether a target is an item that never left this device. Nobody has built on that, whatever has come since.
+func (o *order) dropsUnsent(e *entry) bool {
+	return e.withheld() || o.Extent == item.Thinned && e.scope.s.settles() && e.own() && !e.saved()
 }
 
 // harmless reports whether the order would leave every other version here readable.
@@ -427,9 +434,8 @@ func (o *order) take(to stage) {
 		o.doc.doubts.reconsider()
 		o.doc.addGhosts(o)
 	}
-	if o.Extent == item.Thinned && to != linking && sc.s.graph != nil && o.takesBaseOfOwnWork() {
-		// It could merge while the hosts were deciding, and the two waits together must leave time to converge.
-		o.graceUntil = sc.s.wakeIn(max(mergeGrace-o.took.Sub(o.came), mergeGrace/3))
+	if to != linking && sc.s.graph != nil {
+		o.beginGrace()
 	}
 	sc.s.placeStranded()
 }
@@ -694,6 +700,9 @@ func (s *space) resumeErasures() {
 		for _, o := range sc.erasures.open {
 			o.told = o.stage == enacted && !sc.holdsTargetsOf(o) && (o.doc == nil || len(o.doc.doubted()) == 0)
 			if o.stage == enacted && !o.told {
+				if s.settles() && sc.holdsTargetsOf(o) {
+					o.beginGrace()
+				}
 				o.condemn()
 			}
 		}

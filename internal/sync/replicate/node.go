@@ -70,6 +70,8 @@ type Config struct {
 	HostsOnly bool
 	// Alias is set for a reporter's alias, whose only fellow owner is ever its trustees' standby.
 	Alias bool
+	// Settles is set if someone answers [Writes.Unsettled]. The edits of a device that returns then wait for that.
+	Settles bool
 	// Dial connects to a peer of a space. It fails at once if no address is known.
 	Dial func(ctx context.Context, space authority.SpaceID, peer identity.DeviceID) (*gate.Port, error)
 	// DialDirectly is Dial for a neighbour. It goes through no community peer.

@@ -20,6 +20,7 @@ type outbox struct {
 	// duties are what the observer has yet to do for unsaved writes, and unwarned counts the warnings among them.
 	duties   duties
 	unwarned int
+	ownWork  ownWork
 }
 
 type hedge struct {
@@ -53,6 +54,9 @@ func (s *space) askAgain() {
 }
 
 func (o *outbox) hedgeLater(e *entry) {
+	if e.withheld() {
+		return
+	}
 	s := o.space
 	wait := minHedge
 	if primary := s.routes.primary; primary != nil {
@@ -87,6 +91,7 @@ func (o *outbox) noteReceipt(e *entry, by *channel) {
 func (o *outbox) tick() {
 	s := o.space
 	o.duties.tick(s)
+	o.ownWork.tick(s)
 	o.tickHedges()
 	if !s.due(o.retry.at) {
 		return

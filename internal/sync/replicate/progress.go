@@ -19,11 +19,11 @@ func (s *space) progress() spaceProgress { return spaceProgress{s} }
 // overdue reports whether an item has waited too long for one that it needs.
 func (p spaceProgress) overdue() bool { return p.s.parked.overdue }
 
-// awaits reports whether this node has heard of an item of the scope that has not come, in a preview either.
+// awaits reports whether this node has heard of an item of the scope that has not come, in a preview either, or has yet to heed an erasure.
 // A document whose missing piece has been waited for in vain is reported as incomplete instead.
 func (p spaceProgress) awaits(sc *scope) bool {
 	s := p.s
-	return s.asking.table.Hinted() ||
+	return s.asking.table.Hinted() || s.outbox.ownWork.putsOffErasure(sc) ||
 		slices.ContainsFunc(s.parked.list, func(pi *parkedItem) bool {
 			return !pi.gone && pi.message.Item.Scope == sc.id && !s.parked.isStuck(pi.message.Item.Resource) && s.previews.item(pi.message.Item.ID) == nil
 		})

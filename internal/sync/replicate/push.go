@@ -78,6 +78,9 @@ func (c *channel) lacksRepairs(sc *scope) bool {
 
 // spread passes on an item that has just been stored, or on a relay, where it has no entry, received.
 func (s *space) spread(e *entry, m *protocol.Item, from *channel) {
+	if e.withhold() {
+		return
+	}
 	if s.host && from != nil && from.host && m.Item.Kind.Carried() && m.Flags&(protocol.Live|protocol.Bulk) == 0 {
 		// It was fetched as a parent. Whoever got a hint at it would take it for a new write, and pass it on ahead of those that are.
 		m = &protocol.Item{Flags: protocol.Bulk | protocol.Repair, Item: m.Item, Payload: m.Payload}

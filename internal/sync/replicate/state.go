@@ -56,7 +56,8 @@ func (e *entry) mayBeSetAside() bool {
 type Writes struct {
 	node *Node
 	// awaited fires for an item when its state changes.
-	awaited map[*entry]*broadcast
+	awaited  map[*entry]*broadcast
+	settling settling
 }
 
 // State returns how safe an item is known to be, even in a scope that has just been lost.
@@ -75,7 +76,18 @@ func (ws *Writes) State(space authority.SpaceID, id item.ID) State {
 
 // Await waits until an item has reached a state, and returns the state that it is
 // in. If the context ends first, the error wraps the context's. If the item is erased first, it wraps [ErrNotFound].
+// A version that is [Writes.Remade] is as safe as the one that stands for it.
 func (ws *Writes) Await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
+	state, err := ws.await(ctx, space, id, want)
+	if errors.Is(err, ErrNotFound) {
+		if now := ws.Remade(Placed{Version: id}); now.Version != id {
+			return ws.Await(ctx, now.Space, now.Version, want)
+		}
+	}
+	return state, err
+}
+
+func (ws *Writes) await(ctx context.Context, space authority.SpaceID, id item.ID, want State) (State, error) {
 	n := ws.node
 	var e *entry
 	var state State

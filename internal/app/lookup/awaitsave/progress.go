@@ -88,6 +88,9 @@ func (t *Tracker) Finish(ctx context.Context, w wait, entry vault.Entry) (schema
 		// The version has been made and may yet spread, so to report a failure would be false.
 		out.Trouble = apitypes.Error(err).Message
 	}
+	if now := t.Node.Writes.Remade(replicate.Placed{Version: entry.Version}); now.Version != entry.Version {
+		out.Resource, out.Version, out.Blobs = now.Resource.String(), now.Version.String(), out.Blobs[:0]
+	}
 	t.Counters.ObserveWrite(out.State, time.Since(w.started))
 	return out, w.opts.Explain(out.State, out.Trouble)
 }
@@ -106,10 +109,11 @@ func (t *Tracker) Await(ctx context.Context, scope, version string, opts schema.
 	if err != nil {
 		return "", err
 	}
-	if _, err := t.Node.Reader.Item(in.Space, id); err != nil {
+	now := t.Node.Writes.Remade(replicate.Placed{Space: in.Space, Version: id})
+	if _, err := t.Node.Reader.Item(now.Space, now.Version); err != nil {
 		return "", err
 	}
-	if err := t.AwaitAll(ctx, in.Space, w, []item.ID{id}, func(_ int, s schema.State) { state = s }); err != nil {
+	if err := t.AwaitAll(ctx, now.Space, w, []item.ID{now.Version}, func(_ int, s schema.State) { state = s }); err != nil {
 		return "", err
 	}
 	return state, opts.Check(state)

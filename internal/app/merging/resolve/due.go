@@ -16,6 +16,9 @@ var ErrJoinDue = errors.New("it has versions that were made apart, and that a wr
 // JoinDue makes at once the join that a [Watcher] would make soon, if any.
 func (s Settler) JoinDue(ctx context.Context, doc vault.Doc) error {
 	in, resource := doc.Scope, doc.Resource
+	if err := s.awaitOwnWork(ctx, in, resource); err != nil {
+		return err
+	}
 	about, heads, joins := subject{in, resource}, s.Heads(in, resource), s.crossesErasure(in, resource)
 	if len(heads) < 2 && !joins {
 		return nil

@@ -64,7 +64,7 @@ func (s Settler) Delay(in vault.Scope, resource item.ResourceID, heads []item.ID
 			place = i
 		}
 	}
-	if s.AwaitsHolderOfBase(in, resource, heads) {
+	if s.lackBase(in, resource, heads) {
 		delay += holderPatience
 	}
 	switch {
@@ -93,6 +93,17 @@ func (s Settler) Merge(ctx context.Context, in vault.Scope, resource item.Resour
 }
 
 func (s Settler) join(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID, copies bool) error {
+	if s.Node.Writes.IsUnsettled(in.Space, resource) { // A merge would send what may have to be dropped.
+		if err := s.awaitOwnWork(ctx, in, resource); err != nil {
+			return err
+		} else if heads = s.Heads(in, resource); len(heads) < 2 {
+			return nil
+		}
+	}
+	return s.joinNow(ctx, in, resource, heads, copies)
+}
+
+func (s Settler) joinNow(ctx context.Context, in vault.Scope, resource item.ResourceID, heads []item.ID, copies bool) error {
 	j := s.joiner(ctx, in, resource)
 	shown, err := s.Vault.Stat(in, resource, item.ID{})
 	switch {
@@ -107,7 +118,7 @@ func (s Settler) join(ctx context.Context, in vault.Scope, resource item.Resourc
 		if combined, err := s.Combine(ctx, in, resource); err != nil {
 			return err
 		} else if rest := s.Heads(in, resource); combined && len(rest) > 1 {
-			return s.join(ctx, in, resource, rest, copies)
+			return s.joinNow(ctx, in, resource, rest, copies)
 		} else if combined || len(shown.Crossed) == 0 && s.joinedMeanwhile(in, resource, heads, rest) {
 			return nil
 		}

@@ -11,14 +11,25 @@ import (
 	"harborline/internal/sync/replicate"
 )
 
-// A device that has built on a save keeps it for a while after it hears that the save was thinned. Only that device can still merge exactly.
+// A device that has built on a version keeps it for a while after it hears that the version was thinned or erased. Only that device can still merge exactly.
 
 // AwaitsHolderOfBase reports whether the base of some heads has been thinned, so that another device may join them better.
 func (s Settler) AwaitsHolderOfBase(in vault.Scope, resource item.ResourceID, heads []item.ID) bool {
+	return anyPair(heads, s.joiner(context.Background(), in, resource).baseWasThinned)
+}
+
+// lackBase is that for a base which has been erased, too. Its holder is waited for only while no person asks for the merge.
+func (s Settler) lackBase(in vault.Scope, resource item.ResourceID, heads []item.ID) bool {
 	j := s.joiner(context.Background(), in, resource)
-	heads = heads[:min(len(heads), MaxHeads)]
-	for i := range heads {
-		if slices.ContainsFunc(heads[:i], func(other item.ID) bool { return j.baseWasThinned(heads[i:i+1], []item.ID{other}) }) {
+	return anyPair(heads, func(a, b []item.ID) bool {
+		lost, _ := j.lostBase(a, b)
+		return lost
+	})
+}
+
+func anyPair(heads []item.ID, test func(a, b []item.ID) bool) bool {
+	for i := range heads[:min(len(heads), MaxHeads)] {
+		if slices.ContainsFunc(heads[:i], func(other item.ID) bool { return test(heads[i:i+1], []item.ID{other}) }) {
 			return true
 		}
 	}

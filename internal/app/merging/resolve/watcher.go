@@ -21,6 +21,8 @@ import (
 // if all of them merges. Chunks that an application cut are its own to merge.
 type Watcher struct {
 	Settler
+	// leaving reports whether this device is moving a document to another scope.
+	leaving func(item.ResourceID) bool
 	// current reports whether a scope has all that its peers have.
 	current func(vault.Scope) bool
 	failed  func(error)
@@ -51,8 +53,8 @@ type watched struct {
 }
 
 // NewWatcher returns a watcher. Pass it every event of the vault through Handle, and call Run.
-func NewWatcher(s Settler, current func(vault.Scope) bool, failed func(error)) *Watcher {
-	return &Watcher{Settler: s, current: current, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{},
+func NewWatcher(s Settler, current func(vault.Scope) bool, leaving func(item.ResourceID) bool, failed func(error)) *Watcher {
+	return &Watcher{Settler: s, current: current, leaving: leaving, failed: failed, wake: await.NewBell(), waiting: map[subject]*watched{}, searched: map[vault.Scope]bool{},
 		leftBehind: map[subject]bool{}, surveyed: map[vault.Scope]bool{}, rivalsMet: map[subject]time.Time{}, originals: map[item.ResourceID][]subject{}}
 }
 
@@ -89,6 +91,9 @@ func (w *Watcher) add(about subject, state watched) {
 
 // Run works until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
+	var own sync.WaitGroup
+	defer own.Wait()
+	own.Go(func() { w.settleOwnWork(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -158,6 +163,9 @@ func (w *Watcher) visit(ctx context.Context, about subject, state watched) {
 // settle deals with a document, or returns how long it is too early for that.
 func (w *Watcher) settle(ctx context.Context, about subject, state watched) (wait time.Duration, _ error) {
 	in, resource := about.scope, about.resource
+	if w.Node.Writes.IsUnsettled(in.Space, resource) {
+		return lookEvery, nil
+	}
 	if err := w.Recover(ctx, in, resource); err != nil {
 		return 0, err
 	}

@@ -1,0 +1,200 @@
+package resolve
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io"
+	"io/fs"
+	"slices"
+
+	"harborline/internal/content/document"
+	"harborline/internal/content/vault"
+	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
+)
+
+// remaking writes a run's saves again for the present text. Nothing that it writes uses their bytes.
+type remaking struct {
+	*joiner
+	run  *ownRun
+	onto *draft
+}
+
+// remade is what one save comes to.
+type remade struct {
+	// joined is the present text with the save's changes. loser is the side that lacks some of its own in that, or nil.
+	joined, loser *draft
+	// own is joined or, if the save has lost, its own text without what the present one has taken out of their base.
+	own *draft
+	// listable is set if own has none of that left.
+	listable bool
+}
+
+func (m *remaking) remake(save *draft) (r remade, err error) {
+	if m.onto.Deleted {
+		return remade{joined: m.onto, loser: save, own: save}, nil
+	} else if r.joined, r.loser, err = m.withEdit(m.onto, m.run.base, save); err != nil || r.loser != save {
+		r.own, r.listable = r.joined, true
+		return r, err
+	}
+	r.own = new(*save)
+	cuts, err := m.cuts(m.onto, m.run.base, save)
+	if err == nil {
+		_, err = m.blankFrom(m.run.base, r.own, cuts)
+	}
+	if err != nil {
+		return r, err
+	}
+	words, _, err := m.wording(r.own)
+	r.listable = cuts.In(words) == 0
+	return r, err
+}
+
+// inPlace writes the saves again where they were, without what has been erased, and merges the last with the present text.
+func (m *remaking) inPlace() error {
+	if m.onto.Action == document.Mirrored && m.run.sent == (item.ID{}) { // The other side of a share can take in only what builds on a text that it has.
+		if r, err := m.remake(m.run.last()); err != nil {
+			return err
+		} else if r.loser == nil {
+			return m.onTop(document.Saved)
+		}
+	}
+	var r remade
+	var side vault.Entry
+	parents := m.run.saves[0].Parents
+	for _, save := range m.run.kept() {
+		var err error
+		if r, err = m.remake(save); err != nil {
+			return err
+		}
+		if save.Version == m.run.sent {
+			if side, parents = save.Entry, []item.ID{save.Version}; r.loser != save || !r.own.merged || save != m.run.last() {
+				continue
+			}
+		}
+		if side, err = m.put(m.scope, vault.Write{Resource: m.resource, Parents: parents, Path: save.Path, Mode: save.Mode, Time: save.Time}, r.own); err != nil {
+			return err
+		}
+		parents = []item.ID{side.Version}
+	}
+	w := vault.Write{Resource: m.resource, Parents: []item.ID{m.onto.Version, side.Version}, Path: m.path(), Mode: m.mode(), Time: side.Time, Action: document.Joined}
+	var err error
+	switch {
+	case r.loser == m.onto:
+		_, err = m.saveCopy(m.onto, m.scope, w.Path)
+	case r.loser != nil && r.listable:
+		_, err = m.saveCopy(&draft{Entry: side}, m.scope, w.Path)
+	case r.loser != nil:
+		_, err = m.KeepForReview(m.ctx, side, m.scope, conflictName(w.Path, side.Version))
+	}
+	if r.loser != nil {
+		w.Action = document.Conflicted
+	}
+	if err != nil {
+		return err
+	}
+	merged, err := m.put(m.scope, w, r.joined)
+	if err != nil {
+		return err
+	}
+	return m.dropFor(merged)
+}
+
+// onTop writes the saves again as successors of the present text, wherever that is. Those that clash are the versions of one conflict copy.
+func (m *remaking) onTop(action document.Action) error {
+	latest, aside := m.onto.Entry, vault.Entry{}
+	for _, save := range m.run.kept() {
+		r, err := m.remake(save)
+		if err == nil && r.loser == save {
+			aside, err = m.setAside(r, aside)
+		} else if err == nil && r.loser != nil {
+			_, err = m.saveCopy(r.loser, latest.Scope, latest.Path)
+		}
+		if err != nil {
+			return err
+		} else if same, err := m.same(r.joined, &draft{Entry: latest}); err != nil {
+			return err
+		} else if same && latest.Path == m.path() || latest.Deleted {
+			continue
+		}
+		w := vault.Write{Resource: latest.Resource, Parents: []item.ID{latest.Version}, Path: m.path(), Mode: m.mode(), Time: save.Time, Action: action}
+		if latest, err = m.put(latest.Scope, w, r.joined); err != nil {
+			return err
+		}
+	}
+	if latest.Version == m.onto.Version && aside.Version != (item.ID{}) {
+		latest = aside
+	}
+	return m.dropFor(latest)
+}
+
+// setAside writes a save that has lost as the successor of the one before, or else as a conflict copy. One that is not listable waits for review.
+func (m *remaking) setAside(r remade, before vault.Entry) (vault.Entry, error) {
+	in, save := m.onto.Scope, r.loser
+	if before.Version != (item.ID{}) {
+		return m.put(in, vault.Write{Resource: before.Resource, Parents: []item.ID{before.Version}, Mode: save.Mode, Time: save.Time}, r.own)
+	}
+	w := vault.Write{New: true, Seed: copySeed(save.Version), Path: conflictName(m.onto.Path, save.Version), Mode: save.Mode, Time: save.Time, Action: document.Conflicted}
+	if r.listable {
+		return m.put(in, w, r.own)
+	}
+	content, err := m.open(r.own)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	return m.Vault.PutForReview(m.ctx, in, w, content)
+}
+
+func conflictName(beside string, version item.ID) string {
+	return vault.ConflictName(beside, hex.EncodeToString(version[:4]))
+}
+
+// dropFor drops the saves that were never sent. The version that stands for them is ahead of that in the store.
+func (m *remaking) dropFor(version vault.Entry) error {
+	if len(m.run.unsent) == 0 {
+		return nil
+	}
+	m.Node.Writes.Remake(m.run.unsent, replicate.Placed{Space: version.Scope.Space, Resource: version.Resource, Version: version.Version})
+	return m.Vault.DropUnsent(m.ctx, vault.Doc{Scope: m.scope, Resource: m.resource}, m.run.unsent)
+}
+
+// path is the document's from now on. [joiner.carryName] has seen to that of one which has moved.
+func (m *remaking) path() string {
+	if m.onto.Resource == m.resource && m.onto.Path == m.run.base.Path {
+		return m.run.last().Path
+	}
+	return m.onto.Path
+}
+
+func (m *remaking) mode() fs.FileMode {
+	if m.onto.Mode == m.run.base.Mode {
+		return m.run.last().Mode
+	}
+	return m.onto.Mode
+}
+
+func (j *joiner) put(in vault.Scope, w vault.Write, d *draft) (vault.Entry, error) {
+	content, err := j.open(d)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	return j.Vault.Put(j.ctx, in, w, content)
+}
+
+func (j *joiner) open(d *draft) (io.Reader, error) {
+	if d.merged {
+		return bytes.NewReader(d.text), nil
+	}
+	return j.Vault.Open(d.Scope, d.Resource, d.Version)
+}
+
+// kept returns the saves that are made again: the last that was sent, and those after it. Of a spell of typing that is only the end.
+func (r *ownRun) kept() (saves []*draft) {
+	for i, save := range r.saves {
+		typedOn := i+1 < len(r.saves) && len(save.Edits) > 0 && len(r.saves[i+1].Edits) > 0
+		if save.Version == r.sent || !typedOn && slices.Contains(r.unsent, save.Version) {
+			saves = append(saves, save)
+		}
+	}
+	return saves
+}

@@ -1,0 +1,199 @@
+package peer_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline/client"
+	"harborline/tools/testnet"
+)
+
+const sourcedStory = "We heard it from Robin Example last week.\n\nThe council paid both times.\n\nThe mayor declined to comment on the contract.\n"
+
+// edited returns a text with some pairs of words replaced.
+func edited(text string, oldNew ...string) string {
+	return strings.NewReplacer(oldNew...).Replace(text)
+}
+
+// returning lets Ben save some texts offline after the others have acted, and brings him back. It returns his saves.
+func (c *colleagues) returning(others func(), texts ...string) (saves []client.Written) {
+	c.ben.Stop()
+	others()
+	whileOffline(c.ben, func() {
+		for _, text := range texts {
+			saves = append(saves, c.ben.Write("news:story.md", text, client.Local))
+		}
+	})
+	c.ben.Start()
+	return saves
+}
+
+// redactAndErase has Ana save a text, and erase the version before it.
+func (c *colleagues) redactAndErase(version, text string) {
+	c.ana.Write("news:story.md", text, client.Replicated)
+	c.eraseVersion(version)
+}
+
+func (c *colleagues) eraseVersion(version string) {
+	must(c.ana.Erase(c.Context(), client.EraseRequest{Doc: testnet.Doc("news:story.md"), Version: version}))(c.T)
+}
+
+// historyOf returns the texts of a document that a peer can read, the newest first.
+func (c *colleagues) historyOf(p *testnet.Peer, doc client.Doc) (texts []string) {
+	for _, v := range must(p.Log(c.Context(), doc))(c.T) {
+		if text, err := p.ReadAll(c.Context(), doc, v.Version); err == nil {
+			texts = append(texts, string(text))
+		}
+	}
+	return texts
+}
+
+// wantNeverSent fails if the host has some of Ben's saves, once he has nothing left to send.
+func (c *colleagues) wantNeverSent(saves []client.Written) {
+	c.Helper()
+	c.ben.AwaitStatus("all to be saved", func(s client.Status) bool { return s.Spaces[0].Unsaved == 0 })
+	for i, save := range saves {
+		if holds(c.T, c.host, save.Blobs[0]) {
+			c.Errorf("the host has save %d as it was written", i+1)
+		}
+	}
+}
+
+func TestOfflineSavesOfAnErasedVersionAreMadeAgainOnThePresentText(t *testing.T) {
+	n := newColleagues(t)
+	base := n.begin(sourcedStory)
+	redact := func(text string) string { return edited(text, "Robin Example", "a clerk") }
+	first := edited(sourcedStory, "declined to comment on the contract", "would not discuss the deal")
+	second := edited(first, "both times", "twice")
+	saves := n.returning(func() { n.redactAndErase(base, redact(sourcedStory)) }, first, second)
+
+	n.awaitTexts(n.cat, redact(second))
+	n.wantNeverSent(saves)
+	if texts := n.historyOf(n.cat, testnet.Doc("news:story.md")); !slices.Contains(texts, redact(first)) || strings.Contains(strings.Join(texts, ""), "Robin") {
+		t.Errorf("the history is %q", texts)
+	}
+	if _, err := n.ben.Await(t.Context(), "news", saves[1].Version, client.WriteOptions{Wait: client.Replicated}); err != nil {
+		t.Errorf("waiting for the save as it was written: %v", err)
+	}
+	until(t, "Ben's device to destroy the erased version", func() bool {
+		return !strings.Contains(strings.Join(n.historyOf(n.ben, testnet.Doc("news:story.md")), ""), "Robin")
+	})
+}
+
+func TestAnOfflineEditOfAnErasedCurrentVersionLeavesOutWhatThatAdded(t *testing.T) {
+	n := newColleagues(t)
+	const added = "Robin Example is the source.\n\n"
+	plain := edited(sourcedStory, "Robin Example", "a clerk")
+	n.begin(plain)
+	base := n.begin(added + plain)
+	his := edited(plain, "mayor", "deputy")
+	saves := n.returning(func() { n.eraseVersion(base) }, added+his)
+
+	n.awaitTexts(n.cat, his)
+	n.wantNeverSent(saves)
+}
+
+func TestTheConflictCopyOfAnOfflineEditLacksTheErasedName(t *testing.T) {
+	n := newColleagues(t)
+	base := n.begin(sourcedStory)
+	hers := edited(sourcedStory, "Robin Example", "a clerk", "both times", "twice")
+	his := edited(sourcedStory, "both times", "double")
+	saves := n.returning(func() { n.redactAndErase(base, hers) }, his)
+
+	until(t, "a conflict copy", func() bool { return len(must(n.cat.List(t.Context(), "news", client.ListOptions{}))(t)) == 2 })
+	n.wantNeverSent(saves)
+	var all string
+	for _, doc := range must(n.cat.List(t.Context(), "news", client.ListOptions{}))(t) {
+		all += strings.Join(n.historyOf(n.cat, testnet.Doc("news:"+doc.Path)), "")
+	}
+	if strings.Contains(all, "Robin") || !strings.Contains(all, "paid double") || !strings.Contains(all, "paid twice") {
+		t.Errorf("the story and its copy have %q", all)
+	}
+}
+
+func TestAnEditThatWasSentBeforeItsBaseWasErasedIsMergedByItsOwnDevice(t *testing.T) {
+	n := newColleagues(t)
+	base := n.begin(sourcedStory)
+	hers, his := edited(sourcedStory, "Robin Example", "a clerk"), edited(sourcedStory, "declined to comment on the contract", "would not discuss the deal")
+	n.cat.Stop()
+	n.ana.Stop()
+	n.ben.Write("news:story.md", his, client.Replicated)
+	n.ben.Stop()
+	whileOffline(n.ana, func() {
+		n.ana.Write("news:story.md", hers, client.Local)
+		_, _ = n.ana.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc("news:story.md"), Version: base, Waiting: client.Waiting{Timeout: client.Duration(time.Second)}}) // It is pending.
+	})
+	n.ana.Config.NoSettling = true
+	n.ana.Start()
+	n.ana.AwaitStatus("all to be saved", func(s client.Status) bool { return s.Spaces[0].Unsaved == 0 })
+	n.ben.Start()
+	n.awaitTexts(n.ben, edited(his, "Robin Example", "a clerk"))
+}
+
+func TestWhatIsWrittenOfflineAfterAMoveIntoAGroupStaysOutOfTheOldPlace(t *testing.T) {
+	for name, hers := range map[string]string{
+		"unchanged there": sourcedStory,
+		"edited there":    edited(sourcedStory, "last week", "on Monday"),
+		"a clash there":   edited(sourcedStory, "mayor", "chief"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.begin(sourcedStory)
+			must(n.ana.CreateGroup(t.Context(), "news/probe"))(t)
+			n.ana.Share(n.ben, "news/probe", client.Write)
+			first := edited(sourcedStory, "mayor", "deputy")
+			saves := n.returning(func() {
+				must(n.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/probe:story.md"), client.WriteOptions{Wait: client.Replicated}))(t)
+				n.ana.Write("news/probe:story.md", hers, client.Replicated)
+			}, first, first+"\nThe second source is Kim Sample.\n")
+
+			until(t, "his words to reach the group", func() bool {
+				text, _ := n.ana.ReadAll(t.Context(), testnet.Doc("news/probe:story.md"), "")
+				return strings.Contains(string(text), "Kim Sample")
+			})
+			n.wantNeverSent(saves)
+			if old := strings.Join(n.historyOf(n.cat, client.Doc{Scope: n.story.Scope, Resource: n.story.Resource}), ""); strings.Contains(old, "Kim") || strings.Contains(old, "deputy") {
+				t.Errorf("someone outside the group reads %q", old)
+			}
+		})
+	}
+}
+
+func TestAnOfflineEditBySomeoneOutsideTheGroupIsSavedAtTheOldPlace(t *testing.T) {
+	n := newColleagues(t)
+	n.begin(sourcedStory)
+	must(n.ana.CreateGroup(t.Context(), "news/probe"))(t)
+	saves := n.returning(func() {
+		must(n.ana.Move(t.Context(), testnet.Doc("news:story.md"), testnet.Doc("news/probe:story.md"), client.WriteOptions{Wait: client.Replicated}))(t)
+	}, sourcedStory+"\nMore.\n")
+	n.awaitVersion(n.ana, saves[0].Version)
+}
+
+func TestAGuestsOfflineSavesOfAnErasedVersionBothReachTheStory(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	const cut, added = "One.\n\nThree.\n", "\nFour.\n\nFive.\n"
+	erased := must(s.editor.Stat(t.Context(), testnet.Doc(storyDoc)))(t).Version
+	s.guestWritesApart(sharedText+"\nFour.\n", sharedText+added)
+	s.editor.Write(storyDoc, cut, client.Saved)
+	must(s.editor.Erase(t.Context(), eraseOf(storyDoc, erased)))(t)
+	s.gus.Start()
+	s.reporter.AwaitText(storyDoc, cut+added)
+	s.gus.AwaitText(s.copy, cut+added)
+}
+
+func TestARedactionThatArrivesBetweenADeletionAndItsReplacementIsMergedIn(t *testing.T) {
+	n := newColleagues(t)
+	n.begin(sourcedStory)
+	var cut client.Written
+	whileOffline(n.ana, func() {
+		cut = n.ana.Write("news:story.md", edited(sourcedStory, "Robin Example", "a clerk"), client.Local)
+	})
+	must(n.ben.Remove(t.Context(), testnet.Doc("news:story.md"), client.WriteOptions{}))(t)
+	n.ana.Start()
+	n.awaitVersion(n.ben, cut.Version)
+	n.ben.Write("news:story.md", sourcedStory+"\nMore.\n", client.Saved)
+	n.cat.AwaitText("news:story.md", edited(sourcedStory, "Robin Example", "a clerk")+"\nMore.\n")
+}
