@@ -8,7 +8,10 @@ import (
 )
 
 func TestARemovedAdminWhoLeavesUnawareTakesNobodyWhoWasKept(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARemovedAdminWhoLeavesUnawareTakesNobodyWhoWasKept)
+}
+
+func testARemovedAdminWhoLeavesUnawareTakesNobodyWhoWasKept(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	newSpace(t, ana, "desk", host)

@@ -10,7 +10,10 @@ import (
 )
 
 func TestAPeerThatIsBehindDoesNotDenyWhatIsNamedByID(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAPeerThatIsBehindDoesNotDenyWhatIsNamedByID)
+}
+
+func testAPeerThatIsBehindDoesNotDenyWhatIsNamedByID(t *testing.T) {
 	d := newDesk(t)
 	d.admit(client.Write)
 	d.ben.Stop()

@@ -36,7 +36,10 @@ func takeBundle(t *testing.T, p *testnet.Peer, file []byte) client.BundleImporte
 }
 
 func TestABundleCarriesWhatOneColleagueMayHold(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testABundleCarriesWhatOneColleagueMayHold)
+}
+
+func testABundleCarriesWhatOneColleagueMayHold(t *testing.T) {
 	ada, ben := pair(t)
 	ada.Stop()
 	ada.Config.ArchiveBatch = 4
@@ -71,7 +74,10 @@ func TestABundleCarriesWhatOneColleagueMayHold(t *testing.T) {
 }
 
 func TestNoBundleIsMadeForSomeoneWithoutAccess(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testNoBundleIsMadeForSomeoneWithoutAccess)
+}
+
+func testNoBundleIsMadeForSomeoneWithoutAccess(t *testing.T) {
 	ada, ben := pair(t)
 	stranger := testnet.Device(t, "Eve")
 	_, err := stranger.ImportBundle(t.Context(), bytes.NewReader(bundleFor(t, ada, ben)))
@@ -84,7 +90,10 @@ func TestNoBundleIsMadeForSomeoneWithoutAccess(t *testing.T) {
 }
 
 func TestNoBundleIsMadeWithoutALease(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testNoBundleIsMadeWithoutALease)
+}
+
+func testNoBundleIsMadeWithoutALease(t *testing.T) {
 	hosts := testnet.Community(t, 3)
 	ada, ben := testnet.Device(t, "Ada", hosts...), testnet.Device(t, "Ben", hosts...)
 	newSpace(t, ada, "Courier", hosts...)
@@ -99,7 +108,10 @@ func TestNoBundleIsMadeWithoutALease(t *testing.T) {
 }
 
 func TestABundleBringsARemovalAndTheKeyThatFollowsIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testABundleBringsARemovalAndTheKeyThatFollowsIt)
+}
+
+func testABundleBringsARemovalAndTheKeyThatFollowsIt(t *testing.T) {
 	ada, ben := pair(t)
 	cam := testnet.Device(t, "Cam")
 	ada.Share(cam, "Courier", client.Write)
@@ -120,7 +132,10 @@ func TestABundleBringsARemovalAndTheKeyThatFollowsIt(t *testing.T) {
 }
 
 func TestADamagedBundleIsRefusedAndASoundCopyThenWorks(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADamagedBundleIsRefusedAndASoundCopyThenWorks)
+}
+
+func testADamagedBundleIsRefusedAndASoundCopyThenWorks(t *testing.T) {
 	ada, ben := pair(t)
 	ada.Write("Courier:second.md", "second", client.Local)
 	file := bundleFor(t, ada, ben)

@@ -58,7 +58,10 @@ func (c courier) carry(t *testing.T, from *testnet.Peer) {
 }
 
 func TestABundleHasTheKeyThatAnotherDeviceMade(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testABundleHasTheKeyThatAnotherDeviceMade)
+}
+
+func testABundleHasTheKeyThatAnotherDeviceMade(t *testing.T) {
 	c := newCourier(t)
 	c.changeKey(t)
 	c.ann.Write("Courier:story", "third", client.Replicated)
@@ -67,7 +70,10 @@ func TestABundleHasTheKeyThatAnotherDeviceMade(t *testing.T) {
 }
 
 func TestABundleHasAllThatFollowsAnErasedVersion(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testABundleHasAllThatFollowsAnErasedVersion)
+}
+
+func testABundleHasAllThatFollowsAnErasedVersion(t *testing.T) {
 	c := newCourier(t)
 	first, last := c.owner.Write("Courier:layout.bin", "first", client.Saved), make([]byte, 200_000)
 	for range 60 { // Each is one item, and together they are more than can wait in memory.
@@ -80,7 +86,10 @@ func TestABundleHasAllThatFollowsAnErasedVersion(t *testing.T) {
 }
 
 func TestABundleForSomeoneWhoWasLetInAgain(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testABundleForSomeoneWhoWasLetInAgain)
+}
+
+func testABundleForSomeoneWhoWasLetInAgain(t *testing.T) {
 	c := newCourier(t)
 	c.ben.Start()
 	cy := testnet.Device(t, "Cy", c.host)

@@ -60,7 +60,10 @@ func wantUnsaid(t *testing.T, what string, answer any, err error, secrets ...str
 }
 
 func TestAnOutsiderIsShownNothingOfAClosedGroup(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOutsiderIsShownNothingOfAClosedGroup)
+}
+
+func testAnOutsiderIsShownNothingOfAClosedGroup(t *testing.T) {
 	d, ctx := newClosedDesk(t), t.Context()
 	must(d.ana.Grant(ctx, client.GrantRequest{Group: "desk/probe", Scope: "desk", Level: client.Write}))(t)
 	d.agree(t, d.cleo)
@@ -120,7 +123,10 @@ func TestAnOutsiderIsShownNothingOfAClosedGroup(t *testing.T) {
 }
 
 func TestAMemberOfAGroupDoesNotSignInWhereTheGroupWasLetIn(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAMemberOfAGroupDoesNotSignInWhereTheGroupWasLetIn)
+}
+
+func testAMemberOfAGroupDoesNotSignInWhereTheGroupWasLetIn(t *testing.T) {
 	d, ctx := newClosedDesk(t), t.Context()
 	must(d.ana.Grant(ctx, client.GrantRequest{Group: "desk/probe", Scope: "desk", Level: client.Read}))(t)
 	d.ana.Write("desk:rota", "the rota", client.Saved)
@@ -135,7 +141,10 @@ func TestAMemberOfAGroupDoesNotSignInWhereTheGroupWasLetIn(t *testing.T) {
 }
 
 func TestASubgroupDoesNotKnowItsParent(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASubgroupDoesNotKnowItsParent)
+}
+
+func testASubgroupDoesNotKnowItsParent(t *testing.T) {
 	d, ctx := newClosedDesk(t), t.Context()
 	sub := must(d.ana.CreateGroup(ctx, "desk/probe/legal"))(t)
 	d.ana.Share(d.ben, "desk/probe", client.Admin)
@@ -159,7 +168,10 @@ func TestASubgroupDoesNotKnowItsParent(t *testing.T) {
 }
 
 func TestThoseWhoMayKnowSeeWhoIsOnlyInAGroup(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testThoseWhoMayKnowSeeWhoIsOnlyInAGroup)
+}
+
+func testThoseWhoMayKnowSeeWhoIsOnlyInAGroup(t *testing.T) {
 	d := newClosedDesk(t)
 	for _, insider := range []*testnet.Peer{d.ana, d.ben} {
 		d.agree(t, insider)
@@ -172,7 +184,10 @@ func TestThoseWhoMayKnowSeeWhoIsOnlyInAGroup(t *testing.T) {
 }
 
 func TestStatusAndEventsLeaveOutAClosedGroupsDevices(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testStatusAndEventsLeaveOutAClosedGroupsDevices)
+}
+
+func testStatusAndEventsLeaveOutAClosedGroupsDevices(t *testing.T) {
 	ctx, ana, cleo, dara := t.Context(), testnet.Device(t, "Ana"), testnet.Device(t, "Cleo"), testnet.Device(t, "Dara")
 	befriend(t, cleo, dara)
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t)
@@ -199,7 +214,10 @@ func TestStatusAndEventsLeaveOutAClosedGroupsDevices(t *testing.T) {
 }
 
 func TestAWarningOfNewReadersDoesNotTellWhoIsInAClosedGroup(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAWarningOfNewReadersDoesNotTellWhoIsInAClosedGroup)
+}
+
+func testAWarningOfNewReadersDoesNotTellWhoIsInAClosedGroup(t *testing.T) {
 	d, ctx := newClosedDesk(t), t.Context()
 	must(d.ana.CreateGroup(ctx, "desk/legal"))(t)
 	must(d.ana.Grant(ctx, client.GrantRequest{Group: "desk/probe", Scope: "desk/legal", Level: client.Read}))(t)

@@ -8,7 +8,10 @@ import (
 )
 
 func TestACommitThatKeepsChunksSaysWhyItsDocumentIsNotHere(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testACommitThatKeepsChunksSaysWhyItsDocumentIsNotHere)
+}
+
+func testACommitThatKeepsChunksSaysWhyItsDocumentIsNotHere(t *testing.T) {
 	d := newDesk(t)
 	d.admit(client.Write)
 	d.ben.Stop()

@@ -47,7 +47,10 @@ func awaitPending(p *testnet.Peer, want bool) {
 }
 
 func TestARevocationIsConfirmedByMostHosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARevocationIsConfirmedByMostHosts)
+}
+
+func testARevocationIsConfirmedByMostHosts(t *testing.T) {
 	hosts, ana, req := hostedDesk(t)
 	hosts[0].Stop()
 	req.Waiting = patiently
@@ -63,7 +66,10 @@ func TestARevocationIsConfirmedByMostHosts(t *testing.T) {
 }
 
 func TestAnUnconfirmedRevocationStandsAndStaysPending(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnUnconfirmedRevocationStandsAndStaysPending)
+}
+
+func testAnUnconfirmedRevocationStandsAndStaysPending(t *testing.T) {
 	hosts, ana, req := hostedDesk(t)
 	hosts[0].Stop()
 	hosts[1].Stop()
@@ -86,7 +92,10 @@ func TestAnUnconfirmedRevocationStandsAndStaysPending(t *testing.T) {
 }
 
 func TestRemovingTheLastHostWaitsForIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testRemovingTheLastHostWaitsForIt)
+}
+
+func testRemovingTheLastHostWaitsForIt(t *testing.T) {
 	ctx, host, ana := t.Context(), testnet.Community(t, 1)[0], testnet.Device(t, "Ana")
 	newSpace(t, ana, "desk", host)
 	ana.Write("desk:a", "text", client.Replicated)
@@ -108,7 +117,10 @@ func TestRemovingTheLastHostWaitsForIt(t *testing.T) {
 }
 
 func TestWithoutHostsARevocationSaysWhoHasIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWithoutHostsARevocationSaysWhoHasIt)
+}
+
+func testWithoutHostsARevocationSaysWhoHasIt(t *testing.T) {
 	ctx, ana, ben := t.Context(), testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	befriend(t, ana, ben)
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t)
@@ -132,13 +144,11 @@ func TestWithoutHostsARevocationSaysWhoHasIt(t *testing.T) {
 
 // A change either reports failure and never takes effect, or is reported as done here.
 func TestAChangeThatWasMadeIsNeverReportedAsAFailure(t *testing.T) {
-	t.Parallel()
 	for name, hinder := range map[string]func(*crashfs.Mem, context.CancelFunc){
 		"a full disk":           func(disk *crashfs.Mem, _ context.CancelFunc) { disk.SetCapacity(0) },
 		"a caller who has gone": func(_ *crashfs.Mem, cancel context.CancelFunc) { cancel() },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, name, func(t *testing.T) {
 			hosts, disk := testnet.Community(t, 2), crashfs.New(1)
 			ana := testnet.New(t, peer.InitOptions{Name: "Ana"})
 			ana.Config.FS = disk
@@ -186,7 +196,10 @@ func TestAChangeThatWasMadeIsNeverReportedAsAFailure(t *testing.T) {
 }
 
 func TestAnOwnerSetsTheLeaseAndEveryoneSeesIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerSetsTheLeaseAndEveryoneSeesIt)
+}
+
+func testAnOwnerSetsTheLeaseAndEveryoneSeesIt(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -209,7 +222,10 @@ func TestAnOwnerSetsTheLeaseAndEveryoneSeesIt(t *testing.T) {
 }
 
 func TestAnOwnerAbandonsALostMajority(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerAbandonsALostMajority)
+}
+
+func testAnOwnerAbandonsALostMajority(t *testing.T) {
 	hosts, ana, revoke := hostedDesk(t)
 	ctx := t.Context()
 	hosts[0].Stop()
@@ -244,7 +260,10 @@ func TestAnOwnerAbandonsALostMajority(t *testing.T) {
 }
 
 func TestAnAdminReviewsWhatARemovedAdminHandsOver(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnAdminReviewsWhatARemovedAdminHandsOver)
+}
+
+func testAnAdminReviewsWhatARemovedAdminHandsOver(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -282,7 +301,10 @@ func TestAnAdminReviewsWhatARemovedAdminHandsOver(t *testing.T) {
 }
 
 func TestAnAnswerOfAccessSaysWhenItIsOld(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnAnswerOfAccessSaysWhenItIsOld)
+}
+
+func testAnAnswerOfAccessSaysWhenItIsOld(t *testing.T) {
 	hosts, ana, _ := hostedDesk(t)
 	stale := func() (answers int) {
 		ctx := client.OnStale(t.Context(), func(client.Freshness) { answers++ })

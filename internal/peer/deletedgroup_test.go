@@ -19,7 +19,10 @@ func withFreelancer(d *desk) (freelance, style string) {
 }
 
 func TestDeletingAGroupEndsWhatWasOpenToIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testDeletingAGroupEndsWhatWasOpenToIt)
+}
+
+func testDeletingAGroupEndsWhatWasOpenToIt(t *testing.T) {
 	d, ctx := newDesk(t), t.Context()
 	freelance, style := withFreelancer(d)
 	must(d.ana.Grant(ctx, client.GrantRequest{Group: freelance, Scope: style, Level: client.Read}))(t)
@@ -37,7 +40,10 @@ func TestDeletingAGroupEndsWhatWasOpenToIt(t *testing.T) {
 }
 
 func TestAGrantThatCrossedItsGroupsDeletionIsEnded(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAGrantThatCrossedItsGroupsDeletionIsEnded)
+}
+
+func testAGrantThatCrossedItsGroupsDeletionIsEnded(t *testing.T) {
 	d, ctx := newDesk(t), t.Context()
 	freelance, style := withFreelancer(d)
 	laptop := linkedDevice(t, d.ana)

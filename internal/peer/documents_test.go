@@ -32,7 +32,10 @@ func alone(t *testing.T) *testnet.Peer {
 }
 
 func TestHistoryRenameDeleteAndRestore(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testHistoryRenameDeleteAndRestore)
+}
+
+func testHistoryRenameDeleteAndRestore(t *testing.T) {
 	ctx, ana := t.Context(), alone(t)
 	first := ana.Write("desk:a: b.md", "one", client.Local)
 	ana.Write("desk:a: b.md", "two", client.Local)
@@ -115,7 +118,10 @@ func TestAStaleBaseIsAConflict(t *testing.T) {
 }
 
 func TestCommittedChunksArriveWithTheirEvents(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testCommittedChunksArriveWithTheirEvents)
+}
+
+func testCommittedChunksArriveWithTheirEvents(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, doc := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Doc("desk/live:notes")
 	newSpace(t, ana, "desk", host)
@@ -147,7 +153,10 @@ func TestCommittedChunksArriveWithTheirEvents(t *testing.T) {
 }
 
 func TestAnImportArrivesByteForByte(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnImportArrivesByteForByte)
+}
+
+func testAnImportArrivesByteForByte(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -180,7 +189,10 @@ func TestAnImportArrivesByteForByte(t *testing.T) {
 }
 
 func TestAFailedUploadIsNotStored(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAFailedUploadIsNotStored)
+}
+
+func testAFailedUploadIsNotStored(t *testing.T) {
 	ctx, ana := t.Context(), alone(t)
 	ana.Write("desk:a", "whole", client.Local)
 	broken := errors.New("the drive was unplugged")

@@ -65,7 +65,10 @@ func (s *shunning) Dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func TestATextLeavesOnlyAfterWordFromMostHosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testATextLeavesOnlyAfterWordFromMostHosts)
+}
+
+func testATextLeavesOnlyAfterWordFromMostHosts(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 3)
 	ana, gus := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Gus", hosts...)
 	newSpace(t, ana, "news", hosts...)

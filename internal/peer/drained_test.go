@@ -26,7 +26,10 @@ func TestABackupFromBeforeTheFirstStartCountsAsARestore(t *testing.T) {
 }
 
 func TestADeletedSpaceHoldsUpNoDrain(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADeletedSpaceHoldsUpNoDrain)
+}
+
+func testADeletedSpaceHoldsUpNoDrain(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 3)
 	ana := testnet.Device(t, "Ana", peers...)
 	newSpace(t, ana, "desk", peers[1:]...)
@@ -39,7 +42,10 @@ func TestADeletedSpaceHoldsUpNoDrain(t *testing.T) {
 }
 
 func TestADrainIsStuckWhileTheOnlySpareHasAFullDisk(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADrainIsStuckWhileTheOnlySpareHasAFullDisk)
+}
+
+func testADrainIsStuckWhileTheOnlySpareHasAFullDisk(t *testing.T) {
 	ctx, peers, disk := t.Context(), eagerCommunity(t, 3, time.Hour), crashfs.New(1)
 	ana := testnet.Device(t, "Ana", peers...)
 	newSpace(t, ana, "desk")

@@ -9,7 +9,10 @@ import (
 )
 
 func TestALoweredGrantKeepsItsEndDateAndAPastOneIsRefused(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALoweredGrantKeepsItsEndDateAndAPastOneIsRefused)
+}
+
+func testALoweredGrantKeepsItsEndDateAndAPastOneIsRefused(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host)
 	newSpace(t, ana, "desk", host)

@@ -11,7 +11,10 @@ import (
 )
 
 func TestASpaceWorksThoughItsMakerStopsAtOnceAndHerOtherDeviceIsOff(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceWorksThoughItsMakerStopsAtOnceAndHerOtherDeviceIsOff)
+}
+
+func testASpaceWorksThoughItsMakerStopsAtOnceAndHerOtherDeviceIsOff(t *testing.T) {
 	hosts := testnet.Community(t, 3)
 	desktop := testnet.Device(t, "Ana", hosts...)
 	laptop := linkedDevice(t, desktop)

@@ -10,12 +10,16 @@ import (
 	"harborline/client"
 	"harborline/internal/app/local/home"
 	"harborline/tools/crashfs"
+	"harborline/tools/testnet"
 )
 
 // Only the store's disk can be made to fill. A home's other files fail here because something else has their place.
 
 func TestANoticeIsSentFromAFullDisk(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testANoticeIsSentFromAFullDisk)
+}
+
+func testANoticeIsSentFromAFullDisk(t *testing.T) {
 	d, disk := newDesk(t), crashfs.New(2)
 	awaitNames(t, d.ana, d.host)
 	d.ana.Stop()
@@ -37,7 +41,10 @@ func TestANoticeIsSentFromAFullDisk(t *testing.T) {
 }
 
 func TestANoticeIsFollowedThoughItCannotBeRemembered(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testANoticeIsFollowedThoughItCannotBeRemembered)
+}
+
+func testANoticeIsFollowedThoughItCannotBeRemembered(t *testing.T) {
 	d := newDesk(t)
 	if err := os.Mkdir(filepath.Join(d.ben.Config.Home, "spaces.json"), 0o700); err != nil {
 		t.Fatal(err)

@@ -17,7 +17,10 @@ import (
 )
 
 func TestACommunityPeerNeverReadsHoweverItIsNamed(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testACommunityPeerNeverReadsHoweverItIsNamed)
+}
+
+func testACommunityPeerNeverReadsHoweverItIsNamed(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana := testnet.Device(t, "Ana", host)
 	newSpace(t, ana, "desk")
@@ -44,7 +47,10 @@ func TestACommunityPeerNeverReadsHoweverItIsNamed(t *testing.T) {
 }
 
 func TestAKnownCardKeepsItsName(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAKnownCardKeepsItsName)
+}
+
+func testAKnownCardKeepsItsName(t *testing.T) {
 	ctx, ana, ben := t.Context(), testnet.Device(t, "Ana"), testnet.New(t, peer.InitOptions{Name: "Ben"})
 	newSpace(t, ana, "desk")
 	befriend(t, ana, ben, ben)
@@ -62,7 +68,10 @@ func TestAKnownCardKeepsItsName(t *testing.T) {
 }
 
 func TestANameMustBeVisible(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testANameMustBeVisible)
+}
+
+func testANameMustBeVisible(t *testing.T) {
 	ana := testnet.Device(t, "Ana")
 	for _, name := range []string{"   ", "\u00a0\u3000", "\u200b", "\u3164", "\u2800 \ufeff"} {
 		_, err := ana.CreateSpace(t.Context(), client.SpaceRequest{Name: name})
@@ -79,7 +88,10 @@ func TestErrorsFromBelowShowShortIDs(t *testing.T) {
 }
 
 func TestRevokeTakesWhatWhoPrints(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testRevokeTakesWhatWhoPrints)
+}
+
+func testRevokeTakesWhatWhoPrints(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, namesake := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -107,7 +119,10 @@ func TestRevokeTakesWhatWhoPrints(t *testing.T) {
 }
 
 func TestARemovalSaysWhoIsOutAndWhatEachKeeps(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARemovalSaysWhoIsOutAndWhatEachKeeps)
+}
+
+func testARemovalSaysWhoIsOutAndWhatEachKeeps(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	space := newSpace(t, ana, "desk", host).Space
@@ -148,7 +163,10 @@ func TestARemovalSaysWhoIsOutAndWhatEachKeeps(t *testing.T) {
 }
 
 func TestSharingAtALowerLevelLowersOrSaysWhyNot(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testSharingAtALowerLevelLowersOrSaysWhyNot)
+}
+
+func testSharingAtALowerLevelLowersOrSaysWhyNot(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.New(t, peer.InitOptions{Name: "Cleo"})
 	newSpace(t, ana, "desk", host)
@@ -169,7 +187,10 @@ func TestSharingAtALowerLevelLowersOrSaysWhyNot(t *testing.T) {
 }
 
 func TestASpaceWhoseHostsWereRemovedStaysWithout(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceWhoseHostsWereRemovedStaysWithout)
+}
+
+func testASpaceWhoseHostsWereRemovedStaysWithout(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 5)
 	owner := func(name string) *testnet.Peer {
 		p := testnet.New(t, peer.InitOptions{Name: name}, peers...)
@@ -206,7 +227,10 @@ func TestASpaceWhoseHostsWereRemovedStaysWithout(t *testing.T) {
 }
 
 func TestLoweringGivesNoMoreOfThePast(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testLoweringGivesNoMoreOfThePast)
+}
+
+func testLoweringGivesNoMoreOfThePast(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -225,7 +249,10 @@ func TestLoweringGivesNoMoreOfThePast(t *testing.T) {
 
 // A record can outrun the note that was written before it.
 func TestAnotherOwnersDeviceLeavesARemovalOfAHostAlone(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnotherOwnersDeviceLeavesARemovalOfAHostAlone)
+}
+
+func testAnotherOwnersDeviceLeavesARemovalOfAHostAlone(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 4)
 	key := identity.NewRecovery()
 	ana, ben := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: key}, peers...).Start(), testnet.Device(t, "Ben", peers...)
@@ -251,7 +278,10 @@ func TestAnotherOwnersDeviceLeavesARemovalOfAHostAlone(t *testing.T) {
 
 // The others may have appointed a host that the dismissal would end.
 func TestAHostIsNotDismissedWhileMostHostsAreOutOfReach(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostIsNotDismissedWhileMostHostsAreOutOfReach)
+}
+
+func testAHostIsNotDismissedWhileMostHostsAreOutOfReach(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 3)
 	ana := testnet.Device(t, "Ana", peers...)
 	newSpace(t, ana, "desk")

@@ -15,7 +15,10 @@ import (
 )
 
 func TestASpaceIsNotHandedToSomeoneWhoHasNotAcceptedIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceIsNotHandedToSomeoneWhoHasNotAcceptedIt)
+}
+
+func testASpaceIsNotHandedToSomeoneWhoHasNotAcceptedIt(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	space := newSpace(t, ana.Peer, "desk", hosts...).Space
@@ -33,7 +36,10 @@ func TestASpaceIsNotHandedToSomeoneWhoHasNotAcceptedIt(t *testing.T) {
 }
 
 func TestWithoutHostsNoKeyIsLeftForASuccessorWhoIsAway(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWithoutHostsNoKeyIsLeftForASuccessorWhoIsAway)
+}
+
+func testWithoutHostsNoKeyIsLeftForASuccessorWhoIsAway(t *testing.T) {
 	ana, ben, ctx := newDecider(t, "Ana"), newDecider(t, "Ben"), t.Context()
 	space := must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t).Space
 	ana.Write("desk:story", "the clerk", client.Local)
@@ -69,8 +75,7 @@ func TestWithoutHostsTheKeysOfAHandOverOpenOnlyWithTheChangeItself(t *testing.T)
 			must(ben.apply(t, ana.approve(t, ben.propose(t, change).Text, "")))(t)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, name, func(t *testing.T) {
 			ana, ben, ctx := newDecider(t, "Ana"), newDecider(t, "Ben"), t.Context()
 			space := must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t).Space
 			ana.Write("desk:story", "the clerk", client.Local)

@@ -27,7 +27,10 @@ func hasMetric(p *testnet.Peer, line string) bool {
 }
 
 func TestALostCopyAndALostMajorityShowInTheMetricsTheLogAndTheNetworksHealth(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALostCopyAndALostMajorityShowInTheMetricsTheLogAndTheNetworksHealth)
+}
+
+func testALostCopyAndALostMajorityShowInTheMetricsTheLogAndTheNetworksHealth(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 4)
 	watched, outsider, log := hosts[0], hosts[3], new(logBuffer)
 	watched.Stop()

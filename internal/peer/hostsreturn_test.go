@@ -22,7 +22,10 @@ func doomedDesk(t *testing.T, size int) (ana *testnet.Peer, hosts, others []*tes
 }
 
 func TestReplacedHostsThatReturnLeadAColleagueToTheNewOnes(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testReplacedHostsThatReturnLeadAColleagueToTheNewOnes)
+}
+
+func testReplacedHostsThatReturnLeadAColleagueToTheNewOnes(t *testing.T) {
 	ana, old, others, req := doomedDesk(t, 6)
 	ben := testnet.Device(t, "Ben", others...)
 	ana.Share(ben, "desk", client.Write)
@@ -42,7 +45,10 @@ func TestReplacedHostsThatReturnLeadAColleagueToTheNewOnes(t *testing.T) {
 }
 
 func TestGivingUpHostsSeatsNoSilentPeer(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testGivingUpHostsSeatsNoSilentPeer)
+}
+
+func testGivingUpHostsSeatsNoSilentPeer(t *testing.T) {
 	ana, old, others, req := doomedDesk(t, 7)
 	silent := others[0]
 	silent.Stop()

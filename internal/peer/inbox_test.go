@@ -138,7 +138,10 @@ func TestNobodyOfAClosedGroupCanBeMentionedOutsideIt(t *testing.T) {
 }
 
 func TestAnInboxFollowsAShare(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnInboxFollowsAShare)
+}
+
+func testAnInboxFollowsAShare(t *testing.T) {
 	ctx, s := t.Context(), shareStory(t, client.Write)
 	s.editor.AwaitText("paper:secret-plan.md", "Nobody outside may know.")
 	readAll(t, s.editor)

@@ -60,7 +60,10 @@ func TestOneOfManyWhoAcceptAtOnceGetsIn(t *testing.T) {
 }
 
 func TestExpiryGoesByWhenTheAcceptanceWasPosted(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testExpiryGoesByWhenTheAcceptanceWasPosted)
+}
+
+func testExpiryGoesByWhenTheAcceptanceWasPosted(t *testing.T) {
 	hosts := testnet.Community(t, 2)
 	editor, prompt := testnet.Device(t, "editor", hosts...), testnet.Device(t, "prompt", hosts...)
 	tardy := testnet.New(t, peer.InitOptions{Name: "tardy"})
@@ -88,7 +91,10 @@ type unplugged struct{ testnet.TCP }
 func (unplugged) Dial(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
 
 func TestAskingAgainSendsOneAcceptance(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAskingAgainSendsOneAcceptance)
+}
+
+func testAskingAgainSendsOneAcceptance(t *testing.T) {
 	editor := testnet.Device(t, "editor", testnet.Community(t, 1)...)
 	newSpace(t, editor, "paper")
 	link := must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t).Link
@@ -104,7 +110,10 @@ func TestAskingAgainSendsOneAcceptance(t *testing.T) {
 }
 
 func TestBadInvitationsAreRefusedAtOnce(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testBadInvitationsAreRefusedAtOnce)
+}
+
+func testBadInvitationsAreRefusedAtOnce(t *testing.T) {
 	editor := testnet.Device(t, "editor", testnet.Community(t, 1)...)
 	newSpace(t, editor, "paper")
 	for _, bad := range []struct {

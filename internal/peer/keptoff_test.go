@@ -39,7 +39,10 @@ func TestTheStatusNamesNothingOfASpaceThatIsKeptOff(t *testing.T) {
 }
 
 func TestKeepingASpaceOffThisDeviceDoesNotEndTheLeaseThatItSet(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testKeepingASpaceOffThisDeviceDoesNotEndTheLeaseThatItSet)
+}
+
+func testKeepingASpaceOffThisDeviceDoesNotEndTheLeaseThatItSet(t *testing.T) {
 	ctx, key, hosts := t.Context(), identity.NewRecovery(), testnet.Community(t, 3)
 	laptop := deviceOf(t, key, hosts)
 	paper := must(authority.ParseSpaceID(newSpace(t, laptop, "paper").Space))(t)

@@ -12,7 +12,10 @@ import (
 )
 
 func TestADamagedNoticeIsNamedUntilItsLossIsAccepted(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADamagedNoticeIsNamedUntilItsLossIsAccepted)
+}
+
+func testADamagedNoticeIsNamedUntilItsLossIsAccepted(t *testing.T) {
 	host := testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host)
 	newSpace(t, ana, "news", host)

@@ -35,7 +35,10 @@ func redactAlone(t *testing.T) (ana *testnet.Peer, disk *crashfs.Mem, redaction 
 }
 
 func TestASearchSaysThatItLeavesOutADamagedDocument(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASearchSaysThatItLeavesOutADamagedDocument)
+}
+
+func testASearchSaysThatItLeavesOutADamagedDocument(t *testing.T) {
 	ana, disk, redaction := redactAlone(t)
 	space := must(input.ParseID[authority.SpaceID]("space", must(ana.Resolve(t.Context(), "paper"))(t).Space))(t)
 	sealed := must(ana.Running.Hosting.Node.Reader.Item(space, redaction))(t).Sealed
@@ -51,7 +54,10 @@ func TestASearchSaysThatItLeavesOutADamagedDocument(t *testing.T) {
 }
 
 func TestALostEntryThatNoOtherPeerHadIsToldOfUntilThatIsAccepted(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALostEntryThatNoOtherPeerHadIsToldOfUntilThatIsAccepted)
+}
+
+func testALostEntryThatNoOtherPeerHadIsToldOfUntilThatIsAccepted(t *testing.T) {
 	ana, disk, redaction := redactAlone(t)
 	wantTold := func(want bool) {
 		t.Helper()
@@ -72,7 +78,10 @@ func TestALostEntryThatNoOtherPeerHadIsToldOfUntilThatIsAccepted(t *testing.T) {
 }
 
 func TestADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync)
+}
+
+func testADeviceThatHasLostAnEntryGivesNoEarlierTextUntilItIsInSync(t *testing.T) {
 	ctx, hosts, disk := t.Context(), testnet.Community(t, 1), crashfs.New(1)
 	ana, guest := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Guest", hosts...)
 	ana.Stop()

@@ -10,7 +10,10 @@ import (
 )
 
 func TestAPeerWithoutTheVotesDoesNotAnswerWhatALateCutDecides(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAPeerWithoutTheVotesDoesNotAnswerWhatALateCutDecides)
+}
+
+func testAPeerWithoutTheVotesDoesNotAnswerWhatALateCutDecides(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo, dan := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo"), testnet.Device(t, "Dan")
 	newSpace(t, ana, "desk", host)

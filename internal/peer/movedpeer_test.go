@@ -36,7 +36,10 @@ func TestASourcesSpaceFollowsTheOnlyCommunityPeerToItsNewAddress(t *testing.T) {
 }
 
 func TestAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace)
+}
+
+func testAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace(t *testing.T) {
 	ctx, hosts := t.Context(), eagerCommunity(t, 5, time.Hour)
 	old, next := hosts[:3], hosts[3:]
 	ana := testnet.Device(t, "Ana", hosts...)
@@ -62,7 +65,10 @@ func TestAHostThatWasDownFindsTheHostsThatWereNamedInItsPlace(t *testing.T) {
 }
 
 func TestARemovedDeviceFindsANamedHostThatItDealsWithAnyway(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARemovedDeviceFindsANamedHostThatItDealsWithAnyway)
+}
+
+func testARemovedDeviceFindsANamedHostThatItDealsWithAnyway(t *testing.T) {
 	ctx, hosts := t.Context(), eagerCommunity(t, 2, time.Hour) // Both are his home peers.
 	ana, ben := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Ben", hosts...)
 	space := newSpace(t, ana, "desk", hosts[0])
@@ -83,10 +89,8 @@ func TestARemovedDeviceFindsANamedHostThatItDealsWithAnyway(t *testing.T) {
 }
 
 func TestDevicesFindANamedHostThatTheyHaveNeverDealtWith(t *testing.T) {
-	t.Parallel()
 	for name, removed := range map[string]bool{"a member": false, "a removed one": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, name, func(t *testing.T) {
 			ctx, hosts := t.Context(), eagerCommunity(t, 5, time.Hour)
 			ana, ben := testnet.Device(t, "Ana", hosts...), testnet.Device(t, "Ben", hosts...)
 			space := newSpace(t, ana, "desk", hosts[0])

@@ -79,7 +79,10 @@ func TestAFirstPolicyLeavesOutTheHostsThatAnOwnerAdded(t *testing.T) {
 
 // Another owner's device can get the record before the note that says "by hand". In a space that never had a policy, nothing else tells it.
 func TestADismissalThatHasOutrunItsNoteIsLeftAlone(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADismissalThatHasOutrunItsNoteIsLeftAlone)
+}
+
+func testADismissalThatHasOutrunItsNoteIsLeftAlone(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 4)
 	ana := testnet.Device(t, "Ana", peers...)
 	online := offline(ana) // So that no review comes before the dismissal.

@@ -57,7 +57,10 @@ func TestANewcomerGetsItsBacklogFromAColleague(t *testing.T) {
 }
 
 func TestServingNeighboursFollowsTheSettings(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testServingNeighboursFollowsTheSettings)
+}
+
+func testServingNeighboursFollowsTheSettings(t *testing.T) {
 	ada := testnet.Device(t, "Ada")
 	after := func(settings client.Settings) *client.Neighbours {
 		must(ada.SetSettings(t.Context(), settings))(t)

@@ -13,7 +13,10 @@ import (
 )
 
 func TestAWriteStaysLocalUntilAnotherPeerHasIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAWriteStaysLocalUntilAnotherPeerHasIt)
+}
+
+func testAWriteStaysLocalUntilAnotherPeerHasIt(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana := testnet.Device(t, "Ana")
 	host.Stop()
@@ -34,7 +37,10 @@ func awaitNames(t *testing.T, owner, host *testnet.Peer) {
 }
 
 func TestWipedPeersBecomeWholeAgain(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWipedPeersBecomeWholeAgain)
+}
+
+func testWipedPeersBecomeWholeAgain(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 2)
 	ana := testnet.Device(t, "Ana", hosts[0])
 	befriend(t, ana, testnet.New(t, peer.InitOptions{Name: "Ben"}))
@@ -61,7 +67,10 @@ func TestWipedPeersBecomeWholeAgain(t *testing.T) {
 }
 
 func TestASecondDeviceFindsThePersonsSpaces(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASecondDeviceFindsThePersonsSpaces)
+}
+
+func testASecondDeviceFindsThePersonsSpaces(t *testing.T) {
 	host, person := testnet.Community(t, 1)[0], identity.NewRecovery()
 	laptop := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: person}, host).Start()
 	newSpace(t, laptop, "desk")
@@ -73,7 +82,10 @@ func TestASecondDeviceFindsThePersonsSpaces(t *testing.T) {
 }
 
 func TestDevicesSyncDirectlyWhenTheHostIsGone(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testDevicesSyncDirectlyWhenTheHostIsGone)
+}
+
+func testDevicesSyncDirectlyWhenTheHostIsGone(t *testing.T) {
 	host := testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	newSpace(t, ana, "desk", host)
@@ -87,7 +99,10 @@ func TestDevicesSyncDirectlyWhenTheHostIsGone(t *testing.T) {
 }
 
 func TestDevicesThatCannotListenAreSpliced(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testDevicesThatCannotListenAreSpliced)
+}
+
+func testDevicesThatCannotListenAreSpliced(t *testing.T) {
 	relay := testnet.Community(t, 1)[0]
 	var devices []*testnet.Peer
 	for _, name := range []string{"Ana", "Ben"} {
@@ -107,7 +122,10 @@ func TestDevicesThatCannotListenAreSpliced(t *testing.T) {
 }
 
 func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostThatStaysDeadIsReplaced)
+}
+
+func testAHostThatStaysDeadIsReplaced(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 4, 200*time.Millisecond)
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: anasKey}, peers...)
 	ana.Start()
@@ -138,7 +156,10 @@ func TestAHostThatStaysDeadIsReplaced(t *testing.T) {
 }
 
 func TestAnOperatorChoosesWhomToHostFor(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOperatorChoosesWhomToHostFor)
+}
+
+func testAnOperatorChoosesWhomToHostFor(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, eve := testnet.Device(t, "Ana", host), testnet.Device(t, "Eve", host)
 	policy := client.Policy{Restricted: true, HostFor: []string{ana.Self.Card}, SpaceQuota: 200 << 10}
@@ -184,7 +205,10 @@ func TestAHomeRemembersItsAddressAndRunsOnePeer(t *testing.T) {
 }
 
 func TestHostsThatWereNeverIntroducedBothGetTheWrite(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testHostsThatWereNeverIntroducedBothGetTheWrite)
+}
+
+func testHostsThatWereNeverIntroducedBothGetTheWrite(t *testing.T) {
 	first, second := testnet.Community(t, 1)[0], testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", first, second)
@@ -198,7 +222,10 @@ func TestHostsThatWereNeverIntroducedBothGetTheWrite(t *testing.T) {
 }
 
 func TestHostsAreFoundLater(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testHostsAreFoundLater)
+}
+
+func testHostsAreFoundLater(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 4)
 	ana := testnet.Device(t, "Ana")
 	if space := newSpace(t, ana, "desk"); len(space.Hosts) != 0 {

@@ -142,7 +142,10 @@ func TestAnOwnerWhoHandsASpaceOverLosesItNothing(t *testing.T) {
 }
 
 func TestAProposalSaysThatAGroupWhichIsNotShownWouldBeLost(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAProposalSaysThatAGroupWhichIsNotShownWouldBeLost)
+}
+
+func testAProposalSaysThatAGroupWhichIsNotShownWouldBeLost(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	newSpace(t, ana.Peer, "desk", hosts...)

@@ -10,7 +10,10 @@ import (
 )
 
 func TestWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay)
+}
+
+func testWithoutHostsAColleagueSendsAnInviteeNothingAfterTheLastDay(t *testing.T) {
 	ctx, homes := t.Context(), testnet.Community(t, 1)
 	ana, ben, sam, yan := testnet.Device(t, "Ana", homes...), testnet.Device(t, "Ben", homes...), testnet.Device(t, "Sam", homes...), testnet.Device(t, "Yan", homes...)
 	must(ana.CreateSpace(ctx, client.SpaceRequest{Name: "desk", NoHosts: true}))(t)

@@ -60,7 +60,10 @@ func awaitOwners(t *testing.T, p *testnet.Peer, space string, want ...decider) {
 }
 
 func TestOwnersComeAndGoByTheirOwnMajority(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testOwnersComeAndGoByTheirOwnMajority)
+}
+
+func testOwnersComeAndGoByTheirOwnMajority(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	befriend(t, ben.Peer, ana.Peer)
@@ -119,7 +122,10 @@ func TestOwnersComeAndGoByTheirOwnMajority(t *testing.T) {
 }
 
 func TestAnOwnerWhoComesBackWritesAgainAndRevivesNothing(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerWhoComesBackWritesAgainAndRevivesNothing)
+}
+
+func testAnOwnerWhoComesBackWritesAgainAndRevivesNothing(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	befriend(t, ana.Peer, ben.Peer)
@@ -159,7 +165,10 @@ func TestAnOwnerWhoComesBackWritesAgainAndRevivesNothing(t *testing.T) {
 
 // A founder was once all that it took, and can sign a second succession to the genesis.
 func TestAReplacedFounderCannotUnseatTheSuccessorThroughAMember(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAReplacedFounderCannotUnseatTheSuccessorThroughAMember)
+}
+
+func testAReplacedFounderCannotUnseatTheSuccessorThroughAMember(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben, cat := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...), newDecider(t, "Cat", hosts...)
 	space := newSpace(t, ana.Peer, "desk", hosts...).Space
@@ -192,7 +201,10 @@ func TestAReplacedFounderCannotUnseatTheSuccessorThroughAMember(t *testing.T) {
 }
 
 func TestASpaceWithoutHostsIsHandedOverWithItsDocuments(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceWithoutHostsIsHandedOverWithItsDocuments)
+}
+
+func testASpaceWithoutHostsIsHandedOverWithItsDocuments(t *testing.T) {
 	ana, ben := newDecider(t, "Ana"), newDecider(t, "Ben")
 	space := must(ana.CreateSpace(t.Context(), client.SpaceRequest{Name: "desk", NoHosts: true}))(t).Space
 	ana.Write("desk:before", "from before Ben", client.Local)
@@ -267,7 +279,10 @@ func TestTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen(t *testing.T) {
 }
 
 func TestOffboardingReportsWhatItCannotEndOrConfirm(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testOffboardingReportsWhatItCannotEndOrConfirm)
+}
+
+func testOffboardingReportsWhatItCannotEndOrConfirm(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 2)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	cat := testnet.New(t, peer.InitOptions{Name: "Cat"})
@@ -299,7 +314,10 @@ func TestOffboardingReportsWhatItCannotEndOrConfirm(t *testing.T) {
 }
 
 func TestAnApproverIsShownWhatAReplacementCosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnApproverIsShownWhatAReplacementCosts)
+}
+
+func testAnApproverIsShownWhatAReplacementCosts(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	newSpace(t, ana.Peer, "desk", hosts...)
@@ -321,7 +339,10 @@ func TestAnApproverIsShownWhatAReplacementCosts(t *testing.T) {
 }
 
 func TestAChangeOfOwnersNeedsTheHostsOrSaysSo(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAChangeOfOwnersNeedsTheHostsOrSaysSo)
+}
+
+func testAChangeOfOwnersNeedsTheHostsOrSaysSo(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	newSpace(t, ana.Peer, "desk", hosts...)
@@ -343,7 +364,10 @@ func TestAChangeOfOwnersNeedsTheHostsOrSaysSo(t *testing.T) {
 }
 
 func TestALimitOnHistoryStaysEndedWhenItsOwnerComesBack(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALimitOnHistoryStaysEndedWhenItsOwnerComesBack)
+}
+
+func testALimitOnHistoryStaysEndedWhenItsOwnerComesBack(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	ana, ben := newDecider(t, "Ana", hosts...), newDecider(t, "Ben", hosts...)
 	befriend(t, ana.Peer, ben.Peer)

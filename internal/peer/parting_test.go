@@ -11,7 +11,10 @@ import (
 )
 
 func TestAHostRestartsWhileAnotherOfThreeIsGone(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostRestartsWhileAnotherOfThreeIsGone)
+}
+
+func testAHostRestartsWhileAnotherOfThreeIsGone(t *testing.T) {
 	hosts := testnet.Community(t, 3)
 	ana := testnet.Device(t, "Ana", hosts...)
 	space := must(authority.ParseSpaceID(newSpace(t, ana, "desk", hosts...).Space))(t)

@@ -36,7 +36,10 @@ func offline(p *testnet.Peer) (online func()) {
 }
 
 func TestPastReadersIncludeThoseWhoseRemovalWasPendingOrVoid(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testPastReadersIncludeThoseWhoseRemovalWasPendingOrVoid)
+}
+
+func testPastReadersIncludeThoseWhoseRemovalWasPendingOrVoid(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo, dan := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo"), testnet.Device(t, "Dan")
 	newSpace(t, ana, "desk", host)
@@ -65,7 +68,10 @@ func TestPastReadersIncludeThoseWhoseRemovalWasPendingOrVoid(t *testing.T) {
 }
 
 func TestAnExpiryWithoutHostsIsLoggedOnceAndWithItsTime(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnExpiryWithoutHostsIsLoggedOnceAndWithItsTime)
+}
+
+func testAnExpiryWithoutHostsIsLoggedOnceAndWithItsTime(t *testing.T) {
 	ctx, ana, ben := t.Context(), testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk")
 	end := time.Now().Add(5 * time.Second).Truncate(time.Second)

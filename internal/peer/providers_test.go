@@ -27,7 +27,10 @@ func rent(t *testing.T, peers []*testnet.Peer, letters string) {
 }
 
 func TestChosenHostsAreAtSeveralProvidersAndOthersAreWarnedOf(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testChosenHostsAreAtSeveralProvidersAndOthersAreWarnedOf)
+}
+
+func testChosenHostsAreAtSeveralProvidersAndOthersAreWarnedOf(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 5)
 	_, err := peers[0].SetSettings(ctx, client.Settings{Policy: client.Policy{Provider: "two words"}})
 	wantCode(t, err, client.CodeInvalid)
@@ -46,8 +49,11 @@ func TestChosenHostsAreAtSeveralProvidersAndOthersAreWarnedOf(t *testing.T) {
 }
 
 func TestTwoOperatorsWriteOffAProviderAndItsSpacesMove(t *testing.T) {
+	testnet.Virtual(t, testTwoOperatorsWriteOffAProviderAndItsSpacesMove)
+}
+
+func testTwoOperatorsWriteOffAProviderAndItsSpacesMove(t *testing.T) {
 	slow.Test(t)
-	t.Parallel()
 	ctx, peers := t.Context(), eagerCommunity(t, 3, time.Hour)
 	rent(t, peers, "abc")
 	ana := testnet.Device(t, "Ana", peers...)
@@ -74,10 +80,8 @@ func TestTwoOperatorsWriteOffAProviderAndItsSpacesMove(t *testing.T) {
 }
 
 func TestOneCommandGivesASpaceNewHostsWhichItsMembersFill(t *testing.T) {
-	t.Parallel()
 	for name, lost := range map[string]int{"most": 2, "all": 3} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, name, func(t *testing.T) {
 			ctx, peers, key := t.Context(), testnet.Community(t, 6), identity.NewRecovery()
 			ana, ben := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: key}, peers...).Start(), testnet.Device(t, "Ben", peers...)
 			ana.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })
@@ -114,7 +118,10 @@ func TestOneCommandGivesASpaceNewHostsWhichItsMembersFill(t *testing.T) {
 }
 
 func TestAnOwnerWhoReachesNobodyGivesUpNoHost(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerWhoReachesNobodyGivesUpNoHost)
+}
+
+func testAnOwnerWhoReachesNobodyGivesUpNoHost(t *testing.T) {
 	hosts, ana, _ := hostedDesk(t)
 	for _, p := range hosts {
 		p.Stop()

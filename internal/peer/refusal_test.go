@@ -364,7 +364,10 @@ func TestADeviceThatLacksRecordsGivesNoFlatRefusal(t *testing.T) {
 }
 
 func TestAnOfflineRefusalSaysHowOldItMayBe(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOfflineRefusalSaysHowOldItMayBe)
+}
+
+func testAnOfflineRefusalSaysHowOldItMayBe(t *testing.T) {
 	d := newDesk(t)
 	d.admit(client.Read)
 	d.ana.Stop()

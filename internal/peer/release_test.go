@@ -10,8 +10,7 @@ import (
 
 func TestAnOwnerIsToldWhomARestartedHostWaitsForAndCanEndTheWait(t *testing.T) {
 	for _, byRelease := range []bool{true, false} {
-		t.Run(map[bool]string{true: "by a release", false: "by removing the absent admin"}[byRelease], func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, map[bool]string{true: "by a release", false: "by removing the absent admin"}[byRelease], func(t *testing.T) {
 			ctx, host := t.Context(), testnet.Community(t, 1)[0]
 			ana, ben, cat := newDecider(t, "Ana", host), newDecider(t, "Ben", host), testnet.Device(t, "Cat", host)
 			newSpace(t, ana.Peer, "desk", host)

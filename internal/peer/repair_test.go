@@ -45,7 +45,10 @@ func awaitReplaced(t *testing.T, at *testnet.Peer, space string, gone *testnet.P
 }
 
 func TestADrainMovesWhatItCanAndSaysWhenItIsSafe(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADrainMovesWhatItCanAndSaysWhenItIsSafe)
+}
+
+func testADrainMovesWhatItCanAndSaysWhenItIsSafe(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 4, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	space := newSpace(t, ana, "desk")
@@ -80,7 +83,10 @@ func TestADrainMovesWhatItCanAndSaysWhenItIsSafe(t *testing.T) {
 }
 
 func TestAnOwnerFindsItsSpaceThroughAMemberAfterEveryHostHasBeenReplaced(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerFindsItsSpaceThroughAMemberAfterEveryHostHasBeenReplaced)
+}
+
+func testAnOwnerFindsItsSpaceThroughAMemberAfterEveryHostHasBeenReplaced(t *testing.T) {
 	peers := eagerCommunity(t, 7, 200*time.Millisecond)
 	ana := testnet.Device(t, "Ana", peers...)
 	space := newSpace(t, ana, "desk")
@@ -100,7 +106,10 @@ func TestAnOwnerFindsItsSpaceThroughAMemberAfterEveryHostHasBeenReplaced(t *test
 }
 
 func TestItTakesTwoMembersToExpelAThirdWhoseSpacesThenMove(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testItTakesTwoMembersToExpelAThirdWhoseSpacesThenMove)
+}
+
+func testItTakesTwoMembersToExpelAThirdWhoseSpacesThenMove(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 4, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	space := newSpace(t, ana, "desk")
@@ -145,7 +154,10 @@ func TestItTakesTwoMembersToExpelAThirdWhoseSpacesThenMove(t *testing.T) {
 }
 
 func TestAHostThatAnOwnerRemovesIsNotReplacedUntilTheyAsk(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostThatAnOwnerRemovesIsNotReplacedUntilTheyAsk)
+}
+
+func testAHostThatAnOwnerRemovesIsNotReplacedUntilTheyAsk(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 4, 200*time.Millisecond)
 	ana := testnet.Device(t, "Ana", peers...)
 	space := newSpace(t, ana, "desk")
@@ -181,7 +193,10 @@ func TestASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid(t *testing.T) {
 }
 
 func TestASpaceFromBeforePoliciesShedsItsExtraHostsOnlyWhenAsked(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceFromBeforePoliciesShedsItsExtraHostsOnlyWhenAsked)
+}
+
+func testASpaceFromBeforePoliciesShedsItsExtraHostsOnlyWhenAsked(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 5, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	old, named := newSpace(t, ana, "old", peers...), newSpace(t, ana, "named", peers...)

@@ -19,7 +19,10 @@ import (
 )
 
 func TestARevocationReportsWhatItsDryRunDid(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARevocationReportsWhatItsDryRunDid)
+}
+
+func testARevocationReportsWhatItsDryRunDid(t *testing.T) {
 	ana := testnet.Device(t, "Ana")
 	req := importEditor(t, ana, 10, 4)
 	req.DryRun = true
@@ -39,7 +42,10 @@ func TestARevocationReportsWhatItsDryRunDid(t *testing.T) {
 }
 
 func TestWhoeverLeavesASpaceIsStillToldItsNames(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWhoeverLeavesASpaceIsStillToldItsNames)
+}
+
+func testWhoeverLeavesASpaceIsStillToldItsNames(t *testing.T) {
 	host := testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host)
 	space := newSpace(t, ana, "desk", host)

@@ -9,7 +9,10 @@ import (
 )
 
 func TestABareAddressIsTrustedOnlyTheFirstTime(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testABareAddressIsTrustedOnlyTheFirstTime)
+}
+
+func testABareAddressIsTrustedOnlyTheFirstTime(t *testing.T) {
 	first := testnet.Community(t, 1)[0]
 	address := first.Config.Listen
 	rita := testnet.New(t, peer.InitOptions{Name: "rita"})

@@ -31,7 +31,10 @@ func (b *logBuffer) Write(p []byte) (int, error) {
 }
 
 func TestAnEditReachesExactlyThePermittedDevices(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnEditReachesExactlyThePermittedDevices)
+}
+
+func testAnEditReachesExactlyThePermittedDevices(t *testing.T) {
 	ctx, logs := t.Context(), new(logBuffer)
 	hosts := testnet.Community(t, 3)
 	ana := testnet.New(t, peer.InitOptions{Name: "Anastasia"}, hosts[0])
@@ -98,7 +101,10 @@ func TestAnEditReachesExactlyThePermittedDevices(t *testing.T) {
 }
 
 func TestRevokingAnEditorCutsOffTheirInvitees(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testRevokingAnEditorCutsOffTheirInvitees)
+}
+
+func testRevokingAnEditorCutsOffTheirInvitees(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	space := newSpace(t, ana, "desk", host)
@@ -143,7 +149,10 @@ func TestRevokingAnEditorCutsOffTheirInvitees(t *testing.T) {
 }
 
 func TestARevocationThatLeavesARouteIsNoSuccess(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARevocationThatLeavesARouteIsNoSuccess)
+}
+
+func testARevocationThatLeavesARouteIsNoSuccess(t *testing.T) {
 	ctx := t.Context()
 	ana, ben := testnet.Device(t, "Ana"), testnet.New(t, peer.InitOptions{Name: "Ben"})
 	befriend(t, ana, ben)
@@ -174,7 +183,10 @@ func TestARevocationThatLeavesARouteIsNoSuccess(t *testing.T) {
 }
 
 func TestUnsavedWorkIsExportedWhenAccessIsLost(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testUnsavedWorkIsExportedWhenAccessIsLost)
+}
+
+func testUnsavedWorkIsExportedWhenAccessIsLost(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -204,7 +216,10 @@ func TestUnsavedWorkIsExportedWhenAccessIsLost(t *testing.T) {
 }
 
 func TestALateCutIsShownAndReissued(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALateCutIsShownAndReissued)
+}
+
+func testALateCutIsShownAndReissued(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host), testnet.Device(t, "Cleo")
 	space := newSpace(t, ana, "desk", host).Space
@@ -263,7 +278,10 @@ func TestALateCutIsShownAndReissued(t *testing.T) {
 }
 
 func TestAStrangersGrantWaitsForConsent(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAStrangersGrantWaitsForConsent)
+}
+
+func testAStrangersGrantWaitsForConsent(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host)
 	for _, name := range []string{"one", "two", "three"} {
@@ -293,7 +311,10 @@ func TestAStrangersGrantWaitsForConsent(t *testing.T) {
 }
 
 func TestNames(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testNames)
+}
+
+func testNames(t *testing.T) {
 	ctx := t.Context()
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	own, theirs := newSpace(t, ben, "café"), newSpace(t, ana, "cafe\u0301")
@@ -328,7 +349,10 @@ func TestNames(t *testing.T) {
 }
 
 func TestJoinReturnsOnceTheGrantCanBeUsed(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testJoinReturnsOnceTheGrantCanBeUsed)
+}
+
+func testJoinReturnsOnceTheGrantCanBeUsed(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -343,7 +367,10 @@ func TestJoinReturnsOnceTheGrantCanBeUsed(t *testing.T) {
 }
 
 func TestAGrantFromAStaleCardSkipsARetiredDevice(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAGrantFromAStaleCardSkipsARetiredDevice)
+}
+
+func testAGrantFromAStaleCardSkipsARetiredDevice(t *testing.T) {
 	ctx, host, person := t.Context(), testnet.Community(t, 1)[0], identity.NewRecovery()
 	stolen := identity.NewDevice(person)
 	ben := testnet.New(t, peer.InitOptions{Name: "Ben", Recovery: person, Settings: client.Settings{FollowStrangers: true}}, host)
@@ -385,7 +412,10 @@ func TestANameNeverStandsInForAnotherSpacesID(t *testing.T) {
 }
 
 func TestAnUnsavedCommentIsExportedWhenAccessIsLost(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnUnsavedCommentIsExportedWhenAccessIsLost)
+}
+
+func testAnUnsavedCommentIsExportedWhenAccessIsLost(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)

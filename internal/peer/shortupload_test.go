@@ -10,7 +10,10 @@ import (
 )
 
 func TestAnUploadThatIsShorterThanAnnouncedMakesNoVersion(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnUploadThatIsShorterThanAnnouncedMakesNoVersion)
+}
+
+func testAnUploadThatIsShorterThanAnnouncedMakesNoVersion(t *testing.T) {
 	ana := testnet.Device(t, "Ana")
 	newSpace(t, ana, "paper")
 	ana.Write("paper:film", "whole", client.Local)

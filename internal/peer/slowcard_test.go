@@ -37,7 +37,10 @@ func (c stallingConn) Write(b []byte) (int, error) {
 }
 
 func TestAGrantToABareIDWaitsForASlowLookupOfTheCard(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAGrantToABareIDWaitsForASlowLookupOfTheCard)
+}
+
+func testAGrantToABareIDWaitsForASlowLookupOfTheCard(t *testing.T) {
 	host, network := testnet.Community(t, 1)[0], &stalling{}
 	ana, ben := testnet.New(t, peer.InitOptions{Name: "Ana"}, host), testnet.Device(t, "Ben", host)
 	ana.Config.Network = network

@@ -90,7 +90,10 @@ func TestAWithdrawalThatOnlyTheDevicesFileHadOutlastsARestore(t *testing.T) {
 }
 
 func TestAnInvitationUndoesOnlyARemovalThatItHadSeen(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnInvitationUndoesOnlyARemovalThatItHadSeen)
+}
+
+func testAnInvitationUndoesOnlyARemovalThatItHadSeen(t *testing.T) {
 	hosts := testnet.Community(t, 1)
 	editor, admin, sam := testnet.Device(t, "editor", hosts...), testnet.Device(t, "admin", hosts...), testnet.Device(t, "sam", hosts...)
 	newSpace(t, editor, "paper")
@@ -111,7 +114,10 @@ func TestAnInvitationUndoesOnlyARemovalThatItHadSeen(t *testing.T) {
 }
 
 func TestAnInvitationOutlivesNewTermsButNotItsInvitersRemoval(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnInvitationOutlivesNewTermsButNotItsInvitersRemoval)
+}
+
+func testAnInvitationOutlivesNewTermsButNotItsInvitersRemoval(t *testing.T) {
 	hosts := testnet.Community(t, 1)
 	editor, admin, holder := testnet.Device(t, "editor", hosts...), testnet.Device(t, "admin", hosts...), testnet.Device(t, "holder", hosts...)
 	newSpace(t, editor, "paper")

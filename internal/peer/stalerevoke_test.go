@@ -35,7 +35,10 @@ func TestRevokeReportsAccessThatItHeardOfWhileItWaited(t *testing.T) {
 }
 
 func TestRevokeDoesNotPassOffAccessAsGone(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testRevokeDoesNotPassOffAccessAsGone)
+}
+
+func testRevokeDoesNotPassOffAccessAsGone(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, sam := testnet.Device(t, "Ana"), testnet.Device(t, "Sam")
 	newSpace(t, ana, "desk", host)

@@ -27,7 +27,10 @@ func replaceAll(t *testing.T, space client.Space, peers []*testnet.Peer, member 
 }
 
 func TestWhoeverWasAwayWhileEveryHostWasReplacedFindsTheSpaceWithNoMemberOnline(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWhoeverWasAwayWhileEveryHostWasReplacedFindsTheSpaceWithNoMemberOnline)
+}
+
+func testWhoeverWasAwayWhileEveryHostWasReplacedFindsTheSpaceWithNoMemberOnline(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond)
 	ana, ben, invited := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...), testnet.Device(t, "Cy", peers...)
 	space := newSpace(t, ana, "desk")
@@ -47,7 +50,10 @@ func TestWhoeverWasAwayWhileEveryHostWasReplacedFindsTheSpaceWithNoMemberOnline(
 }
 
 func TestALinkToAPublicDocumentOutlivesItsHosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALinkToAPublicDocumentOutlivesItsHosts)
+}
+
+func testALinkToAPublicDocumentOutlivesItsHosts(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond)
 	ana, follower, latecomer := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...), testnet.Device(t, "Cy", peers...)
 	space := newSpace(t, ana, "desk")
@@ -74,7 +80,10 @@ func TestALinkToAPublicDocumentOutlivesItsHosts(t *testing.T) {
 }
 
 func TestAskingAroundShowsAStrangerNoSpaceAndNoPrivateDocument(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAskingAroundShowsAStrangerNoSpaceAndNoPrivateDocument)
+}
+
+func testAskingAroundShowsAStrangerNoSpaceAndNoPrivateDocument(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 3)
 	ana, stranger := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...)
 	space := must(authority.ParseSpaceID(newSpace(t, ana, "desk", peers...).Space))(t)
@@ -102,7 +111,10 @@ func TestAskingAroundShowsAStrangerNoSpaceAndNoPrivateDocument(t *testing.T) {
 }
 
 func TestAHostThatReturnsAfterAllTheOthersWereReplacedCanBeDrained(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostThatReturnsAfterAllTheOthersWereReplacedCanBeDrained)
+}
+
+func testAHostThatReturnsAfterAllTheOthersWereReplacedCanBeDrained(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond)
 	ana := testnet.Device(t, "Ana", peers...)
 	space := newSpace(t, ana, "desk")

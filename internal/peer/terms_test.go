@@ -10,7 +10,10 @@ import (
 )
 
 func TestSharingAgainReplacesTheRightToInviteAndTheHistory(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testSharingAgainReplacesTheRightToInviteAndTheHistory)
+}
+
+func testSharingAgainReplacesTheRightToInviteAndTheHistory(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	newSpace(t, ana, "desk", host)
@@ -46,7 +49,10 @@ func TestSharingAgainReplacesTheRightToInviteAndTheHistory(t *testing.T) {
 }
 
 func TestALastDayThatAnotherRouteOutlastsIsNotPassedOffAsTheEnd(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALastDayThatAnotherRouteOutlastsIsNotPassedOffAsTheEnd)
+}
+
+func testALastDayThatAnotherRouteOutlastsIsNotPassedOffAsTheEnd(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana"), testnet.Device(t, "Ben")
 	newSpace(t, ana, "desk", host)
@@ -59,7 +65,10 @@ func TestALastDayThatAnotherRouteOutlastsIsNotPassedOffAsTheEnd(t *testing.T) {
 }
 
 func TestAcceptingAnInvitationTakesNothingAway(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAcceptingAnInvitationTakesNothingAway)
+}
+
+func testAcceptingAnInvitationTakesNothingAway(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben := testnet.Device(t, "Ana", host), testnet.Device(t, "Ben", host)
 	newSpace(t, ana, "desk", host)
@@ -72,7 +81,10 @@ func TestAcceptingAnInvitationTakesNothingAway(t *testing.T) {
 }
 
 func TestNewTermsFromADeviceThatIsBehindBringBackNoInvitee(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testNewTermsFromADeviceThatIsBehindBringBackNoInvitee)
+}
+
+func testNewTermsFromADeviceThatIsBehindBringBackNoInvitee(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	space := newSpace(t, ana, "desk", host).Space
@@ -95,7 +107,10 @@ func TestNewTermsFromADeviceThatIsBehindBringBackNoInvitee(t *testing.T) {
 }
 
 func TestInviteesEndOnALastDayThatTheirInviterIsGivenLater(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testInviteesEndOnALastDayThatTheirInviterIsGivenLater)
+}
+
+func testInviteesEndOnALastDayThatTheirInviterIsGivenLater(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	ana, ben, cleo := testnet.Device(t, "Ana"), testnet.Device(t, "Ben"), testnet.Device(t, "Cleo")
 	newSpace(t, ana, "desk", host)

@@ -16,7 +16,10 @@ import (
 )
 
 func TestAnOwnerRecoversASpaceWhoseHostsHaveAllChangedWithNobodyOnline(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerRecoversASpaceWhoseHostsHaveAllChangedWithNobodyOnline)
+}
+
+func testAnOwnerRecoversASpaceWhoseHostsHaveAllChangedWithNobodyOnline(t *testing.T) {
 	ctx, peers, key := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond), identity.NewRecovery()
 	ana, lost := testnet.Device(t, "Ana", peers...), testnet.New(t, peer.InitOptions{Name: "Ben", Recovery: key}, peers...).Start()
 	lost.AwaitStatus("to know every community peer", func(s client.Status) bool { return s.Directory == len(peers) })
@@ -76,7 +79,10 @@ func TestARestoredHostTakesBackItsSpacesThoughItHostsOnlyForOthersNow(t *testing
 }
 
 func TestADrainSaysSoIfNoSpareWillHostForTheOwner(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testADrainSaysSoIfNoSpareWillHostForTheOwner)
+}
+
+func testADrainSaysSoIfNoSpareWillHostForTheOwner(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 4, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	hosts := hostsIn(newSpace(t, ana, "desk"), peers)
@@ -92,7 +98,10 @@ func TestADrainSaysSoIfNoSpareWillHostForTheOwner(t *testing.T) {
 }
 
 func TestTheLastPeerIsNotSafeToSwitchOffWhileItHasSomeonesMail(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheLastPeerIsNotSafeToSwitchOffWhileItHasSomeonesMail)
+}
+
+func testTheLastPeerIsNotSafeToSwitchOffWhileItHasSomeonesMail(t *testing.T) {
 	ctx, last := t.Context(), testnet.Community(t, 1)[0]
 	testnet.Device(t, "Ana", last).Running.AwaitWayBack(ctx, time.Second)
 	must(last.SetDrain(ctx, client.DrainRequest{}))(t)
@@ -103,7 +112,10 @@ func TestTheLastPeerIsNotSafeToSwitchOffWhileItHasSomeonesMail(t *testing.T) {
 }
 
 func TestASpaceThatIsLeftWithTooFewHostsIsShortOfACopy(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceThatIsLeftWithTooFewHostsIsShortOfACopy)
+}
+
+func testASpaceThatIsLeftWithTooFewHostsIsShortOfACopy(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 3, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	newSpace(t, ana, "desk")
@@ -118,7 +130,10 @@ func TestASpaceThatIsLeftWithTooFewHostsIsShortOfACopy(t *testing.T) {
 }
 
 func TestAHostThatHasLostItsStoreIsNotSafeToSwitchOff(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostThatHasLostItsStoreIsNotSafeToSwitchOff)
+}
+
+func testAHostThatHasLostItsStoreIsNotSafeToSwitchOff(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 2)
 	ana, host := testnet.Device(t, "Ana", peers...), peers[0]
 	space := newSpace(t, ana, "desk", host).Space
@@ -139,7 +154,10 @@ func TestAHostThatHasLostItsStoreIsNotSafeToSwitchOff(t *testing.T) {
 }
 
 func TestAHostThatDeclinesItsOwnSpaceIsNotSafeToSwitchOff(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAHostThatDeclinesItsOwnSpaceIsNotSafeToSwitchOff)
+}
+
+func testAHostThatDeclinesItsOwnSpaceIsNotSafeToSwitchOff(t *testing.T) {
 	for _, named := range []int{1, 3} {
 		ctx, peers := t.Context(), testnet.Community(t, 3)
 		ana, host := testnet.Device(t, "Ana", peers...), peers[0]

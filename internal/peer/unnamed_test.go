@@ -9,7 +9,10 @@ import (
 )
 
 func TestASpaceWhoseNameHasNotArrivedIsNotDenied(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceWhoseNameHasNotArrivedIsNotDenied)
+}
+
+func testASpaceWhoseNameHasNotArrivedIsNotDenied(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 3)
 	ana := testnet.Device(t, "Ana", hosts...)
 	space := newSpace(t, ana, "desk", hosts...).Space

@@ -10,10 +10,8 @@ import (
 )
 
 func TestAddingAHostThatCannotBeSeatedNamesTheCure(t *testing.T) {
-	t.Parallel()
 	for cure, count := range map[string]int{"host replace": 2, "host release": 1} {
-		t.Run(cure, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, cure, func(t *testing.T) {
 			peers := testnet.Community(t, 3)
 			ana, admin := testnet.Device(t, "Ana", peers...), testnet.Device(t, "Ben", peers...)
 			newSpace(t, ana, "desk", peers[:count]...)
@@ -39,7 +37,10 @@ func TestAddingAHostThatCannotBeSeatedNamesTheCure(t *testing.T) {
 }
 
 func TestALoneHostAtItsQuotaGetsAFellow(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALoneHostAtItsQuotaGetsAFellow)
+}
+
+func testALoneHostAtItsQuotaGetsAFellow(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 2)
 	ana := testnet.Device(t, "Ana", peers...)
 	newSpace(t, ana, "desk", peers[0])

@@ -8,7 +8,10 @@ import (
 )
 
 func TestAnOwnerWithoutThePublishersKeyTakesStoriesDownAndCorrectsThem(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnOwnerWithoutThePublishersKeyTakesStoriesDownAndCorrectsThem)
+}
+
+func testAnOwnerWithoutThePublishersKeyTakesStoriesDownAndCorrectsThem(t *testing.T) {
 	ctx, host := t.Context(), testnet.Community(t, 1)[0]
 	deputy, trustee := newDecider(t, "Deputy", host), newDecider(t, "Trustee", host)
 	n := paper{t, host, testnet.Device(t, "Editor", host), deputy.Peer, testnet.Device(t, "Reader", host)}

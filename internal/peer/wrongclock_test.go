@@ -10,7 +10,10 @@ import (
 )
 
 func TestAnInvitationOutlastsASpellOfAFastClock(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnInvitationOutlastsASpellOfAFastClock)
+}
+
+func testAnInvitationOutlastsASpellOfAFastClock(t *testing.T) {
 	editor, guest := testnet.Device(t, "editor", testnet.Community(t, 1)...), testnet.Device(t, "guest")
 	newSpace(t, editor, "paper")
 	link := must(editor.Invite(t.Context(), client.InviteRequest{Scope: "paper"}))(t)

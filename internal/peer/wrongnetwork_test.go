@@ -10,7 +10,10 @@ import (
 )
 
 func TestARecoveryLeavesANetworkThatHasNoTraceOfThePerson(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testARecoveryLeavesANetworkThatHasNoTraceOfThePerson)
+}
+
+func testARecoveryLeavesANetworkThatHasNoTraceOfThePerson(t *testing.T) {
 	ctx, right, wrong := t.Context(), testnet.Community(t, 2), testnet.Community(t, 2)
 	key := identity.NewRecovery()
 	device := func(hosts []*testnet.Peer) *testnet.Peer {
