@@ -16,6 +16,9 @@ var (
 	// formatWord matches a year in a format, or what only looks like one.
 	formatWord = regexp.MustCompile(`"[^"]*"|\\.|[yY]+`)
 	longNumber = regexp.MustCompile(`^-?\d([.,]\d+)?E\+[12]\d$`)
+	// formatLiteral matches what a format writes as it stands, and alteringCode a condition, a scale, or a section that shows nothing.
+	formatLiteral = regexp.MustCompile(`"[^"]*"|[\\_*].`)
+	alteringCode  = regexp.MustCompile(`\[[<>=]|[0#?],+([^0#?,]|$)|^;|;;|;$`)
 	// cellPens matches the formatting that a [pen] has.
 	cellPens = regexp.MustCompile(`<(\w+:)?(strike|vertAlign)\b`)
 )
@@ -55,6 +58,24 @@ func spellOutYears(book *excelize.File) error {
 		book.Styles.CellXfs.Xf[i].NumFmtID = book.Styles.CellXfs.Xf[added].NumFmtID
 	}
 	return nil
+}
+
+// showStoredValues takes away each format that could make a number read as another, or as none. The library does not even judge conditions.
+func showStoredValues(book *excelize.File) {
+	if book.Styles == nil || book.Styles.CellXfs == nil || book.Styles.NumFmts == nil {
+		return
+	}
+	altering := map[int]bool{}
+	for _, format := range book.Styles.NumFmts.NumFmt {
+		sections := strings.Split(format.FormatCode, ";")
+		losesSign := len(sections) > 1 && !strings.ContainsAny(sections[1], "-−(@")
+		altering[format.NumFmtID] = losesSign || alteringCode.MatchString(formatLiteral.ReplaceAllString(format.FormatCode, " "))
+	}
+	for i, style := range book.Styles.CellXfs.Xf {
+		if style.NumFmtID != nil && altering[*style.NumFmtID] {
+			book.Styles.CellXfs.Xf[i].NumFmtID = new(int)
+		}
+	}
 }
 
 // eachRow visits a sheet's rows, with their cells as they are shown, and the values that those do not show.

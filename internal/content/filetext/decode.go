@@ -70,10 +70,12 @@ func AsUTF8(file []byte) string {
 var (
 	quoted     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 	pageEntity = regexp.MustCompile(`&#?\w+;`)
+	// terminalCode matches what sets a colour or moves the cursor.
+	terminalCode = regexp.MustCompile(`\x1b(\[[0-?]*[ -/]*[@-~]|[ -/]+[0-~])`)
 )
 
 // writePlain writes a text, and after it what its lines say once JSON's escapes and HTML's entities
-// are spelt out. Both are kept, since nothing shows whether a backslash or an ampersand is meant as one.
+// are spelt out, and a terminal's codes left out. Both are kept, since nothing shows whether a backslash or an ampersand is meant as one.
 func (e *extraction) writePlain(text string) error {
 	err := e.write(text)
 	for line := range strings.Lines(text) {
@@ -91,6 +93,9 @@ func (e *extraction) writePlain(text string) error {
 		}
 		if strings.Contains(spelt, "&") {
 			spelt = pageEntity.ReplaceAllStringFunc(spelt, html.UnescapeString)
+		}
+		if strings.Contains(spelt, "\x1b") {
+			spelt = terminalCode.ReplaceAllString(spelt, "")
 		}
 		if spelt != line {
 			err = e.write("\n\n" + spelt)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"slices"
@@ -29,7 +30,8 @@ const (
 	Encoding    Gap = "encoding"     // text whose letters may be stored in a way that is not understood
 	Damaged     Gap = "damaged"
 	TooLarge    Gap = "too_large"
-	TooHard     Gap = "too_hard" // reading it ran out of time or memory, or failed
+	TooHard     Gap = "too_hard"    // reading it ran out of time or memory, or failed
+	PassedOver  Gap = "passed_over" // a [View] leaves out something that it cannot show, such as a picture or an unknown element
 )
 
 // gapError is how a reader reports a gap. Any other error means [Damaged].
@@ -64,12 +66,19 @@ type Envelope struct {
 }
 
 // Load reads a file into memory. If its start shows that no reader would find words in it, it says why and spares the rest.
-func Load(content io.Reader, size int64) ([]byte, Gap, error) {
+func Load(content io.Reader, size int64) ([]byte, Gap, error) { return load(content, size, false) }
+
+// LoadForSearch is Load for [Plain] and [ExtractForSearch].
+func LoadForSearch(content io.Reader, size int64) ([]byte, Gap, error) {
+	return load(content, size, true)
+}
+
+func load(content io.Reader, size int64, toSearch bool) ([]byte, Gap, error) {
 	head := make([]byte, min(size, headSize))
 	if _, err := io.ReadFull(content, head); err != nil {
 		return nil, "", err
 	}
-	if _, gap := readerFor(head); gap != "" {
+	if _, gap := readerFor(head); gap != "" && (!toSearch || !hasStrayNULs(head)) {
 		return nil, gap, nil
 	} else if size > MaxFile {
 		return nil, TooLarge, nil
@@ -181,11 +190,17 @@ type extraction struct {
 	toShow bool
 	marks  []mark
 	styles styles
+	// numbered are its styles of lists that have numbers.
+	numbered map[string]bool
+	// passedOver is set once something has been left out that the file's own program would show.
+	passedOver bool
 	// withoutNotes leaves out of those the footnotes and comments that stand inside a paragraph.
 	withoutNotes bool
 	// toSearch is set if asides and doubts are wanted.
 	toSearch bool
 	asides   strings.Builder
+	// attached has the hashes of the files that PDFium has found in PDFs.
+	attached map[[sha256.Size]byte]bool
 }
 
 func (e *extraction) result() Text {
@@ -237,6 +252,9 @@ func (e *extraction) aside(words string) {
 }
 
 func (e *extraction) read(file []byte) error {
+	if e.toSearch && hasStrayNULs(file) {
+		file = bytes.ReplaceAll(file, []byte{0}, []byte(" "))
+	}
 	read, gap := readerFor(file)
 	switch {
 	case gap == NoText && IsPicture(file):

@@ -37,6 +37,9 @@ func (e *extraction) readMessage(file []byte) error {
 			e.doubt(name, doubt)
 		}
 	}
+	for _, loose := range letter.outside() {
+		e.asideText(loose.text)
+	}
 	return e.eachOfMessage(letter, func(m member) bool {
 		read := (*extraction).read
 		switch m.contentType {

@@ -25,6 +25,8 @@ type member struct {
 	contentType string
 	charset     string
 	attached    bool
+	// breaksWords is set for a flowed text whose lines may end inside a word.
+	breaksWords bool
 	// doubt is set if its name or its content may be misread, and aside is what else describes it.
 	doubt error
 	aside string

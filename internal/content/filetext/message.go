@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"io"
 	"iter"
@@ -24,21 +23,15 @@ var (
 	mailParser   = enmime.NewParser(enmime.RawContent(true), enmime.SkipMalformedParts(true), enmime.MultipartWOBoundaryAsSinglePart(true), enmime.MaxMIMEParts(maxMailParts))
 	endOfHeaders = regexp.MustCompile(`\n\r?\n`)
 	encodedWord  = regexp.MustCompile(`=\?[\w*-]+\?[BbQq]\?`)
+	// deletesSpaces matches the type of a flowed text whose lines may break inside a word (RFC 3676), and softBreak such a break.
+	deletesSpaces = regexp.MustCompile(`(?i)\bdelsp\s*=\s*"?yes`)
+	softBreak     = regexp.MustCompile(`(?m)^-- \r?\n| \r?\n>* ?`)
 )
 
 // message has been cut into its parts.
 type message struct {
 	*enmime.Part
 	source []byte
-}
-
-// lead returns what comes between the headers and the first part, which the library drops.
-func (l message) lead() []byte {
-	before, _, found := bytes.Cut(l.source, []byte("\n--"+l.Boundary))
-	if end := endOfHeaders.FindIndex(before); found && end != nil && l.Boundary != "" {
-		return before[end[1]:]
-	}
-	return nil
 }
 
 func openMessage(file []byte) (message, error) {
@@ -74,13 +67,12 @@ func decodeHeader(value string) (text string, doubt error) {
 
 // eachOfMessage visits the bodies and attachments of a message, with the bytes that were sent. Damage to one stops no other.
 func (e *extraction) eachOfMessage(l message, visit visitor) (failure error) {
-	e.asideText(l.lead())
 	for _, part := range l.DepthMatchAll(func(*enmime.Part) bool { return true }) {
 		uncut := strings.HasPrefix(part.ContentType, "multipart/") && part.FirstChild == nil
 		if uncut || mayLackWords(part) {
 			failure = gapError(Damaged)
 		}
-		if e.asideText(part.Epilogue); part.FirstChild == nil && !visit(memberOf(part)) {
+		if part.FirstChild == nil && !visit(memberOf(part)) {
 			break
 		}
 	}
@@ -106,49 +98,53 @@ func memberOf(part *enmime.Part) member {
 	if naming := part.Header.Get("Content-Disposition") + " " + part.Header.Get("Content-Type"); name == "" && strings.Contains(strings.ToLower(naming), "name") {
 		description, nameDoubt = description+" "+AsUTF8([]byte(naming)), gapError(Encoding)
 	}
-	decode, encodingDoubt := transferDecoder(part.Header.Get("Content-Transfer-Encoding"))
+	open, encodingDoubt := transferDecoded(part.Header.Get("Content-Transfer-Encoding"), part.Content)
 	m := member{
 		name: name, contentType: kind, attached: part.Disposition != "inline",
 		doubt: cmp.Or(nameDoubt, descriptionDoubt, encodingDoubt), aside: description + " " + part.Header.Get("Content-Location"),
-		open: func() (io.Reader, error) { return decode(part.Content), nil },
+		open: func() (io.Reader, error) { return open(), nil },
 	}
 	if strings.HasPrefix(kind, "text/") {
 		if m.attached = part.Disposition == "attachment"; part.Header.Get("Content-Type") != "" { // Otherwise the library supplies ASCII.
 			m.charset = part.Charset
 		}
+		m.breaksWords = deletesSpaces.MatchString(part.Header.Get("Content-Type"))
 	}
 	return m
 }
 
-// transferDecoder returns what undoes a Content-Transfer-Encoding. A body in an unknown one is left as it is, with a doubt.
-func transferDecoder(name string) (decode func([]byte) io.Reader, doubt error) {
+// transferDecoded undoes a Content-Transfer-Encoding. A body in an unknown one is left as it is, with a doubt.
+func transferDecoded(name string, body []byte) (open func() io.Reader, doubt error) {
 	switch strings.ToLower(name) {
 	case "base64":
-		return fromBase64, nil
+		body, doubt = fromBase64(body)
 	case "quoted-printable":
-		return fromQuotedPrintable, nil
+		return func() io.Reader { return fromQuotedPrintable(body) }, nil
 	case "", "7bit", "8bit", "binary":
 	default:
 		doubt = gapError(Encoding)
 	}
-	return func(body []byte) io.Reader { return bytes.NewReader(body) }, doubt
-}
-
-// fromBase64 leaves out white space, as RFC 2045 asks.
-func fromBase64(body []byte) io.Reader {
-	return base64.NewDecoder(base64.StdEncoding, bytes.NewReader(bytes.Join(bytes.Fields(body), nil)))
+	return func() io.Reader { return bytes.NewReader(body) }, doubt
 }
 
 func fromQuotedPrintable(body []byte) io.Reader {
 	return quotedprintable.NewReader(bufio.NewReaderSize(bytes.NewReader(body), len(body)+1)) // for lines of any length
 }
 
-// readable returns a member's content in UTF-8, if it is text and its message names a known character set.
+// readable returns a member's content in UTF-8, if it is text and its message names a known character set. Flowed lines are joined.
 func (e *extraction) readable(m member, content []byte) []byte {
-	if m.charset == "" || !slices.Contains([]kind{plainText, wideText, webPage, mailbox, unknown}, kindOf(content)) {
+	if m.charset != "" && slices.Contains([]kind{plainText, wideText, webPage, mailbox, unknown}, kindOf(content)) {
+		var err error
+		content, err = fromCharset(m.charset, content)
+		e.doubt("", err)
+	}
+	if !m.breaksWords {
 		return content
 	}
-	text, err := fromCharset(m.charset, content)
-	e.doubt("", err)
-	return text
+	return softBreak.ReplaceAllFunc(content, func(found []byte) []byte {
+		if found[0] == '-' { // The line before a signature ends as it stands.
+			return found
+		}
+		return nil
+	})
 }

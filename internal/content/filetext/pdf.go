@@ -3,6 +3,7 @@ package filetext
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -34,7 +35,7 @@ func (e *extraction) readPDF(content []byte) error {
 	if e.aside(titles); file.HasOwnForms() {
 		e.note("its form", gapError(UnknownType))
 	}
-	return err
+	return cmp.Or(err, e.searchUndrawn(content))
 }
 
 // readPDFPage fails only if there is no room for more words.
@@ -59,6 +60,10 @@ func (e *extraction) readPDFPage(file *pdf.File, page int) error {
 
 func (e *extraction) readAttached(attached pdf.Attachment, err error) {
 	if e.note(attached.Name, err); err == nil {
+		if e.attached == nil {
+			e.attached = map[[sha256.Size]byte]bool{}
+		}
+		e.attached[sha256.Sum256(attached.Content)] = true
 		e.readMember(member{name: attached.Name, open: opened(bytes.NewReader(attached.Content))})
 	}
 }

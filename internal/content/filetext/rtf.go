@@ -22,8 +22,10 @@ var (
 	// rtfWordless are groups with nothing to read. Any other that starts with \* is an aside, but for rtfNotes and rtfInline.
 	rtfWordless = strings.Fields(`fonttbl colortbl expandedcolortbl stylesheet pict sp listtext generator listtable listoverridetable latentstyles themedata colorschememapping
 		datastore xmlnstbl rsidtbl pgdsctbl pgptbl datafield objdata objclass pnseclvl pn bkmkend wgrffmtfilter fchars lchars atrfstart atrfend atnref atndate atnparent`)
-	rtfNotes  = strings.Fields("footnote annotation shpinst do")
-	rtfInline = strings.Fields("cs ds ts moMath moMathPara")
+	rtfNotes = strings.Fields("footnote annotation shpinst do")
+	// rtfUnshown begin what a word processor shows, and a view does not: pictures, drawings, forms, formulas and the numbers of lists.
+	rtfUnshown = strings.Fields("pict shp do object formfield moMath listtext")
+	rtfInline  = strings.Fields("cs ds ts moMath moMathPara")
 	// rtfFontKinds each have a font of their own.
 	rtfFontKinds = map[string]int{"ltrch": 0, "loch": 0, "hich": 1, "dbch": 2, "rtlch": 3}
 	// rtfCharsets has the code page of each character set that a font may name, and rtfPages the names of those that are not Windows'.
@@ -39,6 +41,7 @@ type rtf struct {
 	// usualFont is the file's own. interrupted is set once it has had a note or a tracked change.
 	usualFont   int
 	interrupted bool
+	passedOver  bool
 	// asides are in UTF-16, and pictures in hexadecimal.
 	asides   []uint16
 	pictures [][]byte
@@ -128,6 +131,7 @@ func (e *extraction) readRTF(file []byte) error {
 			e.note("", e.inset(picture))
 		}
 	}
+	e.passedOver = e.passedOver || r.passedOver
 	e.doubt("", r.doubt)
 	return r.gap
 }
@@ -196,6 +200,7 @@ func (r *rtf) control(word string, number int) {
 	if r.starred && !isNote && !slices.Contains(rtfInline, word) {
 		r.aside, r.asides = true, append(r.asides, '\n')
 	}
+	r.passedOver = r.passedOver || slices.Contains(rtfUnshown, word)
 	r.hidden = r.hidden || slices.Contains(rtfWordless, word) || isNote && r.withoutNotes
 	switch r.starred, r.isNote, r.interrupted = word == "*", r.isNote || isNote, r.interrupted || isNote; word {
 	case "ansicpg":

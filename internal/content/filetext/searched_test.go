@@ -66,7 +66,7 @@ func TestMailIsReadOrCountedHoweverItWasWrittenAndStored(t *testing.T) {
 		"a footer of words":      {mailWith(encoded + "base64\n\n" + inBase64("to Hansen") + "\nSent by the list\n"), "to", Damaged},
 		"spaces in base64":       {mailWith(encoded + "base64\n\n cGFpZCB0 \nbyBIYW5zZW4= \n"), "paid to Hansen", ""},
 		"big-endian UTF-16":      {mailWith("Content-Type: text/plain; charset=utf-16\n" + encoded + "base64\n\n" + inBase64("\xfe\xff\x00B\x00e\x00r\x00g")), "Berg", ""},
-		"padded lines":           {mailWith(note + inBase64(" and Berg")), "Hansen", Damaged},
+		"padded lines":           {mailWith(note + inBase64(" and Berg")), "Hansen and Berg", ""},
 		"damaged base64":         {mailWith(note + "IGFp!CB0\n"), "Hansen", Damaged},
 		"a long quoted line":     {mailWith(encoded + "quoted-printable\n\n" + strings.Repeat("a ", 5000) + "Troms=C3=B8"), "Tromsø", ""},
 		"no last boundary":       {strings.TrimSuffix(mailOf(note), "--=_b--\n"), "Hansen", Damaged},

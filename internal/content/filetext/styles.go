@@ -19,15 +19,19 @@ type style struct {
 // readStyles adds the styles that a part defines.
 func (e *extraction) readStyles(part []byte) error {
 	if e.styles == nil {
-		e.styles = styles{}
+		e.styles, e.numbered = styles{}, map[string]bool{}
 	}
-	var name string
+	var name, list string
 	var s style
 	return eachToken(part, func(decoder *xml.Decoder, token xml.Token) error {
 		start, _ := token.(xml.StartElement)
 		switch end, _ := token.(xml.EndElement); {
 		case start.Name.Local == "style":
 			name, s = cmp.Or(attribute(start, "styleId"), attribute(start, "name")), style{parent: attribute(start, "parent-style-name")}
+		case start.Name.Local == "list-style":
+			list = attribute(start, "name")
+		case start.Name.Local == "list-level-style-number" && attribute(start, "level") == "1":
+			e.numbered[list] = true
 		case name == "":
 		case end.Name.Local == "style":
 			e.styles[name], name = s, ""
@@ -45,16 +49,15 @@ func (e *extraction) readStyles(part []byte) error {
 // apply returns a pen as an element of formatting changes it. Depth counts the styles that led here.
 func (all styles) apply(p pen, element xml.StartElement, depth int) pen {
 	value := attribute(element, "val")
-	isOn := !slices.Contains([]string{"0", "false", "off"}, value)
 	switch element.Name.Local {
 	case "rStyle", "pStyle":
 		return all.applyNamed(p, value, depth)
 	case "strike":
-		p.struck = isOn
+		p.struck = isOn(value)
 	case "dstrike":
-		p.struck = p.struck || isOn
+		p.struck = p.struck || isOn(value)
 	case "vanish":
-		p.hidden = isOn
+		p.hidden = isOn(value)
 	case "vertAlign":
 		p.rise = riseOf(value)
 	case "position":
@@ -71,6 +74,9 @@ func (all styles) apply(p pen, element xml.StartElement, depth int) pen {
 	}
 	return all.applyNamed(p, attribute(element, "style-name"), depth)
 }
+
+// isOn reads a switch of Word's, which is on if it has no value.
+func isOn(value string) bool { return !slices.Contains([]string{"0", "false", "off"}, value) }
 
 func (all styles) applyNamed(p pen, name string, depth int) pen {
 	if s, is := all[name]; is && depth < maxNesting {
@@ -93,4 +99,15 @@ func riseOf(position string) int {
 	number, _, _ := strings.Cut(position, "%")
 	rise, _ := strconv.ParseFloat(number, 64) // Any other word is the baseline.
 	return int(rise)
+}
+
+// numbers reports whether a style of Word's makes a paragraph part of a list.
+func (all styles) numbers(name string) bool {
+	for range maxNesting {
+		if slices.ContainsFunc(all[name].properties, func(property xml.StartElement) bool { return property.Name.Local == "numPr" }) {
+			return true
+		}
+		name = all[name].parent
+	}
+	return false
 }

@@ -19,6 +19,8 @@ func (e *extraction) readText(file []byte) error {
 // inlineTags can stand inside a word.
 var inlineTags = strings.Fields("a abbr b code em font i ins mark s small span strong sub sup u wbr")
 
+func isInline(tag string) bool { return slices.Contains(inlineTags, tag) }
+
 // wordyPageAttributes have what a link leads to, or words that a reader may be shown.
 var wordyPageAttributes = strings.Fields("href alt title value placeholder aria-label srcdoc")
 
@@ -80,11 +82,13 @@ func (e *extraction) readPage(file []byte) error {
 	page, hidden := html.NewTokenizer(strings.NewReader(text)), false
 	var err error
 	var link pageLink
-	open := pagePens{{}}
+	open, layout := pagePens{{}}, pageLayout{extraction: e}
 	for err == nil && page.Next() != html.ErrorToken { // From memory, the only error is the end.
 		switch token := page.Token(); {
 		case token.Type == html.TextToken && !hidden:
-			err = e.put(open[len(open)-1].pen, token.Data)
+			err = layout.text(open[len(open)-1].pen, token.Data)
+		case token.Type == html.TextToken:
+			e.passedOver = e.passedOver || e.toShow && tellingRule.MatchString(token.Data)
 		case token.Type == html.CommentToken && !strings.HasPrefix(token.Data, "["): // Outlook puts its layout in those.
 			e.aside(token.Data)
 		case token.Type == html.StartTagToken || token.Type == html.EndTagToken || token.Type == html.SelfClosingTagToken:
@@ -101,7 +105,9 @@ func (e *extraction) readPage(file []byte) error {
 				link = linkOf(token, e.words.Len())
 			}
 			hidden = token.Type == html.StartTagToken && (token.Data == "script" || token.Data == "style")
-			if !slices.Contains(inlineTags, token.Data) {
+			if e.toShow {
+				err = layout.tag(token)
+			} else if !isInline(token.Data) {
 				err = e.write("\n")
 			}
 		}

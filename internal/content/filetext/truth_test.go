@@ -52,10 +52,10 @@ func TestATextIsShownWithWhatChangesItsMeaning(t *testing.T) {
 		"a.rtf": {`{\rtf1 10{\super 2}\strike not\strike0{\deleted 5}\revised 9\plain 00}`, all},
 		"a.docx": {word("<p><pPr><rPr><strike/></rPr></pPr>" + run("", "10") + run(`<vertAlign val="superscript"/>`, "2") + run("<strike/>", "not") +
 			"<del><r><delText>5</delText></r></del><ins>" + run("", "9") + "</ins>" + run(`<strike val="0"/>`, "00") + "</p>"), all},
-		"a.odt": {packed("mimetype", "text", "content.xml", `<c><automatic-styles><style name="a"><text-properties text-position="33% 58%"/></style>`+
+		"a.odt": {packed("mimetype", "text", "content.xml", `<document-content><automatic-styles><style name="a"><text-properties text-position="33% 58%"/></style>`+
 			`<style name="b"><text-properties text-line-through-style="solid"/></style></automatic-styles>`+
 			`<changed-region id="d"><deletion><p>5</p></deletion></changed-region><changed-region id="i"><insertion/></changed-region>`+
-			`<p>10<span style-name="a">2</span><span style-name="b">not</span> <change change-id="d"/><change-start change-id="i"/>9<change-end/>00</p></c>`), spaced},
+			`<p>10<span style-name="a">2</span><span style-name="b">not</span> <change change-id="d"/><change-start change-id="i"/>9<change-end/>00</p></document-content>`), spaced},
 		"a.pptx":       {packed("ppt/presentation.xml", "", "ppt/slides/slide1.xml", `<p><r><t>10</t></r><r><rPr baseline="30000"/><t>x</t></r><r><rPr strike="sngStrike"/><t>not</t></r></p>`), "10^(x){del not}"},
 		"a.eml":        {"Content-Type: text/html\n\n10<sup>2</sup> <span style='text-decoration: line-through'>not</span> paid", "10² [struck out: not] paid"},
 		"link.eml":     {"Content-Type: text/html\n\n<a href='https://a.example/'>b.example</a> or <a href='mailto:c@d.example'>c@d.example</a>", "b.example <https://a.example/> or c@d.example"},

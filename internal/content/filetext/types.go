@@ -72,6 +72,14 @@ func kindOf(file []byte) kind {
 	return plainText
 }
 
+// hasStrayNULs reports whether a file would be text but for a few zero bytes, such as logs and exports have.
+func hasStrayNULs(file []byte) bool {
+	const leastApart = 32
+	head := file[:min(len(file), headSize)]
+	return kindOf(file) == unknown && leastApart*bytes.Count(head, []byte{0}) <= len(head) &&
+		!slices.ContainsFunc(head, func(b byte) bool { return b > 0 && b < '\t' || b > '\r' && b < 0x1b })
+}
+
 // readerFor picks a reader by a file's content, or says why there is none.
 func readerFor(file []byte) (reader, Gap) {
 	switch kindOf(file) {

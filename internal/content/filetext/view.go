@@ -86,6 +86,9 @@ func init() {
 			err = v.show(v.readable(v.taken, file))
 		}
 		v.note("", err)
+		if v.passedOver {
+			v.note("", gapError(PassedOver))
+		}
 		v.Spans, v.Gap = v.spans(), v.gap
 		return v.View
 	}))
@@ -232,6 +235,7 @@ func (v *viewing) showZIP(file []byte) error {
 	case !z.office:
 		return v.list(AsArchive, file)
 	case z.workbook:
+		v.knowSheetParts(z.File)
 		return v.showWorkbook(file)
 	case bytes.HasSuffix(part("mimetype"), []byte(".spreadsheet")) && !slices.ContainsFunc(z.File, v.listsEncryption):
 		v.note("", v.readStyles(part("styles.xml")))

@@ -27,6 +27,7 @@ func (v *viewing) showMessage(file []byte) error {
 	}
 	var bodies [][]string
 	index := -1
+	defer v.showOutside(letter)
 	return v.eachOfMessage(letter, func(m member) bool {
 		content, err := v.unpack(m)
 		v.note("", cmp.Or(err, m.doubt))
@@ -40,6 +41,7 @@ func (v *viewing) showMessage(file []byte) error {
 		if m.contentType == "text/html" {
 			page := extraction{toShow: true}
 			gap = page.readPage(content)
+			v.passedOver = v.passedOver || page.passedOver
 			text = blankLines.ReplaceAllString(page.spelt(), "\n\n")
 		}
 		if words := strings.Fields(text); !slices.ContainsFunc(bodies, func(other []string) bool { return slices.Equal(words, other) }) {
@@ -49,4 +51,14 @@ func (v *viewing) showMessage(file []byte) error {
 		}
 		return true
 	})
+}
+
+// showOutside shows, after the bodies, the words that no mail program would.
+func (v *viewing) showOutside(letter message) {
+	for _, loose := range letter.outside() {
+		if text := strings.TrimSpace(AsUTF8(loose.text)); !loose.isHeader && !mimeNotice.MatchString(text) {
+			v.finds(text)
+			v.note("", v.write("[outside the message's parts: "+text+"]\n\n"))
+		}
+	}
 }

@@ -42,6 +42,8 @@ type proseElement struct {
 	name                string
 	pen                 pen
 	inParagraph, inCell bool
+	// isLayout is set inside a list of properties or the like.
+	isLayout bool
 	// closing is written at its end.
 	closing string
 }
@@ -62,6 +64,8 @@ func (e *extraction) showProseWith(outer pen, part []byte) error {
 				return decoder.Skip()
 			} else if t.Name.Local == "changed-region" {
 				return p.readChange(decoder, t)
+			} else if t.Name.Local == "ffData" {
+				return p.showField(decoder, t, in.pen)
 			}
 			return p.start(in, t)
 		case xml.EndElement:
@@ -89,8 +93,9 @@ func (p *prose) add(with pen, text string) error {
 
 func (p *prose) start(outer proseElement, t xml.StartElement) error {
 	name, signs := t.Name.Local, proseSigns[t.Name.Local]
-	p.open = append(p.open, proseElement{name, p.styles.apply(outer.pen, t, 0), outer.inParagraph, outer.inCell, signs[1]})
+	p.open = append(p.open, proseElement{name, p.styles.apply(outer.pen, t, 0), outer.inParagraph, outer.inCell, outer.isLayout, signs[1]})
 	in := &p.open[len(p.open)-1]
+	p.know(in, t)
 	bars := func(count string, less int) string {
 		n, _ := strconv.Atoi(attribute(t, count)) // Most have none.
 		return strings.Repeat(cellBar, min(max(n, less)-less, maxProseColumns))

@@ -39,6 +39,7 @@ func (v *viewing) showWorkbook(file []byte) error {
 		return err
 	}
 	defer book.Close()
+	showStoredValues(book)
 	anyPens := hasPens(book)
 	for _, name := range book.GetSheetList() {
 		v.addSheet(name)
@@ -70,6 +71,8 @@ func (v *viewing) showOpenSheets(content []byte) error {
 		case start.Name.Local == "table":
 			blankRows = 0
 			v.addSheet(attribute(start, "name"))
+		case start.Name.Local == "shapes", start.Name.Local == "form":
+			v.passedOver = true
 		case start.Name.Local == "table-row":
 			row, blankCells, repeats = nil, 0, repeated(start, "rows")
 		case strings.HasSuffix(start.Name.Local, "table-cell"):
@@ -120,6 +123,7 @@ func (v *viewing) openCell(decoder *xml.Decoder, start xml.StartElement) (text, 
 		cell.Markup, err = openComment.ReplaceAll(cell.Markup, nil), cmp.Or(err, aside.showProse(found[1]))
 	}
 	err = cmp.Or(err, value.showProseWith(v.styles.apply(pen{}, start, 0), cell.Markup))
+	v.passedOver = v.passedOver || value.passedOver
 	text, date := strings.TrimSpace(value.spelt()), attribute(start, "date-value")
 	if year, _, _ := strings.Cut(date, "-"); !strings.Contains(text, year) {
 		text = date

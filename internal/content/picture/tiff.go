@@ -5,12 +5,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"image"
 	"image/jpeg"
 	"io"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/hhrutter/tiff"
 
 	"harborline/internal/base/sandbox"
 )
@@ -55,23 +53,11 @@ func drawPages(input []byte, out io.Writer) error {
 	return cbor.NewEncoder(out).Encode(p)
 }
 
-// pageAt returns nil for a page that cannot be decoded.
-func pageAt(file []byte, start int64) image.Image {
-	if page, err := tiff.DecodeAt(bytes.NewReader(file), start); err == nil {
-		return page
-	}
-	return nil
-}
-
 // pagesOf returns where the directory of each page begins.
 func pagesOf(file []byte) (starts []int64) {
-	var order binary.ByteOrder = binary.BigEndian
-	if file[0] == 'I' {
-		order = binary.LittleEndian
-	}
+	order := orderOf(file)
 	for at, seen := int64(order.Uint32(file[4:])), map[int64]bool{0: true}; !seen[at]; {
 		seen[at], starts = true, append(starts, at)
-		const entrySize = 12
 		if size := int64(len(file)); at+2 <= size {
 			if next := at + 2 + entrySize*int64(order.Uint16(file[at:])); next+4 <= size {
 				at = int64(order.Uint32(file[next:]))

@@ -220,7 +220,7 @@ func (t task) load() (file []byte, mailbox *bufio.Reader, _ schema.SkipReason) {
 	} else if content.Entry.Size <= filetext.MaxFile && startsAsPicture(stream) {
 		return nil, nil, isPicture
 	}
-	file, gap, err := filetext.Load(stream, content.Entry.Size)
+	file, gap, err := filetext.LoadForSearch(stream, content.Entry.Size)
 	if err != nil {
 		return nil, nil, schema.SkippedUnavailable
 	}

@@ -30,7 +30,7 @@ function figure({ jpeg, text }, label, signal) {
  * @param {number} start The page to begin at, counted from zero.
  */
 export function pdfPages(el, signal, source, start = 0) {
-  const [pages, end] = [h('.pdf'), h('', { role: 'status' })];
+  const [unshown, pages, end] = [h(''), h('.pdf'), h('', { role: 'status' })];
   const nearEnd = new IntersectionObserver((seen) => seen.some((entry) => entry.isIntersecting) && more(), { root: document.querySelector('main'), rootMargin: '400%' });
   signal.addEventListener('abort', () => nearEnd.disconnect());
   async function more() {
@@ -38,8 +38,9 @@ export function pdfPages(el, signal, source, start = 0) {
     nearEnd.disconnect();
     fill(end, h('p.muted', 'Drawing the pages…'));
     try {
-      /** @type {{ total: number, pages: Page[] }} */
+      /** @type {{ total: number, pages: Page[], passed_over: boolean }} */
       const drawn = await call('pdf', { ...source, first }, signal);
+      if (drawn.passed_over) fill(unshown, banner('warn', 'This is not the whole file. It also has comments, attachments or a form that are not shown here. Download it to see all of it.'));
       pages.append(...drawn.pages.map((page, i) => figure(page, `Page ${first + i + 1} of ${drawn.total}`, signal)));
       await Promise.allSettled([...pages.querySelectorAll('img')].slice(first - start).map((img) => img.decode())); // They have no height until then.
       fill(end);
@@ -52,6 +53,6 @@ export function pdfPages(el, signal, source, start = 0) {
     nearEnd.disconnect();
     pdfPages(el, signal, source);
   };
-  fill(el, start > 0 && banner('note', `This begins at page ${start + 1}, which has the match.`, button('Show from page 1', rewind)), pages, end);
+  fill(el, start > 0 && banner('note', `This begins at page ${start + 1}, which has the match.`, button('Show from page 1', rewind)), unshown, pages, end);
   more();
 }

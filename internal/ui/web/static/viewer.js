@@ -77,7 +77,7 @@ async function show(body, signal, doc, words) {
       fill(el, bar, pages);
       return pdfPages(pages, signal, sourceOf(doc), view.page);
     }
-    const wordless = view.gap === 'no_text' || view.gap === 'unknown_type';
+    const wordless = view.gap === 'no_text' || view.gap === 'unknown_type' || view.gap === 'passed_over';
     if ([view.headers, view.spans, view.sheets, view.parts].every((list) => list.length === 0) && (view.gap || !doc.edit)) {
       if (wordless && playerFor(doc.path)) return fill(el, bar, await player(doc, signal));
       return fill(el, bar, view.gap && !wordless && banner('warn', `It is ${reasons[view.gap]}.`), noPreview(doc));
@@ -95,9 +95,11 @@ async function show(body, signal, doc, words) {
   }
 }
 
+const passedOver = 'This is not the whole file. It also has something that is not shown here, such as pictures, charts, the numbers of a list or parts of a form. Download it to see all of it.';
+
 function notes(doc, { layout, gap }) {
   const change = doc.followed || doc.trail ? '' : ` To change this file, download it and upload it again${onPhone ? '' : ', or use a synced folder'}.`;
   return [
     layout === 'text' && (change || !/\.(txt|md|markdown)$/i.test(doc.path)) && banner('note', `These are the words alone.${change}`),
-    gap && banner('warn', `Some of the file could not be read: ${reasons[gap]}.`)];
+    gap && banner('warn', gap === 'passed_over' ? passedOver : `Some of the file could not be read: ${reasons[gap]}.`)];
 }
