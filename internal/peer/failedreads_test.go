@@ -125,14 +125,14 @@ func TestNoVersionIsWrittenByARequestInWhichAReadHasFailed(t *testing.T) {
 		return err
 	}
 
-	request, _ := n.editor.Running.WatchReads(t.Context())
+	request := n.editor.Running.WatchReads(t.Context())
 	fails.Store(true)
 	_, err := n.editor.Log(t.Context(), testnet.Doc("paper:story.md"))
 	wantCode(t, err, client.CodeUnavailable)
 	fails.Store(false)
 	wantCode(t, put(request), client.CodeUnavailable)
 	until(t, "a new request to be written", func() bool {
-		request, _ := n.editor.Running.WatchReads(t.Context())
+		request := n.editor.Running.WatchReads(t.Context())
 		return put(request) == nil
 	})
 }

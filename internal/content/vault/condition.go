@@ -43,7 +43,7 @@ func (e *edit) checkAll(w Write) error {
 	if e.s.public && e.meta.Deleted {
 		return nil
 	}
-	return Overlooked(e.ctx)
+	return e.checkReads()
 }
 
 // check runs a check in the document's turn.

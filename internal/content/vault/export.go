@@ -29,7 +29,7 @@ func (v *Vault) export(id Scope) error {
 	if x.scope == nil {
 		x.scope = v.newScope(id)
 	}
-	x.note(v.WithEveryRead(func() { x.exportAll(unsaved) }))
+	x.note(v.watching(Nowhere, func() { x.exportAll(unsaved) })) // No peer repairs what this device has lost access to.
 	if x.unfinished != nil {
 		return fmt.Errorf("work that was unsent when you lost access could not all be copied out yet, so the store keeps it and tries again: %w", x.unfinished)
 	}

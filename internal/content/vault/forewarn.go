@@ -54,7 +54,7 @@ func (v *Vault) forewarnOfBacklog(space authority.SpaceID) error {
 		}
 		t := newStocktake(s, s.latestHorizons())
 		var marks []seal.Listing
-		unread := v.WithEveryRead(func() { marks = append(t.unmarkedEnds(unsaved), t.unmarkedEdits(unsaved)...) })
+		unread := v.watching(Nowhere, func() { marks = append(t.unmarkedEnds(unsaved), t.unmarkedEdits(unsaved)...) })
 		if err := cmp.Or(t.publishMarks(marks), unread); err != nil && !errors.Is(err, ErrForbidden) { // Nobody would heed its page.
 			failed = fmt.Errorf("unsent writes wait until a note that must go ahead of them can be stored: %w", err)
 		}

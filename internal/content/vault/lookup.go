@@ -137,6 +137,7 @@ func (v *Vault) Lookup(in Scope, name string) (Entry, error) {
 	} else if entry.OnlySetAside() {
 		return Entry{}, entry.whySetAside()
 	} else if err := cmp.Or(shown.checkCurrent(), v.node.Reader.Vanished(in.Space, in.ID)); err != nil {
+		v.noteDamage(in.Space, err)
 		return Entry{}, err
 	} else if !shown.live() {
 		return Entry{}, ErrNotFound
@@ -151,6 +152,7 @@ func (v *Vault) lookup(in Scope, name string) (Entry, view, error) {
 	}
 	shown, _, err := s.lookup(name)
 	if err != nil {
+		s.noteDamage(err)
 		return Entry{}, view{}, err
 	}
 	entry := shown.entry()
@@ -229,7 +231,9 @@ func (v *Vault) listUnlisted(in Scope, setAside bool) (entries []Entry, _ error)
 		}
 		if shown, err := s.show(doc); isPassing(err) {
 			return nil, err
-		} else if err == nil && !shown.live() && shown.setAside == setAside {
+		} else if err != nil {
+			s.noteDamage(err)
+		} else if !shown.live() && shown.setAside == setAside {
 			entries = append(entries, shown.entry())
 			entries[len(entries)-1].Path = name
 		}
@@ -321,7 +325,7 @@ func (s *scope) list(docs []replicate.Document, indexed []*slot) (Listing, error
 	})
 	listing := Listing{Entries: slices.DeleteFunc(entries, func(e Entry) bool { return e.Path == "" })}
 	for i, err := range failures {
-		switch {
+		switch s.noteDamage(err); {
 		case isPassing(err):
 			return Listing{}, err
 		case locked[i]:

@@ -161,6 +161,13 @@ var errPublicNote = errors.New("the public scope has no notes")
 // or present reader may have written one: the caller decides whose to believe.
 // If some cannot be read for now, it returns the others with the error.
 func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
+	notes, err := v.Labels(in, topic)
+	v.noteDamage(in.Space, err)
+	return notes, err
+}
+
+// Labels is Notes for names that are only shown. Damage among them stops nothing, so that a device can go on with those that it has.
+func (v *Vault) Labels(in Scope, topic string) ([]Note, error) {
 	s, err := v.scope(in)
 	if err != nil || s.public {
 		return nil, err
@@ -180,11 +187,12 @@ func (v *Vault) Notes(in Scope, topic string) ([]Note, error) {
 
 // EachNote visits every note whose topic has a prefix, even one that its author has replaced since.
 // A device that was put back from a backup replaces notes that it has never seen.
-func (v *Vault) EachNote(in Scope, prefix string, visit func(Note)) error {
+func (v *Vault) EachNote(in Scope, prefix string, visit func(Note)) (failure error) {
 	s, err := v.scope(in)
 	if err != nil || s.public {
 		return err
 	}
+	defer func() { s.noteDamage(failure) }()
 	for _, id := range v.node.Reader.Items(s.Space, s.ID, item.Note) {
 		it, err := s.item(item.Note, id)
 		if isAwaited(err) {
@@ -202,7 +210,7 @@ func (v *Vault) EachNote(in Scope, prefix string, visit func(Note)) error {
 }
 
 // SetNote sets this device's note on a topic, and returns its item. If the note
-// has that value already, nothing is written.
+// has that value already, nothing is written. It refuses while a note that the value should have followed from may be unread.
 func (v *Vault) SetNote(in Scope, topic string, value []byte) (item.ID, error) {
 	s, err := v.scope(in)
 	if err != nil {
@@ -210,6 +218,9 @@ func (v *Vault) SetNote(in Scope, topic string, value []byte) (item.ID, error) {
 	}
 	if s.public {
 		return item.ID{}, errPublicNote
+	}
+	if s.withNotes(func(x *noteIndex) { err = x.unread }); err != nil {
+		return item.ID{}, fmt.Errorf("%w: %w", ErrOverlooked, err)
 	}
 	return s.setNote(topic, value)
 }

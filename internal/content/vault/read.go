@@ -25,6 +25,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 	if id != (item.ID{}) {
 		ver, err := s.version(resource, id)
 		if err != nil {
+			s.noteDamage(err)
 			return s, nil, Entry{}, err
 		}
 		entry := ver.entry()
@@ -38,6 +39,7 @@ func (v *Vault) pick(in Scope, resource item.ResourceID, id item.ID) (*scope, *v
 		err = cmp.Or(shown.checkCurrent(), v.node.Reader.Vanished(in.Space, in.ID))
 	}
 	if err != nil {
+		s.noteDamage(err)
 		return s, nil, Entry{}, err
 	}
 	entry := shown.entry()
@@ -309,6 +311,7 @@ func (st *Standings) revisions(history []replicate.Revision) []Revision {
 		h := history[i]
 		r := Revision{Version: h.ID, Parents: h.Parents, Author: h.Author, AfterGap: h.AfterGap}
 		if ver, err := s.version(resource, h.ID); err != nil {
+			s.noteDamage(err)
 			r.Damaged = errors.Is(err, replicate.ErrDamaged)
 			r.Locked, hidden[i] = true, errors.Is(err, ErrNotFound) && (!errors.Is(err, ErrWithheld) || !due())
 		} else {

@@ -1,11 +1,7 @@
 package vault
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"harborline/internal/sync/item"
 )
@@ -17,8 +13,6 @@ import (
 type rereads struct {
 	mu    sync.Mutex
 	items map[reread]struct{}
-	// last is the latest such failure. Each has an address of its own.
-	last atomic.Pointer[error]
 }
 
 type reread struct {
@@ -26,62 +20,9 @@ type reread struct {
 	id    item.ID
 }
 
-// WithEveryRead runs a search that passes over what it cannot read, and fails if any read failed in that way meanwhile.
-// The indexes read again what they lack at each use, so an earlier failure that still matters counts too.
-func (v *Vault) WithEveryRead(search func()) error {
-	watch := v.watch()
-	search()
-	return watch.failure()
-}
-
-// ErrOverlooked means that a read has failed for a moment, so that what was decided meanwhile may have overlooked something.
-var ErrOverlooked = errors.New("this device's store could not be read")
-
-// readWatch tells whether a read has failed since it was made.
-type readWatch struct {
-	of     *rereads
-	before *error
-}
-
-func (v *Vault) watch() readWatch { return readWatch{&v.rereads, v.rereads.last.Load()} }
-
-func (w readWatch) failure() error {
-	if failure := w.of.last.Load(); failure != w.before {
-		return fmt.Errorf("%w: %w", ErrOverlooked, *failure)
-	}
-	return nil
-}
-
-type watchesKey struct{}
-
-// WatchReads returns the context for a request, or for one round of a job. Once a read of one of the vaults has failed,
-// no version is written under it but a withdrawal from the public. So code that takes such a failure for "there is none" cannot act on that.
-func WatchReads(ctx context.Context, vaults ...*Vault) context.Context {
-	watches := make([]readWatch, len(vaults))
-	for i, v := range vaults {
-		watches[i] = v.watch()
-	}
-	return context.WithValue(ctx, watchesKey{}, watches)
-}
-
-// Overlooked returns [ErrOverlooked] if a read has failed since [WatchReads] made the context.
-func Overlooked(ctx context.Context) error {
-	watches, _ := ctx.Value(watchesKey{}).([]readWatch)
-	for _, watch := range watches {
-		if err := watch.failure(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Unknown reports whether the error of a read leaves its answer open until the store can be read or is repaired.
-// Any other error is an answer: there is no such version for this device, or no current one.
-func Unknown(err error) bool { return isAwaited(err) && !errors.Is(err, ErrDisputed) }
-
 func (s *scope) readFailed(id item.ID, failure error) {
+	s.v.unknowns.notePassing(failure)
 	x := &s.v.rereads
-	x.last.Store(&failure)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.items == nil {

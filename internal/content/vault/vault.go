@@ -100,6 +100,7 @@ type Vault struct {
 	writing  await.Locks[turn]
 	chores   chores
 	rereads  rereads
+	unknowns unknowns
 	// unfinished has the resource of each edit under way that has stored parts.
 	unfinished sync.Map
 	// indexBytes is the size of all indexes, and clock orders their uses.
@@ -317,6 +318,7 @@ func (v *Vault) Topics(in Scope, prefix string) (topics []string) {
 		return nil
 	}
 	s.withNotes(func(x *noteIndex) {
+		s.noteDamage(x.unread)
 		for topic := range x.topics {
 			if strings.HasPrefix(topic, prefix) {
 				topics = append(topics, topic)

@@ -26,8 +26,8 @@ type call struct {
 	asOf  dating
 	// fresh is what the answer is marked with.
 	fresh client.Freshness
-	// overlooked fails if a read of the store has failed since the request began.
-	overlooked func() error
+	// about is the scope that a question is about, if it is one.
+	about string
 }
 
 // unsure refuses the answer to a question about a space, if that may have taken a failed read for "there is none".
@@ -35,7 +35,19 @@ func (c *call) unsure() error {
 	if c.asOf == nil {
 		return nil
 	}
-	return c.overlooked()
+	return c.peer.Overlooked(c.ctx, c.about, c.tellsOfDamage())
+}
+
+// tellsOfDamage reports whether the answer marks what is damaged, or is a text, whose own read fails if that is.
+func (c *call) tellsOfDamage() bool {
+	switch c.r.URL.Path {
+	case "/v1/history", "/v1/search", "/v1/content":
+		return true
+	case "/v1/documents":
+		partial, _ := strconv.ParseBool(c.query.Get("partial")) // The route refuses any other word.
+		return partial
+	}
+	return false
 }
 
 func (c *call) parseQuery(params []param) (err error) {

@@ -34,8 +34,8 @@ func (r route) dating() dating {
 
 // date comes before every question, and marks its answer if that may be old. A route that waits to catch up then calls [call.dated] again.
 func (c *call) date(target string) {
-	if scope, _, _ := strings.Cut(target, ":"); c.asOf != nil {
-		c.mark(c.asOf(c.peer.Peer, scope))
+	if c.about, _, _ = strings.Cut(target, ":"); c.asOf != nil {
+		c.mark(c.asOf(c.peer.Peer, c.about))
 	}
 }
 

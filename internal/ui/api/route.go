@@ -197,7 +197,7 @@ func handler(p *peer.Peer, memory *memshare.Pool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &call{peer: peer.Combined{Peer: p}, ctx: memory.Begin(r.Context()), w: w, r: r}
 		defer memshare.Release(c.ctx)
-		c.ctx, c.overlooked = p.WatchReads(c.ctx)
+		c.ctx = p.WatchReads(c.ctx)
 		if err := c.dispatch(); err != nil {
 			c.fail(cmp.Or(c.unsure(), err))
 		}

@@ -187,6 +187,7 @@ var errNoSpace = errors.New("the scope has not come back to this device yet; `ha
 // pass does one round of work. An error pauses the folder.
 func (f *folder) pass() (err error) {
 	f.working()
+	f.watchReads()
 	f.node().Budget.KeepScope(f.scope.Space, f.scope.ID, true)
 	m := f.inbox.take()
 	for _, call := range m.calls {
@@ -232,8 +233,12 @@ func (f *folder) sync(m mail) error {
 	f.readWritten()
 	f.retry(&m)
 	f.refresh(keys(m.news))
-	if !f.caughtUp {
+	early := !f.caughtUp
+	if early {
 		f.checkCaughtUp()
+	}
+	f.watchReads() // What could not be read so far is listed as such, and holds up no other file.
+	if early {
 		f.findAdded(&m)
 	}
 	every := rescanEvery

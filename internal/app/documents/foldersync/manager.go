@@ -174,7 +174,7 @@ func (m *Manager) Start(ctx context.Context) {
 }
 
 func (f *folder) start(ctx context.Context) {
-	f.ctx, f.stop = context.WithCancel(ctx)
+	f.ctx, f.stop = context.WithCancel(vault.WatchReads(ctx))
 	go f.run()
 }
 

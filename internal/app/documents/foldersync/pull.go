@@ -227,14 +227,24 @@ func (f *folder) checkFooting(r *record) (bool, error) {
 	} else if lacks != nil || base == (item.ID{}) {
 		base = f.sureAncestor(r)
 	}
+	moved := r.Moved || entry.Version == (item.ID{}) && f.wasRenamedSince(r, base)
+	if err := vault.Overlooked(f.ctx); err != nil {
+		return false, err
+	}
 	if base != r.Version && base != (item.ID{}) {
-		f.index.put(record{Name: r.Name, Resource: r.Resource, Version: base, Anchor: base, Stamp: stamp{Executable: r.Stamp.Executable}})
+		f.index.put(record{Name: r.Name, Resource: r.Resource, Version: base, Anchor: base, Moved: moved, Stamp: stamp{Executable: r.Stamp.Executable}})
 	} else {
 		f.index.forget(r)
 	}
 	f.hint(r.Name)
 	f.inbox.post(func(m *mail) { m.tell(r.Resource) })
 	return false, nil
+}
+
+// wasRenamedSince reports whether a file's name is one that only its lost versions gave the document.
+func (f *folder) wasRenamedSince(r *record, base item.ID) bool {
+	earlier, err := f.vault().Stat(f.scope, r.Resource, base)
+	return err == nil && earlier.Path != r.Name && f.catalog.name(f.catalog.docs[r.Resource]) != r.Name && !isConflictCopy(r.Name)
 }
 
 // sureAncestor returns a version that a lost one must have come from, or zero:

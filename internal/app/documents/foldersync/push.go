@@ -123,7 +123,9 @@ func (f *folder) push() error {
 	}
 	f.findReplaced(batch)
 	f.holdBack(batch)
+	overlooked := vault.Overlooked(f.ctx) // A large file is written in a later round.
 	for _, u := range batch {
+		u.err = cmp.Or(u.err, overlooked)
 		if u.doubtful && (u.err == nil || errors.Is(u.err, errReadOnly)) {
 			u.err = errDoubtful
 		}

@@ -213,13 +213,36 @@ func ReadNotesUnder[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[
 
 func readTopic[N note.Note](v *vault.Vault, scope vault.Scope, topic string) ([]Authored[N], error) {
 	stored, err := v.Notes(scope, topic)
+	return decoded[N](stored, topic), err
+}
+
+// readLabels is ReadNotes for names that are only shown.
+func readLabels[N note.Note](v *vault.Vault, scope vault.Scope) ([]Authored[N], error) {
+	var zero N
+	stored, err := v.Labels(scope, zero.Topic())
+	return decoded[N](stored, zero.Topic()), err
+}
+
+// CheckNames fails if some space or group may have a name that cannot be read for now.
+func (c *Catalog) CheckNames() error {
+	for _, space := range c.Node.Spaces() {
+		for _, scope := range c.ReadableScopes(space) {
+			if _, err := readLabels[note.Name](c.Vault, vault.Scope{Space: space, ID: scope}); vault.Unknown(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func decoded[N note.Note](stored []vault.Note, topic string) []Authored[N] {
 	notes := make([]Authored[N], 0, len(stored))
 	for _, s := range stored {
 		if n, err := note.Unmarshal[N](s.Value); err == nil {
 			notes = append(notes, Authored[N]{s.Author, topic, n, s.Heads})
 		}
 	}
-	return notes, err
+	return notes
 }
 
 // WriteNote sets this device's note of a topic in a scope.
@@ -245,7 +268,7 @@ func (c *Catalog) adminsNames(scope vault.Scope, notes []Authored[note.Name]) (b
 // NameNote picks the note that names a scope: the latest revision by someone who was an admin then. With none, the oldest note stands.
 // One that an admin wrote knowing that another's author had gone is later than that, whatever their revisions.
 func (c *Catalog) NameNote(scope vault.Scope) note.Name {
-	notes, _ := ReadNotes[note.Name](c.Vault, scope) // without a key there is no name
+	notes, _ := readLabels[note.Name](c.Vault, scope) // without a key there is no name
 	if len(notes) == 0 {
 		return note.Name{}
 	}
@@ -269,7 +292,10 @@ func (c *Catalog) NameNote(scope vault.Scope) note.Name {
 // admin's note that would say so has been read. The source could write one that
 // denies it, so one admin's word is enough.
 func (c *Catalog) ForSource(space authority.SpaceID) (is, known bool) {
-	notes, _ := ReadNotes[note.Name](c.Vault, RootOf(space)) // a group's reader may have none
+	notes, err := readLabels[note.Name](c.Vault, RootOf(space)) // a group's reader may have none
+	if len(notes) == 0 && vault.Unknown(err) {
+		notes, _ = ReadNotes[note.Name](c.Vault, RootOf(space)) // That stops whoever asks.
+	}
 	believed := c.adminsNames(RootOf(space), notes)
 	return slices.ContainsFunc(believed, func(n Authored[note.Name]) bool { return n.Note.Discreet }), len(believed) > 0
 }
@@ -325,7 +351,7 @@ func (c *Catalog) readMembers(space authority.SpaceID) map[identity.DeviceID]not
 	for _, scope := range c.ReadableScopes(space) {
 		in := vault.Scope{Space: space, ID: scope}
 		discreet := c.IsDiscreet(in)                    // dialling an address that a source gave would show it this device's
-		notes, _ := ReadNotes[note.Member](c.Vault, in) // those that can be read will do
+		notes, _ := readLabels[note.Member](c.Vault, in) // those that can be read will do
 		for _, n := range notes {
 			member := members[n.Author]
 			if member.Name == "" {

@@ -4,11 +4,13 @@ package naming
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"harborline/internal/app/local/apitypes"
 	"harborline/internal/app/local/contacts"
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/local/input"
@@ -47,6 +49,11 @@ func (r *Resolver) Scope(text string) (scope vault.Scope, err error) {
 	})
 	if missed != nil {
 		err = r.Arrival.ExplainSearch(err, *missed, mail)
+	}
+	if schema.CodeOf(err) == schema.CodeNotFound {
+		if unread := r.Catalog.CheckNames(); unread != nil {
+			return scope, apitypes.DocumentError(fmt.Errorf("%q may be a name that cannot be read: %w", input.Clip(text), unread))
+		}
 	}
 	return scope, err
 }
