@@ -153,5 +153,10 @@ func (f *folder) askOfGone(u *upload, file *revival.File, most int) *revival.Que
 			return q
 		}
 	}
+	for _, g := range u.gone.all {
+		if slices.Contains(u.gone.changed, g.Resource) && f.revivalIn(g.scope).MayBeResaved(f.ctx, file, g.Resource, g.Version) {
+			return &revival.Question{Reason: revival.CannotTell, Resource: g.Resource}
+		}
+	}
 	return nil
 }

@@ -150,13 +150,16 @@ func (k *kinship) textOf(gone *record) revival.Pairs {
 }
 
 // isLike reports whether a version has most of the file or, if that is erased or thinned away, its outline.
+// Nothing shows that a file without words is unrelated to another of its sort, so any such one is like it.
 func (k *kinship) isLike(ctx context.Context, now vault.Entry) bool {
-	if len(k.textOf(k.gone)) > 0 {
-		return k.revivalIn(k.gone.From).IsLike(ctx, now, vault.Entry{Resource: k.gone.Resource, Version: k.gone.Version})
+	if is := k.revivalIn(k.gone.From).IsLike(ctx, now, vault.Entry{Resource: k.gone.Resource, Version: k.gone.Version}); is || len(k.textOf(k.gone)) > 0 {
+		return is
 	}
+	sample := k.sampleIn(now.Scope, now.Resource, now.Version)
+	sorts := k.shapes.Parting(ctx, sample, revival.Sample{})().Lost
 	return slices.ContainsFunc(k.siblings(), func(other *folder) bool {
 		kept := other.index.lookup(outlined, k.gone.Resource)
-		return kept != nil && slices.ContainsFunc(kept.Outlines.All, k.shapes.Matcher(ctx, k.sampleIn(now.Scope, now.Resource, now.Version))().MayComeFrom)
+		return kept != nil && (slices.ContainsFunc(sorts, kept.Outlines.standFor) || slices.ContainsFunc(kept.Outlines.All, k.shapes.Matcher(ctx, sample)().MayComeFrom))
 	})
 }
 

@@ -322,12 +322,15 @@ func (s Scope) Equals(file *File, resource item.ResourceID, version item.ID) boo
 	return err == nil && file.Is(content)
 }
 
-// IsLike reports whether a version is known to have most of another's words.
+// IsLike reports whether a version is known to have most of another's words. Two that have none are alike if they are of one sort.
 func (s Scope) IsLike(ctx context.Context, version, other vault.Entry) bool {
 	there := s
 	there.In = version.Scope
 	mine, _ := there.textOf(ctx, version.Resource, version.Version) // What cannot be read has no words.
 	theirs, _ := s.textOf(ctx, other.Resource, other.Version)
+	if mine.isWordless() && theirs.isWordless() {
+		return shareSort(there.sortsOfVersion(version.Resource, version.Version), s.sortsOfVersion(other.Resource, other.Version))
+	}
 	return len(theirs.words) > 0 && mine.hasMostOf(theirs)
 }
 
