@@ -180,7 +180,7 @@ func (w *wording) read(member string, e *element) {
 func setsLayout(e *element, a xml.Attr) bool {
 	return layoutAttributes[a.Name.Local] || layoutElements[e.Name.Local] || a.Name.Local == "xmlns" ||
 		slices.Contains([]string{"xmlns", "style", "fo", "svg", "number"}, a.Name.Space) ||
-		codeValue.MatchString(a.Value) || layoutAttribute.MatchString(a.Name.Local)
+		codeValue.MatchString(a.Value) && !mayBeName(a.Value) || layoutAttribute.MatchString(a.Name.Local)
 }
 
 func (w *wording) keepLink(member, target string) {
