@@ -25,7 +25,10 @@ var (
 	rtfNotes = strings.Fields("footnote annotation shpinst do")
 	// rtfUnshown begin what a word processor shows, and a view does not: pictures, drawings, forms, formulas and the numbers of lists.
 	rtfUnshown = strings.Fields("pict shp do object formfield moMath listtext")
-	rtfInline  = strings.Fields("cs ds ts moMath moMathPara")
+	// rtfApart begin groups whose words do not run on into those around them: the file's properties, its margins and its index.
+	rtfApart = strings.Fields(`title subject author manager company operator category keywords comment doccomm hlinkbase
+		header headerl headerr headerf footer footerl footerr footerf shptxt xe tc`)
+	rtfInline = strings.Fields("cs ds ts moMath moMathPara")
 	// rtfFontKinds each have a font of their own.
 	rtfFontKinds = map[string]int{"ltrch": 0, "loch": 0, "hich": 1, "dbch": 2, "rtlch": 3}
 	// rtfCharsets has the code page of each character set that a font may name, and rtfPages the names of those that are not Windows'.
@@ -64,10 +67,10 @@ type rtfRun struct {
 // rtfGroup is what holds until a closing brace.
 type rtfGroup struct {
 	hidden, starred, aside bool
-	// isNote and isPicture are set only in the group that begins one.
-	isNote, isPicture bool
-	pen               pen
-	font, standIns    int
+	// isApart, as a note is too, and isPicture are set only in the group that begins one.
+	isApart, isPicture bool
+	pen                pen
+	font, standIns     int
 	// kindPages has the code page of each of rtfFontKinds that has been given a font, and fontKind is the one in use.
 	kindPages [4]int
 	fontKind  int
@@ -82,9 +85,9 @@ func (e *extraction) readRTF(file []byte) error {
 		case '\r', '\n':
 		case '{':
 			r.write("")
-			r.outer, r.isNote, r.isPicture, r.skip = append(r.outer, r.rtfGroup), false, false, 0
+			r.outer, r.isApart, r.isPicture, r.skip = append(r.outer, r.rtfGroup), false, false, 0
 		case '}':
-			if r.write(""); r.isNote {
+			if r.write(""); r.isApart {
 				r.write(" ")
 			}
 			if last := len(r.outer) - 1; last >= 0 {
@@ -192,6 +195,9 @@ func (r *rtf) control(word string, number int) {
 		r.skip--
 	case r.toShow && (word == "cell" || word == "nestcell"):
 		r.write(cellBar)
+	case slices.Contains(rtfApart, word):
+		r.write(" ")
+		r.isApart = true
 	case isNote && r.withoutNotes:
 		r.write("")
 	default:
@@ -202,7 +208,7 @@ func (r *rtf) control(word string, number int) {
 	}
 	r.passedOver = r.passedOver || slices.Contains(rtfUnshown, word)
 	r.hidden = r.hidden || slices.Contains(rtfWordless, word) || isNote && r.withoutNotes
-	switch r.starred, r.isNote, r.interrupted = word == "*", r.isNote || isNote, r.interrupted || isNote; word {
+	switch r.starred, r.isApart, r.interrupted = word == "*", r.isApart || isNote, r.interrupted || isNote; word {
 	case "ansicpg":
 		r.page = cmp.Or(number, r.page)
 	case "mac", "pc", "pca":

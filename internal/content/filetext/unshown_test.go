@@ -112,6 +112,14 @@ func TestSearchReadsWhatIsOutsideAPartsBody(t *testing.T) {
 	})
 }
 
+func TestAnRTFFilesPropertiesDoNotRunIntoItsText(t *testing.T) {
+	for _, group := range []string{`{\info{\title Pay}{\author ann}}`, `{\header ann}`} {
+		if got := extract([]byte(`{\rtf1` + group + `\pard Nora Vik}`)); !strings.Contains(got.Words, " ann Nora Vik") {
+			t.Errorf("%s gives %q", group, got.Words)
+		}
+	}
+}
+
 func TestSearchReadsEveryStringOfAPDF(t *testing.T) {
 	slow.Test(t)
 	page := drawn("High tide")
