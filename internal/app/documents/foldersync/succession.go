@@ -155,11 +155,10 @@ func (k *kinship) isLike(ctx context.Context, now vault.Entry) bool {
 	if is := k.revivalIn(k.gone.From).IsLike(ctx, now, vault.Entry{Resource: k.gone.Resource, Version: k.gone.Version}); is || len(k.textOf(k.gone)) > 0 {
 		return is
 	}
-	sample := k.sampleIn(now.Scope, now.Resource, now.Version)
-	sorts := k.shapes.Parting(ctx, sample, revival.Sample{})().Lost
+	file := k.shapes.Parting(ctx, k.sampleIn(now.Scope, now.Resource, now.Version), revival.Sample{})()
 	return slices.ContainsFunc(k.siblings(), func(other *folder) bool {
 		kept := other.index.lookup(outlined, k.gone.Resource)
-		return kept != nil && (slices.ContainsFunc(sorts, kept.Outlines.standFor) || slices.ContainsFunc(kept.Outlines.All, k.shapes.Matcher(ctx, sample)().MayComeFrom))
+		return kept != nil && (!file.HasWords() && slices.ContainsFunc(file.Lost, kept.Outlines.standFor) || slices.ContainsFunc(kept.Outlines.All, file.MayComeFrom))
 	})
 }
 
