@@ -19,7 +19,7 @@ func TestAPictureThatWasSavedAnewAndRenamedUndoesNoRemoval(t *testing.T) {
 		return n, ann, bob
 	}
 	for name, removal := range map[string]func(*desk){
-		"a blur": func(bob *desk) { bob.Write("news:photo.png", picture+"a blur", client.Saved) },
+		"a blur":     func(bob *desk) { bob.Write("news:photo.png", picture+"a blur", client.Saved) },
 		"an erasure": func(bob *desk) { bob.erase("photo.png", "") },
 		"a deletion": func(bob *desk) {
 			must(bob.Remove(bob.t.Context(), testnet.Doc("news:photo.png"), client.WriteOptions{}))

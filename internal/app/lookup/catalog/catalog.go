@@ -350,7 +350,7 @@ func (c *Catalog) readMembers(space authority.SpaceID) map[identity.DeviceID]not
 	members := map[identity.DeviceID]note.Member{}
 	for _, scope := range c.ReadableScopes(space) {
 		in := vault.Scope{Space: space, ID: scope}
-		discreet := c.IsDiscreet(in)                    // dialling an address that a source gave would show it this device's
+		discreet := c.IsDiscreet(in)                     // dialling an address that a source gave would show it this device's
 		notes, _ := readLabels[note.Member](c.Vault, in) // those that can be read will do
 		for _, n := range notes {
 			member := members[n.Author]
