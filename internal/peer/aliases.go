@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"harborline/internal/app/local/alias"
@@ -55,7 +54,7 @@ type Aliases struct {
 	table home.Table[identity.PersonID, keptAlias]
 	peers atomic.Pointer[[]*Peer]
 	// mu is held while the table changes, and while peers start or stop.
-	mu sync.Mutex
+	mu await.Mutex
 	// due counts the pokes that tending has yet to answer.
 	due  atomic.Int32
 	wake await.Bell

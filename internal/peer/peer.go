@@ -71,10 +71,11 @@ type Config struct {
 	// long a fellow host may be down before a community peer agrees to replace it.
 	ReviewEvery, ReplaceAfter time.Duration
 
-	// Network, FS and Memory default to the real ones.
+	// Network, FS, Memory and Uptime default to the real ones.
 	Network wire.Network
 	FS      store.FS
 	Memory  bootmem.Note
+	Uptime  func() (boot string, since time.Duration)
 	// Folders lets a test stand between synced folders and their disk.
 	Folders foldersync.Options
 	// ArchiveBatch lets a test have old versions archived before there are thousands.

@@ -206,6 +206,10 @@ func (p *Peer) openStore() (err error) {
 	if memory == nil && p.role == mesh.RoleCommunity {
 		memory = bootmem.Open(p.device.ID().String())
 	}
+	readUptime := p.everyday().config.Uptime
+	if readUptime == nil {
+		readUptime = uptime.Read
+	}
 	p.node, err = replicate.Open(replicate.Config{
 		Device:       p.device,
 		Community:    p.role == mesh.RoleCommunity,
@@ -214,7 +218,7 @@ func (p *Peer) openStore() (err error) {
 		Settles:      !p.config.NoSettling,
 		Store:        p.store,
 		Memory:       memory,
-		Uptime:       uptime.Read,
+		Uptime:       readUptime,
 		Archive:      old,
 		ArchiveBatch: p.config.ArchiveBatch,
 		MustRestart:  p.everyday().restart.Ring,

@@ -25,6 +25,9 @@ const (
 	lastTimer = time.Minute
 )
 
+// booted is when virtual time begins.
+var booted = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // inMemory is the network of the test that is running in virtual time, if one is.
 var inMemory atomic.Pointer[memnet.Network]
 
@@ -123,6 +126,9 @@ func (a *memoryAPI) serve(handler http.Handler) error {
 // startInMemory is Start in virtual time.
 func (p *Peer) startInMemory() (err error) {
 	config := p.Config
+	if config.Uptime == nil {
+		config.Uptime = func() (string, time.Duration) { return "virtual", time.Since(booted) }
+	}
 	if config.Network == nil {
 		config.Network = TCP{}
 	} else if _, ok := config.Network.(interface{ current() wire.Network }); !ok {
