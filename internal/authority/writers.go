@@ -9,14 +9,19 @@ import (
 
 // CutsEnding returns the cuts that each ended a device's level on a scope, or its right to host it, by
 // some grants or their heirs. It returns none while that right lasts, and none if the grants never gave it.
-func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, used Level, grants []RecordID) (ids []RecordID) {
+func (g *Graph) CutsEnding(id identity.DeviceID, on ScopeID, used Level, grants []RecordID) []RecordID {
+	return g.CutsEndingRoute(id, on, used, g.inherited(id, on, used, grants))
+}
+
+// CutsEndingRoute is [Graph.CutsEnding] for the grants themselves, and not their last heirs.
+func (g *Graph) CutsEndingRoute(id identity.DeviceID, on ScopeID, used Level, grants []RecordID) (ids []RecordID) {
 	s, want, ok := g.goal(on, used)
 	if !ok {
 		return nil
 	}
 	var named []*grant
 	seating := g.terms[0]
-	for _, id := range g.inherited(id, on, used, grants) {
+	for _, id := range grants {
 		if x := lookup[grant](g, id); x != nil {
 			named = append(named, x)
 		} else if c := lookup[cut](g, id); c != nil && c.term != nil {

@@ -9,8 +9,25 @@ import (
 
 // firstCuts returns the cuts that ended a signer's right. One that follows another is left out, since it was confirmed no sooner.
 func (sc *scope) firstCuts(sg *signer) []authority.RecordID {
-	g := sc.s.graph
-	all := g.CutsEnding(sg.device, sc.id, sg.level(), sg.grants)
+	return firstOf(sc.s.graph, sc.s.graph.CutsEnding(sg.device, sc.id, sg.level(), sg.grants))
+}
+
+// lastingCuts is firstCuts for the route that lasted longer here. An heir can have ended first, by a cut
+// that the one which left it had not seen. Work is in time if it is older than the end of either.
+func (sc *scope) lastingCuts(sg *signer) []authority.RecordID {
+	g, came := sc.s.graph, sc.s.arrivals.atCut
+	heirs := sc.firstCuts(sg)
+	own := firstOf(g, g.CutsEndingRoute(sg.device, sc.id, sg.level(), sg.grants))
+	cameFirst := func(ofHeirs authority.RecordID) bool {
+		return !slices.ContainsFunc(own, func(cut authority.RecordID) bool { return came[cut].had <= came[ofHeirs].had })
+	}
+	if len(own) > 0 && slices.ContainsFunc(heirs, cameFirst) {
+		return own
+	}
+	return heirs
+}
+
+func firstOf(g *authority.Graph, all []authority.RecordID) []authority.RecordID {
 	return slices.DeleteFunc(slices.Clone(all), func(cut authority.RecordID) bool {
 		return slices.ContainsFunc(all, func(other authority.RecordID) bool { return other != cut && g.Covers([]authority.RecordID{cut}, other) })
 	})
@@ -35,7 +52,7 @@ func deadlines() func(*entry) []deadline {
 		sc, sg := e.scope, e.signer
 		list, ok := known[sg]
 		if !ok {
-			for _, cut := range sc.firstCuts(sg) {
+			for _, cut := range sc.lastingCuts(sg) {
 				list = append(list, sc.deadline(cut))
 			}
 			known[sg] = list
