@@ -284,6 +284,7 @@ func (a *archiver) consider(u *update, e *entry, c *choice) {
 		list = c.group(e)
 	}
 	if list != nil {
+		e.scope.s.arrivals.keepDate(e)
 		a.add(u, list, c.chosen)
 	} else if a.inMemory++; e.unplaced() && c.isQuiet(e.doc) {
 		u.note(e.doc.tombs)

@@ -23,6 +23,8 @@ type arrivals struct {
 	atCut  map[authority.RecordID]cutArrival
 	// recent are the arrivals since, in order.
 	recent []arrival
+	// keptDates are those that a start has read from entries of their own.
+	keptDates []arrival
 	// applying counts the batches of records that are being put into force. A lease that begins meanwhile
 	// is too late for their cuts, so no date is forgotten until those have been passed on.
 	applying int
@@ -55,6 +57,8 @@ type arrival struct {
 	passedOn bool
 	// underCut is set if its signer had been cut by then. The date is of use only if that cut turns out void.
 	underCut bool
+	// kept is the entry that has it while its version is archived, or zero.
+	kept store.Ref
 }
 
 // The first byte of what follows an item's meta part.
@@ -127,6 +131,7 @@ func (as *arrivals) settle() {
 	n := as.space.n
 	began, held := as.space.leaseBegan()
 	for held && len(as.recent) > 0 && !as.recent[0].now.After(began) {
+		as.dropDate(as.recent[0])
 		as.leased, as.recent = as.recent[0].ref, as.recent[1:]
 	}
 	switch {
@@ -277,6 +282,12 @@ func (found *storedArrivals) readRecord(as *arrivals, ref store.Ref) {
 // resume follows the reading of the store, when it is known who has been cut.
 func (as *arrivals) resume() {
 	as.space.resumeMoments()
+	as.resumeDates()
 	as.passOnCutOff()
-	as.recent = slices.Clone(slices.DeleteFunc(as.recent, func(a arrival) bool { return a.ref <= as.leased }))
+	as.recent = slices.Clone(slices.DeleteFunc(as.recent, func(a arrival) bool {
+		if a.ref <= as.leased {
+			as.dropDate(a)
+		}
+		return a.ref <= as.leased
+	}))
 }

@@ -105,6 +105,8 @@ const (
 	tagSpacer
 	// tagMoment has a clocks.Stopwatch, a momentKind and what that calls for.
 	tagMoment
+	// tagKeptDate has the arrival of a version that was archived before a lease had followed it.
+	tagKeptDate
 )
 
 // stored is an item in the store. Read back from meta, the item has no Raw,

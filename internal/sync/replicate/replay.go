@@ -106,6 +106,8 @@ func (n *Node) replay() error {
 			records.arrivals.came = r.Uint8()
 		case tagCutCame:
 			s.arrivals.restoreCut(&r)
+		case tagKeptDate:
+			s.arrivals.restoreDate(&r, ref)
 		case tagRunKey:
 			s.evidence.runKeys.restore(&r, ref)
 		case tagDatedReceipt:
