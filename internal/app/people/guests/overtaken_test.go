@@ -74,7 +74,7 @@ func (s heldShare) logOfCopy(t *testing.T) []vault.Revision {
 func (s heldShare) awaitCopy(t *testing.T) {
 	for _, v := range s.logOfCopy(t) {
 		testnet.Eventually(t, "the guest to have every version", func() error {
-			_, err := s.gus.ReadAll(t.Context(), testnet.Doc(s.his), v.Version.String())
+			_, err := s.gus.Running.Guests.Vault.Open(s.theirs.Scope, s.theirs.Resource, v.Version)
 			return err
 		})
 	}
