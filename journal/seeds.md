@@ -60,3 +60,21 @@ After these fixes, 4,700 seeds on two builds passed. Peers have 59 s to converge
 | 58 s | A reader on 1 Mbit/s had 4.4 MB to fetch, and its only host kept that link about two thirds full | Pacing has changed since, and this was not measured again |
 | 56 s | After 25 s of catching up, a device waited out the 20 s in which hosts may act on its erasure. By the code, a retry that backs off to 8 s can also delay each end of that wait | Waking at the exact moments |
 | 50 s | Thinning waits 45 s for a merge, by design | |
+
+## Seven failures in 4,300 fresh seeds of 0.7.0
+
+Seeds from 900001 on were played at idle priority, and seed 7714016 was known. Each failure was traced by printing, after every step, how each peer stood towards the one version.
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 901653 | A late version was archived under a colleague's work. The next edit looked only at memory, made no reservation, and so approved it | `document.belated` |
+| 903889 | A version was archived before a lease had followed it. A start reads nothing of it, so its date was lost | `keptdates.go` |
+| 902844 | A removed admin's grant was taken for the heir of a live one. The write was then judged by the end of the heir, which came first | `lastingCuts` |
+| 900730 | A readmitted writer fetched her own erasure again. Others used it to place a version that lacks a part, and she was excluded from that | `holdsUpItem` |
+| 901986 | Such a version was placed ahead of its parked parts, and so was announced as readable | `withoutGhosts` |
+| 7714016 | The saver had compared its clock once, and then restarted. Its date is the same for a late edit, as `TestADateFromOneComparisonLooksJustLikeThatOfALateEdit` shows | The check expects a dispute there |
+| 900714 | The check took a reservation against one writer for a reservation against all | The check |
+| 902552 | A device listed from a host's preview, which rightly left out a write that the host had set aside | The check |
+
+For 903889 the first try kept such versions in memory until the lease came. That made archiving wait for a lease, and failed 16 tests which expect it at once. A separate entry for the date costs nothing in the usual case.
+For 7714016 a second comparison soon after each connection would narrow the doubt. It would add a message to every connection and still leave a margin, so it was not built.
