@@ -122,6 +122,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 
 | Decision | What it gained |
 |---|---|
+| [A copy's link is kept in the space](links-in-the-space.md) | A late redaction reaches a copy while its maker is off, and blanks only the passage that was redacted |
 | [One check of every merge](last-check.md) | No word that either side has ever cut comes back, for more clashes |
 | [Texts merge by paragraphs](merging.md) | No merge makes a sentence that nobody wrote, for two to three times the conflicts of merging by sentences |
 | [Taking words away wins](removed-words.md) | No offline work undoes a cut, a deletion or an erasure, for more to review and 1 µs on an edit |

@@ -15,6 +15,7 @@ import (
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/copyredact"
 	"harborline/internal/app/merging/moves"
 	"harborline/internal/authority"
 	"harborline/internal/base/codec"
@@ -192,6 +193,16 @@ func (c Combined) SafetyCode(who string) (schema.SafetyCode, error) {
 	return c.Contacts.SafetyCode(who)
 }
 
+// otherWatchers returns the watchers of late redactions that this person's other identities have.
+func (p *Peer) otherWatchers() (others []*copyredact.Watcher) {
+	for _, q := range append([]*Peer{p.everyday()}, p.everyday().Aliases.running()...) {
+		if q != p {
+			others = append(others, q.lateCuts)
+		}
+	}
+	return others
+}
+
 // Move moves a document, also into a scope of another identity.
 func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.WriteOptions) (schema.Written, error) {
 	receiver, err := c.For(cmp.Or(to.Scope, from.Scope))
@@ -233,10 +244,12 @@ func (c Combined) Move(ctx context.Context, from, to schema.Doc, opts schema.Wri
 	if target != publication.ScopeOf(target.Space) {
 		copying.Time, copying.Executable = original.Time, original.Mode == documents.ExecutableMode
 	}
-	if err := c.departures.Depart(original); err != nil {
+	sent := c.Door.Sending(passed.Settled)
+	if err := cmp.Or(c.lateCuts.Expect(sent), c.departures.Depart(original)); err != nil {
 		return schema.Written{}, err
 	}
 	moved, err := receiver.Documents.PutMoved(ctx, to, passed, copying)
+	c.life.LogFailure("noting a move", c.lateCuts.Arrived(sent))
 	if moved.Version == "" {
 		c.departures.Departed(original)
 	}

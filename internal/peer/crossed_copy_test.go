@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"harborline/client"
-	"harborline/internal/app/merging/copyredact"
-	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -81,14 +79,9 @@ func TestAPublisherIsToldOfACutThatFollowsAMoveMuchLater(t *testing.T) {
 	must(n.editor.Move(t.Context(), testnet.Doc(story), testnet.Doc(moved), agreed))(t)
 	n.editor.Write(moved, withName+"\nIt said nothing.\n", client.Replicated)
 	must(n.editor.Publish(t.Context(), client.PublishRequest{Doc: testnet.Doc(moved), Wait: client.Replicated}))(t)
-	must(0, n.editor.Running.Door.LateCuts.Table.Edit(func(all map[item.ResourceID][]copyredact.Sent) error {
-		for original, texts := range all {
-			text := texts[0]
-			text.At = text.At.Add(-time.Hour)
-			all[original] = []copyredact.Sent{text}
-		}
-		return nil
-	}))(t)
+	earlier := sentOf(t, n.editor, moved)
+	earlier.At = earlier.At.Add(-time.Hour)
+	must(0, n.editor.Running.Door.LateCuts.Published(earlier))(t)
 	n.editor.Stop()
 	n.reporter.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
 	n.editor.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")

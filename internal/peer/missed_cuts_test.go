@@ -8,7 +8,10 @@ import (
 
 	"harborline/client"
 	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/copylink"
 	"harborline/internal/app/merging/copyredact"
+	"harborline/internal/app/merging/resolve"
+	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
@@ -85,7 +88,16 @@ func TestAnOfflineCopyLosesACutWhoseBaseWasErased(t *testing.T) {
 
 // sentOf returns what a peer has noted of the first copy or publication of a document.
 func sentOf(t *testing.T, p *testnet.Peer, doc string) copyredact.Sent {
-	return p.Running.Door.LateCuts.Table.Get()[located(t, p, doc).Resource][0]
+	original := located(t, p, doc).Doc()
+	var links []copylink.Noted
+	for _, id := range p.Running.Guests.Catalog.ReadableScopes(original.Scope.Space) {
+		links = append(links, must(copylink.Read(p.Running.Guests.Vault, vault.Scope{Space: original.Scope.Space, ID: id}, ""))(t)...)
+	}
+	link := links[slices.IndexFunc(links, func(link copylink.Noted) bool {
+		return link.Original == original.Resource && link.Kind != copylink.Moved
+	})]
+	taken := resolve.Taken{Original: original, Version: link.Version, Seen: link.Seen, At: time.Unix(0, link.At), By: link.By}
+	return copyredact.Sent{Taken: taken, Editions: link.Made}
 }
 
 // cutAgain does at once what the next look at a copy would.
@@ -244,7 +256,7 @@ func TestAPublicationComesDownIfItHadLateWork(t *testing.T) {
 	c.lateEditReachesBen(func() { // As if a bundle had brought her edit just before he published.
 		sent := sentOf(t, c.ben, "news:story.md")
 		sent.Version = currentVersion(t, c.ben, "news:story.md")
-		must(0, c.ben.Running.Door.LateCuts.Watch(sent))(t)
+		must(0, c.ben.Running.Door.LateCuts.Published(sent))(t)
 	})
 	until(t, "the withdrawal", func() bool {
 		return !slices.ContainsFunc(c.ben.Running.Publishing.Publications().Copies(story), publication.Copy.Up)

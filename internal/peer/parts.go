@@ -270,7 +270,8 @@ func (p *Peer) wireParts(kept tables) {
 		Disclosure: p.disclosure, Door: p.Door, Publishing: p.Publishing, Guests: p.Guests, Handouts: p.handouts,
 	}
 	p.lateCuts.Table, p.lateCuts.Catalog, p.lateCuts.Settler, p.lateCuts.Life = kept.sent, p.catalog, p.Documents.Settler(), p.life
-	p.lateCuts.TakeDown = p.Publishing.TakeDownForCut
+	p.lateCuts.Moves, p.lateCuts.TakeDown, p.lateCuts.Others = p.Documents.Moves(), p.Publishing.TakeDownForCut, p.otherWatchers
+	p.lateCuts.Now = func(authority.SpaceID) (time.Time, time.Duration) { return time.Now(), 0 }
 	*p.Door = door.Door{
 		Node: p.node, Vault: p.vault, Finder: p.finder, Settler: p.Documents.Settler(), Guard: p.disclosure.Guard, Guests: p.Guests,
 		Hear: door.Hosts{Waiter: p.Arrival}.Hear, LateCuts: p.lateCuts,

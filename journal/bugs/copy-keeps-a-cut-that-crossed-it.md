@@ -8,4 +8,4 @@
 - **Options that lost.** Merging the edit into the copy could show its readers new words. Publishing a blanked text would keep the name in the public history, and only a person publishes a text. Letting every admin's device judge by the link would withdraw old stories at the upgrade.
 - **Tests.** `internal/peer/missed_cuts_test.go`.
 - **Cost.** Any word may be a name, so a rewording that was made offline before a publication withdraws it too. A wrong clock can have a later cut blanked in a copy, whose history keeps the words. With a wrong clock, a later cut by a guest, or by someone who has been offline since the publication, can withdraw that.
-- **What is left.** Only the maker's device acts, and not across the identities of a source's space and a newsroom. A rename or a deletion is only told of. A copy that a synced folder made is known only by its first version. The copy's history keeps the words until someone erases them.
+- **Since then** any device with both ends acts, and blanks by place: see [a copy's link is kept in the space](../links-in-the-space.md).

@@ -125,7 +125,7 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		Warnings: append(append([]schema.Warning{}, passed.Warnings...), passed.Removed...), Removed: passed.Removed,
 	}
 	s.resumed.Do(s.undoUnanswered)
-	sent := passed.Sent(true)
+	sent := s.Door.Sending(passed.Settled)
 	var made []edition
 	var resource item.ResourceID
 	var intent intentFiles
@@ -171,7 +171,13 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 		if intent, err = s.intend(public, places); err == nil {
 			made, err = s.writeCopies(ctx, passed, public, places)
 		}
-		return err
+		if err != nil || from.Scope == public {
+			return err
+		}
+		for _, e := range made {
+			sent.Editions = append(sent.Editions, e.Version)
+		}
+		return s.Door.LateCuts.Published(sent)
 	}()
 	if deferred != nil {
 		err = s.awaitDeferred(ctx, resource, deferred, wait, &out)
@@ -186,12 +192,6 @@ func (s *Service) publish(ctx context.Context, req schema.PublishRequest, resume
 	}
 	if err == nil && !out.Held {
 		s.Life.LogFailure("noting a publication", s.expectNoMore(from.Doc()))
-		if from.Scope != public {
-			for _, e := range made {
-				sent.Editions = append(sent.Editions, e.Version)
-			}
-			s.Life.LogFailure("watching for late cuts", s.Door.LateCuts.Watch(sent))
-		}
 	}
 	if err == nil {
 		err = s.answer(intent, made)

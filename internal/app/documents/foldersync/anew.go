@@ -139,11 +139,15 @@ func (f *folder) passDoor(ctx context.Context, roots set[key]) error {
 		} else if now, _ := state(r); now != before {
 			return door.ErrChanged(r.Name)
 		} else if err == nil {
-			sent[way] = append(sent[way], text.Sent(false))
+			file := way.Sending(text)
+			if file.Dragged = true; way == f.Holder(f.scope.Space).Door {
+				file.To, file.Path = f.scope, r.Name
+			}
+			sent[way] = append(sent[way], file)
 		}
 	}
 	for way, texts := range sent {
-		if err := way.LateCuts.Watch(texts...); err != nil {
+		if err := way.LateCuts.Expect(texts...); err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ type copying struct {
 }
 
 // Copy makes new documents with the current content of some others. It copies nothing if any needs consent, or if a path has another text.
-// Nothing in a space ties a copy to its original, so they may belong to different identities.
+// A copy gets a link to its original, unless they belong to different identities.
 func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc, opts schema.WriteOptions) (out schema.Imported, err error) {
 	c := copying{Service: s, opts: opts, sides: map[string]Side{}, made: map[string]schema.Document{}, asked: newQuestions(opts),
 		sent: map[*door.Door]map[string]copyredact.Sent{}}
@@ -79,31 +79,35 @@ func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc,
 			}
 		}
 	}, opts)
-	c.noteCopies(out.Documents)
+	links := c.linkCopies(context.WithoutCancel(ctx))
 	if out.Removed = all.Removed; apitypes.Failed(err) {
 		return out, err
 	}
-	return c.withMade(ctx, out)
+	return c.withMade(ctx, out, links)
 }
 
-// noteCopies tells this identity's watcher of late cuts which documents its texts became. It could not know one whose first version is erased.
-func (c copying) noteCopies(made []schema.Written) {
-	var texts []copyredact.Sent
-	for _, doc := range made {
-		text, sent := c.sent[c.target.Door][doc.Path]
-		if resource, err := item.ParseResourceID(doc.Resource); sent && err == nil {
-			text.Copy = vault.Doc{Scope: c.target.scope, Resource: resource}
-			texts = append(texts, text)
+// linkCopies tells each identity's watcher of late redactions that its texts have been written. It returns the notes of the links.
+func (c copying) linkCopies(ctx context.Context) (notes []item.ID) {
+	for way, texts := range c.sent {
+		var err error
+		if way == c.target.Door {
+			notes, err = way.LateCuts.Link(ctx, c.target.scope)
+		} else {
+			err = way.LateCuts.Arrived(slices.Collect(maps.Values(texts))...)
+		}
+		way.LateCuts.Life.LogFailure("noting a copy", err) // The watcher has them stored, and tries again.
+	}
+	return notes
+}
+
+// withMade adds the copies that were there already, and waits for them too, and for the notes that hold the links.
+func (c copying) withMade(ctx context.Context, out schema.Imported, links []item.ID) (schema.Imported, error) {
+	batch := awaitsave.NewBatch(c.opts)
+	if out.State.Reached(cmp.Or(c.opts.Wait, schema.Saved)) { // Otherwise the time is up.
+		for _, note := range links {
+			out.State = awaitsave.Weaker(out.State, batch.Await(ctx, c.target.Progress, c.target.scope.Space, note))
 		}
 	}
-	if watcher := c.target.Door.LateCuts; len(texts) > 0 {
-		watcher.Life.LogFailure("noting a copy", watcher.Watch(texts...))
-	}
-}
-
-// withMade adds the copies that were there already, and waits for them too.
-func (c copying) withMade(ctx context.Context, out schema.Imported) (schema.Imported, error) {
-	batch := awaitsave.NewBatch(c.opts)
 	for _, doc := range c.made {
 		version, err := item.ParseID(doc.Version)
 		batch.Note(err)
@@ -216,7 +220,11 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 			if c.sent[way] == nil {
 				c.sent[way] = map[string]copyredact.Sent{}
 			}
-			c.sent[way][o.to] = text.Sent(false)
+			sent := way.Sending(text.Settled)
+			if way == c.target.Door {
+				sent.To, sent.Path = c.target.scope, o.to
+			}
+			c.sent[way][o.to] = sent
 		} else if text, err := c.pass(ctx, o, schema.Consent{Confirmed: true, KeepMetadata: c.opts.KeepMetadata}); err != nil { // It is only compared.
 			return err
 		} else if c.made[o.to] = *taken[o.to]; !c.target.has(*taken[o.to], text) {
@@ -226,7 +234,7 @@ func (c copying) check(ctx context.Context, originals []original, name string) e
 	err = c.asked.check(name)
 	for way, texts := range c.sent {
 		if err == nil {
-			err = way.LateCuts.Watch(slices.Collect(maps.Values(texts))...)
+			err = way.LateCuts.Expect(slices.Collect(maps.Values(texts))...)
 		}
 	}
 	return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"harborline/internal/app/local/input"
 	"harborline/internal/app/lookup/locate"
@@ -37,10 +36,9 @@ func (s Settled) State() string {
 	return fmt.Sprint(s.Entry.Version, s.Current.Heads, s.leftBehind, s.Doubts)
 }
 
-// Sent describes a text that goes now, for [Door.LateCuts].
-func (s Settled) Sent(public bool) copyredact.Sent {
-	taken := resolve.Taken{Original: vault.Doc{Scope: s.Entry.Scope, Resource: s.Entry.Resource}, Version: s.Entry.Version, Seen: s.Current.Heads, At: time.Now()}
-	return copyredact.Sent{Taken: taken, Size: s.Entry.Size, Public: public}
+// Sending describes a text that goes now, for [Door.LateCuts].
+func (d *Door) Sending(s Settled) copyredact.Sent {
+	return d.LateCuts.Sending(s.Entry, s.Current.Heads)
 }
 
 var (

@@ -7,66 +7,126 @@ import (
 	"time"
 
 	"harborline/internal/app/lookup/publication"
+	"harborline/internal/app/merging/copylink"
 	"harborline/internal/app/merging/resolve"
-	"harborline/internal/authority"
+	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 )
 
-// errTooEarly is work that is put off until a scope is current, or a copy has been written.
-var errTooEarly = errors.New("it is too early to tell")
-
-// mendLateWork takes a removed writer's late work out of all that has been made of a text, or withdraws it, and reports whether there was any.
-func (w *Watcher) mendLateWork(ctx context.Context, text Sent) (bool, error) {
-	late := w.Settler.LateWork(ctx, text.Original, text.Version)
-	if late == resolve.NoLateWork || text.Public && late != resolve.RuledLate {
-		delete(w.disputed, text.key())
-		return false, nil
-	} else if _, known := w.disputed[text.key()]; !known || !w.isCurrent(text.Original.Scope) {
-		w.disputed[text.key()] = time.Now()
+// lookAt gives all that was made of a text what the text has missed, if some news may bear on that.
+func (w *Watcher) lookAt(ctx context.Context, key copylink.Key, news []arrival) error {
+	t, known := w.text(key)
+	if !known || time.Since(t.At) > watchFor {
+		return nil
 	}
-	if late == resolve.Doubted && time.Since(w.disputed[text.key()]) < vouchWithin {
-		return false, errTooEarly
-	} else if text.Public {
-		return true, w.withdraw(ctx, resolve.MissedAll, text)
-	} else if _, err := w.Catalog.Vault.Stat(text.Original.Scope, text.Original.Resource, text.Version); err != nil {
-		return false, err
+	trail := w.follow(t, t.Original)
+	switch {
+	case t.kind() == copylink.Moved:
+		return w.lookAtMove(ctx, t, news)
+	case slices.Contains(trail.Docs, t.copied()): // A dragged file that has become a move has a link of that kind.
+		return nil
+	case t.row == nil && !w.mayWrite(t.link.In), !slices.ContainsFunc(news, func(a arrival) bool { return w.mayBearOn(t, a) }):
+		return nil
 	}
-	copies, _, err := w.offspring(ctx, text, time.Time{})
-	for _, copied := range copies {
-		err = errors.Join(err, w.Settler.MendCopy(ctx, text.Original, text.Version, copied))
-	}
-	return err == nil, err
+	return errors.Join(w.noteCrossing(ctx, t), w.mendLateWork(ctx, t), w.carryRedactions(ctx, t), w.noteErasure(t))
 }
 
-// carryCuts keeps all that has been made of a text from undoing the cuts that it missed, and reports whether there were any.
-func (w *Watcher) carryCuts(ctx context.Context, text Sent) (bool, error) {
-	current := w.isCurrent(w.Catalog.Vault.Trail(text.Original).Last().Scope) // Otherwise they may have been put back.
-	learned, err := publication.NewRegister(w.Catalog).Learned(text.Original, text.Editions)
-	if text.Learned = learned; err != nil {
-		return false, err
+// mayBearOn spares a text the walk of its original's history for each edit that was plainly made after it.
+func (w *Watcher) mayBearOn(t text, a arrival) bool {
+	if a == (arrival{}) {
+		return true
 	}
-	missed, err := w.Settler.Missed(ctx, text.Taken)
+	version, err := w.Catalog.Vault.Stat(a.Scope, a.Resource, a.version)
+	if a.Doc == t.copied() { // It may have come after its link.
+		return err != nil || len(version.Parents) == 0 || version.Author == t.By && !version.Written.After(t.At.Add(writtenWithin))
+	}
+	return err != nil || version.Deleted || version.Action == document.Declined || a.version == t.Version || !isLater(version, t)
+}
+
+// mendLateWork takes a removed writer's late work out of all that has been made of a text, or withdraws it. It does so once.
+func (w *Watcher) mendLateWork(ctx context.Context, t text) error {
+	late := w.Settler.LateWork(ctx, t.Original, t.Version)
+	if late == resolve.NoLateWork || t.kind() == copylink.Published && late != resolve.RuledLate {
+		delete(w.waits, wait{t.key, true})
+		return nil
+	} else if err := w.await(wait{t.key, true}, vouchWithin, t.Original.Scope); late == resolve.Doubted && err != nil {
+		return err
+	} else if err := w.awaitTurn(t); err != nil {
+		return err
+	} else if outcome, err := w.outcome(t.entry); outcome.Mended || err != nil {
+		return err
+	} else if _, err := w.Catalog.Vault.Stat(t.Original.Scope, t.Original.Resource, t.Version); err != nil {
+		return err
+	}
+	err := w.spread(ctx, t, resolve.MissedAll, map[vault.Doc]bool{}, func(c found, m resolve.Missed) error {
+		if c.in != w || t.ByOutsider {
+			return c.in.Settler.CutCopy(ctx, m, c.Doc)
+		}
+		return w.Settler.MendCopy(ctx, t.Original, t.Version, c.Doc)
+	})
+	if err != nil {
+		return err
+	}
+	return w.record(t, copylink.Outcome{Mended: true})
+}
+
+// carryRedactions keeps all that has been made of a text from undoing the redactions that it missed.
+func (w *Watcher) carryRedactions(ctx context.Context, t text) (err error) {
+	if t.Learned, err = publication.NewRegister(w.Catalog).Learned(t.Original, t.editions()); err != nil {
+		return err
+	}
+	current := w.isCurrent(w.Catalog.Vault.Trail(t.Original).Last().Scope) // Otherwise they may have been put back.
+	missed, err := w.Settler.Missed(ctx, t.Taken)
 	if err != nil || !missed.Any() {
-		return false, err
+		return err
+	} else if err := w.awaitTurn(t); err != nil {
+		return err
 	} else if !current {
-		return false, errTooEarly
+		return tooEarlyError(0)
 	}
-	copies, published, err := w.offspring(ctx, text, text.Carried)
-	for _, copied := range copies {
-		err = errors.Join(err, w.Settler.CutCopy(ctx, missed, copied))
-	}
-	for _, public := range published {
-		err = errors.Join(err, w.withdraw(ctx, missed, public))
-	}
-	return err == nil, err
+	return w.spread(ctx, t, missed, map[vault.Doc]bool{}, func(c found, m resolve.Missed) error {
+		if c.guessed {
+			m = m.Unblanked()
+		}
+		return c.in.Settler.CutCopy(ctx, m, c.Doc)
+	})
 }
 
-// withdraw takes down a publication that undoes a cut, unless a later one has taken its place. The notice is stored first.
-func (w *Watcher) withdraw(ctx context.Context, missed resolve.Missed, text Sent) error {
-	story := w.Catalog.Vault.Trail(text.Original).Last()
+// spread mends each copy of a text and withdraws each publication, and then does so for all that was made of those copies.
+func (w *Watcher) spread(ctx context.Context, t text, missed resolve.Missed, done map[vault.Doc]bool, mend func(found, resolve.Missed) error) (failed error) {
+	if t.kind() == copylink.Published {
+		return w.withdraw(ctx, missed, t)
+	}
+	copies := []found{{in: w, Doc: t.copied()}}
+	if t.row != nil {
+		waited := min(time.Since(t.row.sentAt()), time.Since(w.began)) // for the copy to be written, or for its identity to start
+		if copies = w.search(ctx, *t.row); len(copies) == 0 && waited < writtenWithin {
+			return tooEarlyError(max(waited, retryAfter))
+		}
+	}
+	for _, c := range copies {
+		if done[c.Doc] {
+			continue
+		}
+		done[c.Doc], failed = true, errors.Join(failed, mend(c, missed))
+		for _, next := range c.in.madeOf(c.Doc) {
+			rest, err := c.in.Settler.Inherited(ctx, missed, c.Doc, next.Taken)
+			if err == nil && rest.Any() {
+				err = c.in.spread(ctx, next, rest, done, mend)
+			}
+			failed = errors.Join(failed, err)
+		}
+	}
+	return failed
+}
+
+// withdraw takes down a publication that undoes a redaction, unless a later one has taken its place. The notice is stored first.
+// A writer who is no admin recalls the story, and an admin's device does the rest.
+func (w *Watcher) withdraw(ctx context.Context, missed resolve.Missed, t text) error {
+	story := w.Catalog.Vault.Trail(t.Original).Last()
 	copies, err := publication.NewRegister(w.Catalog).AllCopies(story)
 	for _, c := range copies {
-		if !slices.Contains(text.Editions, c.Public.Version) {
+		if !slices.Contains(t.editions(), c.Public.Version) || !w.mayWrite(story.Scope) {
 			continue
 		}
 		switch undoes, err := w.Settler.Undoes(ctx, missed, c.Public); {
@@ -75,77 +135,14 @@ func (w *Watcher) withdraw(ctx context.Context, missed resolve.Missed, text Sent
 		case !w.isCurrent(c.Public.Scope):
 			return errTooEarly
 		}
-		if err := w.store(change{text, func(s *Sent) { s.Cut, s.Withdrawn = time.Now(), true }}); err != nil {
+		if outcome, err := w.outcome(t.entry); err != nil {
 			return err
+		} else if !outcome.Withdrawn {
+			if err := w.record(t, copylink.Outcome{Crossed: time.Now().Unix(), Withdrawn: true}); err != nil {
+				return err
+			}
 		}
 		return w.TakeDown(ctx, story)
 	}
 	return err
-}
-
-func (w *Watcher) isCurrent(in vault.Scope) bool {
-	return w.Catalog.Node.Freshness(in.Space, in.ID).State.Current()
-}
-
-// offspring returns the copies and publications that this device has made of a text, and of those copies in turn, up to a time if that is set.
-func (w *Watcher) offspring(ctx context.Context, text Sent, until time.Time) (copies []vault.Doc, published []Sent, _ error) {
-	for texts := []Sent{text}; len(texts) > 0; texts = texts[1:] {
-		if !until.IsZero() && texts[0].At.After(until) {
-			continue
-		} else if texts[0].Public {
-			published = append(published, texts[0])
-			continue
-		}
-		found, err := w.copiesOf(ctx, texts[0], until)
-		if err != nil {
-			return copies, published, err
-		}
-		for _, copied := range found {
-			if slices.Contains(copies, copied) {
-				continue
-			}
-			copies = append(copies, copied)
-			for _, place := range w.Catalog.Vault.Trail(copied).Docs {
-				texts = append(texts, w.Table.Get()[place.Resource]...)
-			}
-		}
-	}
-	if len(copies)+len(published) == 0 && time.Since(text.At) < writtenWithin {
-		return nil, nil, errTooEarly
-	}
-	return copies, published, nil
-}
-
-// copiesOf searches this identity's spaces for the documents that this device has begun with a text.
-func (w *Watcher) copiesOf(ctx context.Context, text Sent, until time.Time) (copies []vault.Doc, _ error) {
-	if text.Copy != (vault.Doc{}) {
-		return []vault.Doc{text.Copy}, nil
-	} else if found, known := w.copies[text.key()]; known {
-		return found, nil
-	}
-	ctx = vault.WatchReads(ctx, w.Catalog.Vault)
-	for _, in := range w.scopes() {
-		for _, doc := range w.Catalog.Node.Reader.Documents(in.Space, in.ID) {
-			if copied := (vault.Doc{Scope: in, Resource: doc.Resource}); w.isCopy(ctx, copied, text, until) {
-				copies = append(copies, copied)
-			}
-		}
-	}
-	err := errors.Join(ctx.Err(), vault.Overlooked(ctx))
-	if err == nil && !until.IsZero() {
-		w.copies[text.key()] = copies
-	}
-	return copies, err
-}
-
-// scopes returns those of all this identity's spaces.
-func (w *Watcher) scopes() (all []vault.Scope) {
-	for _, space := range w.Catalog.Node.Spaces() {
-		_ = w.Catalog.Node.Graph(space, func(g *authority.Graph) { // One that has just gone has no copy.
-			for _, id := range g.Scopes() {
-				all = append(all, vault.Scope{Space: space, ID: id})
-			}
-		})
-	}
-	return all
 }

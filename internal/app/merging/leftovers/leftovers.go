@@ -45,6 +45,17 @@ func IsTopic(about string) bool {
 	return slices.ContainsFunc([]string{topic, resolve.UnmovedTopic, RivalsTopic}, func(prefix string) bool { return strings.HasPrefix(about, prefix) })
 }
 
+// Subject returns the document that a note calls a leftover, or says was erased unmoved.
+func Subject(about string) (item.ResourceID, bool) {
+	for _, prefix := range []string{topic, resolve.UnmovedTopic} {
+		if id, is := strings.CutPrefix(about, prefix); is {
+			resource, err := item.ParseResourceID(id)
+			return resource, err == nil
+		}
+	}
+	return item.ResourceID{}, false
+}
+
 // Note says that a document stays. The public scope has no notes.
 func Note(v *vault.Vault, doc vault.Doc, kind Kind) error {
 	if doc.Scope.ID == doc.Scope.Space.Public() {

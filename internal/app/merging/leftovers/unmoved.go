@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborline/internal/app/merging/resolve"
+	"harborline/internal/authority"
 	"harborline/internal/content/document"
 	"harborline/internal/content/vault"
 	"harborline/internal/identity"
@@ -27,6 +28,12 @@ func NoteMover(v *vault.Vault, from vault.Scope) error {
 	}
 	_, err := v.SetNote(from, resolve.MoverTopic, []byte{1})
 	return err
+}
+
+// WasErasedUnmoved reports whether a document that has been erased whole was still in its place, for all that its eraser knew.
+func WasErasedUnmoved(v *vault.Vault, doc vault.Doc) (bool, error) {
+	notes, err := v.Notes(doc.Scope, resolve.UnmovedTopic+doc.Resource.String())
+	return slices.ContainsFunc(notes, func(n vault.Note) bool { return v.NotedWith(doc.Scope, n, authority.Write) }) || slices.Contains(v.ErasedApart(doc.Scope), doc.Resource), err
 }
 
 // ErasedUnmoved returns the erased documents that a device may have moved, unknown to their erasers.

@@ -47,7 +47,7 @@ func (s Service) giveUp(ctx context.Context, m Move) error {
 	if err := s.dropCopies(ctx, m); err != nil {
 		return err
 	}
-	missed, err := s.Settler.Missed(ctx, resolve.Taken{Original: m.From, Version: m.Seen[0], Seen: m.Seen, At: time.Now()})
+	missed, err := s.Settler.Missed(ctx, resolve.Taken{Original: m.From, Version: m.Seen[0], Seen: m.Seen, At: time.Now(), By: s.Settler.Device})
 	if err != nil || !missed.Any() {
 		return err
 	}

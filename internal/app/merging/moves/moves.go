@@ -52,6 +52,8 @@ type Open struct {
 	mu      sync.Mutex
 	moves   map[item.ResourceID]Move
 	changed bool
+	// unlinked are the moves whose links are yet to be written.
+	unlinked []Move
 	// planned are the plans of the requests under way, and left those of the last run.
 	planned, left map[item.ResourceID]Plan
 }
@@ -65,7 +67,7 @@ func Load(h *home.Home) (*Open, error) {
 	o := &Open{table: table, wake: await.NewBell(), moves: map[item.ResourceID]Move{}, planned: map[item.ResourceID]Plan{}, left: map[item.ResourceID]Plan{}}
 	for original, r := range table.Get() {
 		if r.Move != nil {
-			o.moves[original] = *r.Move
+			o.moves[original], o.unlinked = *r.Move, append(o.unlinked, *r.Move)
 		} else if r.Plan != nil {
 			o.left[original] = *r.Plan
 		}
@@ -120,7 +122,9 @@ func (s Service) CheckFree(original item.ResourceID) error {
 
 // Add takes over a move whose copy has been made.
 func (s Service) Add(m Move) {
-	s.Open.edit(func(moves map[item.ResourceID]Move) { moves[m.From.Resource] = m })
+	s.Open.edit(func(moves map[item.ResourceID]Move) {
+		moves[m.From.Resource], s.Open.unlinked = m, append(s.Open.unlinked, m)
+	})
 }
 
 // Run works until ctx ends.
@@ -147,6 +151,7 @@ func (s Service) Run(ctx context.Context) {
 // While the copy is not saved, the end is only owed, which counts as local.
 func (s Service) Await(ctx context.Context, original vault.Doc, b *awaitsave.Batch) schema.State {
 	node, wanted := s.Settler.Node, b.Options()
+	s.Life.LogFailure("noting the link of a move", s.writeLinks())
 	if m, open := s.Open.lookup(original.Resource); open {
 		// A caller who waits for less is still spared seeing it in both places, unless the device is offline.
 		beyondHere := wanted.Wait != schema.Pending && (wanted.Wait != schema.Local || node.Freshness(m.To.Scope.Space, m.To.Scope.ID).State.Current())
@@ -294,6 +299,7 @@ func (s Service) store(ctx context.Context) error {
 	o := s.Open
 	o.storing.Lock()
 	defer o.storing.Unlock()
+	s.Life.LogFailure("noting the link of a move", s.writeLinks())
 	o.mu.Lock()
 	changed, moves := o.changed, map[item.ResourceID]record(nil)
 	if o.changed = false; changed {

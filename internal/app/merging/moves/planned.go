@@ -85,7 +85,7 @@ func (s Service) resume(ctx context.Context) {
 		o.edit(func(moves map[item.ResourceID]Move) {
 			delete(o.left, p.From.Resource)
 			if _, open := moves[p.From.Resource]; found && !open {
-				moves[p.From.Resource] = m
+				moves[p.From.Resource], o.unlinked = m, append(o.unlinked, m)
 			}
 		})
 	}

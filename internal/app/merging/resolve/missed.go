@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline/internal/app/merging/ancestry"
@@ -26,12 +28,19 @@ type Taken struct {
 	// Version is the one that went, and Seen are the heads that its document had.
 	Version item.ID   `json:"version"`
 	Seen    []item.ID `json:"seen"`
-	At      time.Time `json:"at"`
+	// At is by the clock of the original's hosts, and By is the device that took it.
+	At time.Time         `json:"at"`
+	By identity.DeviceID `json:"-"`
 	// Learned has, for a device whose clock is behind that of At, when it learned of the publication.
 	Learned map[identity.DeviceID]time.Time `json:"-"`
+	// ByOutsider is set if whoever took it may no longer read the original. What becomes of the copy must then not depend on its words,
+	// or they could test guesses with it.
+	ByOutsider bool `json:"-"`
+	// Twin is set for a story that is listed in two places. Every edit then counts, whatever its date.
+	Twin bool `json:"-"`
 }
 
-// Missed is what an original has lost in the edits that crossed a [Taken] text.
+// Missed is what an original has lost in the edits that crossed a [Taken] text. It can be given to another identity's [Settler].
 type Missed struct {
 	taken Taken
 	cuts  merge.Cuts
@@ -40,15 +49,30 @@ type Missed struct {
 	// unbased has the words of the edits whose parent has been erased, and kept those of the original as it is now.
 	unbased []string
 	kept    string
-	// whole is set if nobody can tell which part is lost.
-	whole bool
+	// names are those that the original has lost.
+	names []string
+	// returned has the texts on the way to a copy of a copy, each with what had been taken out of it before.
+	returned []returned
+	// whole is set if nobody can tell which part is lost, erased if the text that went has been, and unblanked if a copy may only be held.
+	whole, erased, unblanked bool
+}
+
+type returned struct {
+	text     string
+	takenOut merge.Cuts
 }
 
 // MissedAll is for a text of which nothing may stay.
 var MissedAll = Missed{whole: true}
 
 // Any reports whether anything may have been lost.
-func (m Missed) Any() bool { return m.whole || len(m.cuts)+len(m.unbased) > 0 }
+func (m Missed) Any() bool { return m.whole || len(m.cuts)+len(m.unbased)+len(m.names) > 0 }
+
+// Unblanked returns the same for a document that is only thought to be the copy, and so is never rewritten.
+func (m Missed) Unblanked() Missed {
+	m.unblanked, m.names = true, nil
+	return m
+}
 
 // Unseen returns the versions of a document on the original's trail that had not been seen when a text was taken, the latest first.
 func (s Settler) Unseen(t Taken, doc vault.Doc) (unseen []replicate.Revision) {
@@ -70,29 +94,85 @@ func (s Settler) Unseen(t Taken, doc vault.Doc) (unseen []replicate.Revision) {
 
 // Missed finds what a text has missed. What the original has again, or has kept in spite of an edit, does not count.
 func (s Settler) Missed(ctx context.Context, t Taken) (Missed, error) {
-	m, trail := Missed{taken: t, cuts: merge.Cuts{}}, s.Vault.Trail(t.Original)
+	trail := s.Vault.Trail(t.Original)
+	m := Missed{taken: t, cuts: merge.Cuts{}, erased: s.Vault.ErasedAlong(trail, t.Version)}
 	for _, doc := range trail.Docs {
 		if err := s.joiner(ctx, doc.Scope, doc.Resource).addMissed(&m); err != nil {
 			return Missed{}, err
 		}
 	}
-	j := s.joiner(ctx, t.Original.Scope, t.Original.Resource)
-	if trail.Fate == vault.FateDeleted {
-		held, err := s.heldVersions(trail.Last())
-		m.whole = m.whole || slices.ContainsFunc(held, func(r vault.Revision) bool {
-			return r.Standing == standing.LeftBehind || r.Standing == standing.Declined
-		})
-		return m, err
-	} else if trail.Fate != vault.FateListed || !m.Any() {
-		return m, nil
+	var err error
+	switch j := s.joiner(ctx, t.Original.Scope, t.Original.Resource); {
+	case trail.Fate == vault.FateDeleted:
+		err = s.joiner(ctx, trail.Last().Scope, trail.Last().Resource).addDeletion(&m, trail.Current)
+	case trail.Fate == vault.FateListed && m.Any():
+		err = j.spareCurrent(&m, trail.Current)
 	}
-	kept, _, err := j.wording(&draft{Entry: trail.Current})
-	m.kept = kept
-	m.cuts.Spare(kept)
-	if sent, err := j.load(t.Version); m.whole && err == nil {
-		m.whole = !s.SameBytes(ctx, sent.Entry, trail.Current)
+	switch {
+	case t.ByOutsider:
+		return Missed{taken: t, whole: m.Any()}, err
+	case t.Twin && !slices.ContainsFunc(m.sources, func(source string) bool { return !merge.IsAnotherText(source, m.kept) }): // It has become another story.
+		return Missed{}, err
+	case t.Twin:
+		m.whole, m.names = false, nil
 	}
 	return m, err
+}
+
+// addDeletion takes all of a text for lost if the deletion of its original crossed it, or has left that for review.
+func (j *joiner) addDeletion(m *Missed, end vault.Entry) error {
+	doc := vault.Doc{Scope: j.scope, Resource: j.resource}
+	held, err := j.heldVersions(doc)
+	m.whole = m.whole || end.Action == document.Saved && j.crosses(&draft{Entry: end}, m.taken) && !j.history.Includes(m.taken.Seen, []item.ID{end.Version}) ||
+		slices.ContainsFunc(held, func(r vault.Revision) bool {
+			return r.Standing == standing.LeftBehind || r.Standing == standing.Declined
+		})
+	return err
+}
+
+// spareCurrent drops what the original has as it is now.
+func (j *joiner) spareCurrent(m *Missed, current vault.Entry) (err error) {
+	m.kept, _, err = j.wording(&draft{Entry: current})
+	m.cuts.Spare(m.kept)
+	m.names = slices.DeleteFunc(m.names, func(old string) bool { return keepsName(current.Path, old) })
+	if sent, err := j.load(m.taken.Version); m.whole && err == nil {
+		m.whole = !j.SameBytes(j.ctx, sent.Entry, current)
+	}
+	return err
+}
+
+// keepsName reports whether a path only adds to an earlier name.
+func keepsName(now, old string) bool {
+	return vault.IsConflictName(now) || strings.Contains(path.Base(now), strings.TrimSuffix(old, path.Ext(old)))
+}
+
+// Inherited returns what a text that was taken from a copy has missed in turn. What had been put back in the copy by then,
+// or let through by a review, does not count.
+func (s Settler) Inherited(ctx context.Context, m Missed, copied vault.Doc, next Taken) (Missed, error) {
+	takenOut := merge.Cuts{}
+	for _, doc := range s.Vault.Trail(copied).Docs {
+		j, past := s.joiner(ctx, doc.Scope, doc.Resource), s.Heads(doc.Scope, doc.Resource)
+		if doc == next.Original {
+			past = next.Seen
+		}
+		made, errMade := j.cutsOnTheWay(past, nil)
+		held, err := s.heldVersions(doc)
+		if err := errors.Join(errMade, err); err != nil || slices.ContainsFunc(held, func(r vault.Revision) bool { return j.history.Includes(past, []item.ID{r.Version}) }) {
+			return Missed{}, err
+		}
+		if takenOut.Add(made); doc != next.Original {
+			continue
+		}
+		if sent, err := j.load(next.Version); err == nil {
+			text, _, err := j.wording(sent)
+			m.returned = append(slices.Clip(m.returned), returned{text, takenOut})
+			return m, err
+		} else if !isLost(err) {
+			return Missed{}, err
+		}
+		break
+	}
+	return m, nil
 }
 
 // addMissed adds what this document's edits have taken out, unless their author had put it back by the time that the text was taken.
@@ -118,7 +198,7 @@ func (j *joiner) addMissed(m *Missed) error {
 				return err
 			}
 		}
-		if r.AfterGap && j.Node.Eraser.ErasedByAnother(j.scope.Space, j.resource) {
+		if r.AfterGap && j.Node.Eraser.ErasedByOtherThan(m.taken.By, j.scope.Space, j.resource) {
 			m.unbased = append(m.unbased, latest[r.Author])
 		}
 		if !r.AfterGap { // Otherwise it is the earliest text that is left of its author's.
@@ -126,6 +206,9 @@ func (j *joiner) addMissed(m *Missed) error {
 		}
 		for _, parent := range r.Parents {
 			bases[parent] = true
+			if before, err := j.load(parent); err == nil && len(r.Parents) == 1 && !keepsName(edit.Path, path.Base(before.Path)) {
+				m.names = append(m.names, path.Base(before.Path))
+			}
 			gone, err := j.cutsOfStep(step{parent, r.ID})
 			if cuts[r.Author].Add(gone); err == nil && !m.whole && latest[r.Author] == "" {
 				m.whole, err = j.changes(step{parent, r.ID})
@@ -156,24 +239,39 @@ func (j *joiner) addMissed(m *Missed) error {
 	return nil
 }
 
-// crosses reports whether an edit that had not been seen was made before a text was taken.
+// crosses reports whether an edit that had not been seen was made before a text was taken. Both are dated by the hosts' clock.
 func (j *joiner) crosses(edit *draft, t Taken) bool {
-	if learned, noted := t.Learned[edit.Author]; noted && learned.Before(t.At) && edit.Action != document.Mirrored {
+	passedOn := edit.Action == document.Mirrored
+	if learned, noted := t.Learned[edit.Author]; noted && learned.Before(t.At) && !passedOn {
 		t.At = learned
 	}
 	switch {
+	case t.Twin:
+		return true
+	case edit.Action == document.Accepted && j.hasDateOfAnEdit(edit):
+		return edit.Time.Before(t.At)
 	case edit.Action == document.Accepted: // It is carried here from a document that this one was made of. Further along the trail, that is the original.
 		return len(edit.Parents) == 1 && j.resource == t.Original.Resource && !j.onlyLaterEditsFollow(t)
-	case edit.Author == j.Device && edit.Action != document.Mirrored:
+	case edit.Author == t.By && !passedOn:
 		return false
-	case edit.Written.Before(t.At):
+	case edit.Written.Before(t.At) && !passedOn:
 		return true
 	}
 	// A guest's save, or a file's, is older than its version. A date from before its parent's is not that of an edit.
-	return edit.Time.Before(t.At) && slices.ContainsFunc(edit.Parents, func(id item.ID) bool {
+	saved := edit.Time
+	return saved.Before(t.At) && slices.ContainsFunc(edit.Parents, func(id item.ID) bool {
 		parent, err := j.load(id)
-		return err != nil || parent.Time.Before(edit.Time)
+		return err != nil || parent.Time.Before(saved)
 	})
+}
+
+// hasDateOfAnEdit reports whether a version that repeats an edit is dated as that was, and neither afresh nor like its parent.
+func (j *joiner) hasDateOfAnEdit(d *draft) bool {
+	if len(d.Parents) != 1 || d.Time.Equal(d.Written) {
+		return false
+	}
+	parent, err := j.load(d.Parents[0])
+	return err == nil && !parent.Time.Equal(d.Time)
 }
 
 // onlyLaterEditsFollow reports whether edits have crossed the move that began this document, and all are known to be later than a taken text.
@@ -213,49 +311,61 @@ func (j *joiner) changes(s step) (bool, error) {
 	return !same && err == nil, err
 }
 
-// cutsFor returns the cuts that a copy has missed, and the texts that they were made in. Its first version stands in for a text that has been erased.
-func (j *joiner) cutsFor(m Missed, first item.ID) (_ merge.Cuts, sources []string, _ error) {
-	cuts := maps.Clone(m.cuts)
-	if len(m.unbased) == 0 {
-		return cuts, m.sources, nil
-	}
-	began, err := j.load(first)
-	if err != nil {
-		return nil, nil, err
-	}
-	before, _, err := j.wording(began)
-	wasBase := len(began.Parents) == 0 && j.Vault.ErasedAlong(j.Vault.Trail(m.taken.Original), m.taken.Version)
-	for _, after := range m.unbased {
-		if cuts.Add(merge.NamesCutOf(before, after)); wasBase && !merge.IsAnotherText(before, after) {
-			cuts.Add(merge.CutsOf(before, after, false))
+// missedBy returns what one copy has missed, given its first version. That stands in for a text that has been erased.
+// If an edit was made on some other version that has gone, a name that it lacks is only a reason to hold the copy.
+func (j *joiner) missedBy(m Missed, first item.ID) (_ Missed, err error) {
+	all := m.cuts
+	m.cuts = merge.Cuts{}
+	m.cuts.Add(all)
+	if len(m.unbased) > 0 {
+		began, err := j.load(first)
+		if err != nil {
+			return m, err
+		}
+		before, _, err := j.wording(began)
+		if err != nil {
+			return m, err
+		}
+		m.sources = append(slices.Clip(m.sources), before)
+		for _, after := range m.unbased {
+			lacks, wasBase := merge.CutsOf(before, after, false), len(began.Parents) == 0 && m.erased
+			if lacks.Spare(m.kept); !merge.IsAnotherText(before, after) && (wasBase || lacks.ExposureIn(before) != merge.NoName) {
+				m.cuts.Add(lacks)
+				m.unblanked = m.unblanked || !wasBase
+			}
 		}
 	}
-	cuts.Spare(m.kept)
-	return cuts, append(slices.Clip(m.sources), before), err
+	for _, r := range m.returned {
+		m.cuts.SpareReturned(r.text, r.takenOut)
+	}
+	return m, nil
 }
 
 // Undoes reports whether a public version may have some of what it has missed.
 func (s Settler) Undoes(ctx context.Context, m Missed, public vault.Entry) (bool, error) {
 	j := s.joiner(ctx, public.Scope, public.Resource)
-	cuts, _, errCuts := j.cutsFor(m, public.Version)
+	m, errCuts := j.missedBy(m, public.Version)
 	words, _, err := j.wording(&draft{Entry: public})
-	return m.whole || cuts.In(words) > 0, errors.Join(errCuts, err)
+	return m.whole || m.cuts.In(words) > 0 || slices.Contains(m.names, path.Base(public.Path)), errors.Join(errCuts, err)
 }
 
 // CutCopy blanks in a copy what it has missed, unless that has been cut there and put back. That shows its readers no new word.
 // A file that cannot be blanked, or a text in which the place is lost, waits for review, once.
 func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error {
 	j, trail := s.joiner(ctx, copied.Scope, copied.Resource), s.Vault.Trail(copied)
-	there := trail.Current
-	if trail.Fate != vault.FateListed || !s.mayMend(there) {
+	if trail.Fate != vault.FateListed || !s.mayMend(trail.Current) {
 		return nil
-	} else if there.Locked {
+	} else if trail.Current.Locked {
 		return vault.ErrNoKey
 	}
+	there, err := j.blankLostName(m, trail.Current)
+	if err != nil {
+		return err
+	}
 	blanked := &draft{Entry: there}
-	cuts, sources, errCuts := j.cutsFor(m, j.history.Oldest())
+	m, errCuts := j.missedBy(m, j.history.Oldest())
 	now, _, err := j.wording(blanked)
-	if err := errors.Join(errCuts, err); err != nil || !m.whole && cuts.In(now) == 0 {
+	if err := errors.Join(errCuts, err); err != nil || !m.whole && m.cuts.In(now) == 0 {
 		return err
 	}
 	reviewed := false
@@ -265,17 +375,37 @@ func (s Settler) CutCopy(ctx context.Context, m Missed, copied vault.Doc) error 
 		if err := errors.Join(errMade, err); err != nil {
 			return err
 		}
-		cuts.SpareReturned(now, made)
+		m.cuts.SpareReturned(now, made)
 		reviewed = reviewed || len(held) > 0
 	}
-	switch gone, err := j.blankInPlace(blanked, cuts, sources...); {
+	if m.unblanked {
+		m.sources = nil
+	}
+	switch done, err := j.blankInPlace(blanked, m.cuts, m.sources...); {
 	case err != nil:
 		return err
-	case (m.whole || !gone) && !reviewed:
+	case (m.whole || !done) && !reviewed && (!m.taken.Twin || m.cuts.ExposureIn(now) != merge.NoName):
 		return j.hold(there)
 	}
 	_, err = j.update(there, blanked)
 	return err
+}
+
+// blankLostName blanks the name of a copy with more readers, if its original has lost that. It does so once.
+func (j *joiner) blankLostName(m Missed, there vault.Entry) (vault.Entry, error) {
+	r := &renaming{joiner: j, there: there, from: there.Path}
+	if !slices.Contains(m.names, path.Base(there.Path)) || !j.Widens(m.taken.Original.Scope, there.Scope) {
+		return there, nil
+	}
+	log, err := j.Vault.Log(there.Scope, there.Resource)
+	if err != nil || slices.ContainsFunc(log, func(v vault.Revision) bool { return strings.HasPrefix(path.Base(v.Path), merge.Blank) }) {
+		return there, err
+	}
+	name := r.beside(r.blankName())
+	if _, err := j.Vault.Lookup(there.Scope, name); err == nil {
+		name = vault.ConflictName(name, there.Resource.String()[:8])
+	}
+	return r.give(name)
 }
 
 // heldVersions returns those that [joiner.hold] or [vault.Vault.HoldForReview] has left for review, whatever has become of them.
