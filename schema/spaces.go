@@ -49,6 +49,8 @@ type Scope struct {
 	Level Level `json:"level"`
 	// ForGuest marks a group that holds only a guest's copy of one document. It takes no other document.
 	ForGuest bool `json:"for_guest,omitempty"`
+	// GuestTitle is the name of that document, once it is here.
+	GuestTitle string `json:"guest_title,omitempty"`
 	// GuestCopies are such groups directly inside the scope. Its admins are given them here, and not as scopes.
 	GuestCopies []GuestCopy `json:"guest_copies,omitempty"`
 }

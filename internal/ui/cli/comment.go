@@ -172,7 +172,7 @@ func (e *env) thread(t client.Thread) {
 		e.say("It read: %q", t.Was)
 	}
 	for _, c := range append([]client.Comment{t.Comment}, t.Replies...) {
-		e.say("  %s  %s", short(c.ID), marks(cmp.Or(c.AuthorName, short(c.Author)), timestamp(c.Written), when(!c.State.Reached(client.Saved), "on this device only")))
+		e.say("  %s  %s", short(c.ID), marks(cmp.Or(c.AuthorName, short(c.Author)), timestamp(c.Written), when(!c.State.Reached(client.Saved), "not backed up yet")))
 		for line := range strings.Lines(c.Text) {
 			e.say("      %s", strings.TrimSuffix(line, "\n"))
 		}

@@ -34,7 +34,7 @@ func (l lsCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 	}
 	return list(e, docs, "No documents. Groups are listed apart: see `harborline group list`.", func(d client.Document) []string {
 		return []string{size(d.Size), timestamp(d.Time), d.Path, marks(
-			when(!d.State.Reached(client.Saved), "on this device only"),
+			when(!d.State.Reached(client.Saved), "not backed up yet"),
 			when(d.Deleted && !d.Moved, "deleted"),
 			when(d.Moved, "moved away"),
 			when(d.OnlineOnly, "online only"),

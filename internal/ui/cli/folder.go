@@ -57,7 +57,7 @@ func describeFolder(e *env, f client.Folder) {
 		when(f.ReadOnly, "read only"),
 		when(f.State != client.FolderRemoved, count(f.Files, "file")),
 		when(f.Pending > 0, fmt.Sprintf("%d to go", f.Pending)),
-		when(f.Unsaved > 0, fmt.Sprintf("%d on this device only", f.Unsaved)),
+		when(f.Unsaved > 0, fmt.Sprintf("%d not backed up yet", f.Unsaved)),
 	))
 	switch f.State {
 	case client.FolderPaused:

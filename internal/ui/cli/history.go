@@ -122,7 +122,7 @@ func versionRow(v client.Version) []string {
 		when(v.CrossedDeletion, "left behind by a deletion"),
 		when(v.Locked && !v.Damaged, "no key yet"),
 		when(v.Damaged, "damaged"),
-		when(!v.State.Reached(client.Saved), "on this device only"),
+		when(!v.State.Reached(client.Saved), "not backed up yet"),
 		when(v.Comment != "", "comment: "+strconv.Quote(v.Comment)),
 	)}
 }

@@ -126,7 +126,7 @@ func invitationRow(i client.Invitation) []string {
 		when(i.Name+i.Person != "", cmp.Or(when(i.Received, "from "), "for ")+cmp.Or(i.Name, i.Person)),
 		when(i.Paused, "paused"),
 		when(i.State == client.InvitationOpen, "until "+timestamp(i.Expires)),
-		when(i.State == client.InvitationOpen && !i.Until.IsZero(), "access ends "+timestamp(i.Until)),
+		when(i.State == client.InvitationOpen && !i.Until.IsZero(), "access ends "+endTime(i.Until)),
 	)}
 }
 

@@ -41,7 +41,7 @@ func (e *env) written(w client.Written, err error) error {
 }
 
 func describeState(s client.State) string {
-	return string(s) + when(s == client.Local, ", on this device only")
+	return string(s) + when(s == client.Local, ", not backed up yet")
 }
 
 type putCmd struct {

@@ -36,7 +36,7 @@ func (s shareCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func untilText(share client.Share) string {
-	return when(!share.Until.IsZero(), " until "+timestamp(share.Until))
+	return when(!share.Until.IsZero(), " until "+endTime(share.Until))
 }
 
 type unshareCmd struct {

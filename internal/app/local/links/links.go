@@ -56,7 +56,9 @@ func Parse(text string) (Link, error) {
 	if err == nil {
 		link, err = Unmarshal(raw)
 	}
-	if err != nil {
+	if _, notPublic := ParsePublic(text); err != nil && notPublic == nil {
+		return Link{}, schema.Errorf(schema.CodeInvalid, "that is a link to a public document, not to a space").WithHint("read it with `harborline follow LINK`")
+	} else if err != nil {
 		return Link{}, schema.Errorf(schema.CodeInvalid, "the link is not valid: %v", err).
 			WithHint("copy all of it again; it starts with %s", Prefix)
 	}

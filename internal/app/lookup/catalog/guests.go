@@ -113,6 +113,11 @@ func (c *Catalog) foldGuestGroups(space authority.SpaceID, scopes []schema.Scope
 	})
 	for i, scope := range scopes {
 		scopes[i].GuestCopies, scopes[i].ForGuest = copies[scope.Scope], c.GuestGroup(scopeOf(space, scope)) != nil
+		if in := scopeOf(space, scope); scopes[i].ForGuest {
+			if title, err := c.Vault.PathOf(vault.Doc{Scope: in, Resource: vault.GuestCopyOf(in)}); err == nil {
+				scopes[i].GuestTitle = title
+			}
+		}
 	}
 	return scopes
 }

@@ -228,7 +228,8 @@ func TestPhoneKeepsOfflineTypingThroughAKillAndMergesOnReturn(t *testing.T) {
 	p.caretAfter("never saw the notice.")
 	restore := c.cutOffPhones()
 	p.paste(" Typed on the ferry.")
-	p.see("On this device only", "only on this phone", "The browser may delete")
+	p.until(`() => document.querySelector('.sync .state.local') !== null`)
+	p.see("only on this phone", "The browser may delete")
 	p.inspect("phone-offline")
 	p.kill()
 	retitled := strings.Replace(story, "triples", "quadruples", 1)
@@ -268,7 +269,7 @@ func TestPhoneRunsInOneTabAndUpdatesOnceAllAreClosed(t *testing.T) {
 	second.caretAfter("never saw the notice.")
 	restore := c.cutOffPhones()
 	second.paste(" From the second tab.")
-	second.see("On this device only")
+	second.until(`() => document.querySelector('.sync .state.local') !== null`)
 	for _, p := range []*handset{first, second} {
 		p.do(chromedp.Navigate("about:blank"))
 	}

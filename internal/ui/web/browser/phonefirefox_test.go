@@ -19,7 +19,7 @@ func TestPhoneAppInFirefoxJoinsAndWritesOffline(t *testing.T) {
 	restore := c.cutOffPhones()
 	f.typeInto(".cm-content", keyControl+keyEnd)
 	f.typeInto(".cm-content", "!")
-	f.see("On this device only")
+	f.until(`() => document.querySelector('.sync .state.local') !== null`)
 	c.editor.Write("Courier:draft.md", "A new lead.\n\nEnd.", client.Saved)
 	for _, address := range []string{"about:blank", c.origin} {
 		f.do("WebDriver:Navigate", map[string]string{"url": address})

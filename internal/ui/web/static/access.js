@@ -9,7 +9,7 @@ import { remove } from './remove.js';
 import { share } from './share.js';
 import { aboutAccess, atLeast, fromStore, isMe, live, may, scopeOf, statusOf, store } from './store.js';
 import { button, checkbox, paged } from './ui.js';
-import { audience, capital, count, explain, levels, personName, place, scopeHref, when } from './words.js';
+import { audience, capital, count, explain, lasting, levels, personName, place, scopeHref, when } from './words.js';
 
 export function accessView(el, signal, scope) {
   const { space } = scopeOf(scope);
@@ -46,13 +46,18 @@ export function accessView(el, signal, scope) {
         h('span.end', !a.owner && (mine || (a.grants ?? []).some((id) => removable(grants.get(id)))) && button(mine ? 'Leave' : 'Remove',
           () => remove(scope, { who: a.person }, mine ? 'yourself' : name), { 'aria-label': mine ? 'Leave' : `Remove ${name}` })));
     };
-    const groupRow = (g) => h('li.row', avatar('∗', g.group), h('span.what', h('strong', named(capital(audience(g)))), h('small', g.group === 'closed' ? 'Only its members and admins see who is in it.' : 'This includes whoever joins it later.')),
+    const groupRow = (g) => h('li.row', avatar('∗', g.group), h('span.what', h('strong', named(capital(audience(g)))), h('small', g.group === 'closed' ? 'Only its members and admins see who is in it.' : 'This includes whoever joins it later.', g.until && ` Their access lasts${lasting(g.until)}.`)),
       h('span.level', levels[g.level]),
       h('span.end', removable(g) && button('Remove', () => remove(scope, { grant: g.grant }, audience(g)), { 'aria-label': `Remove ${audience(g)}` })));
+    /** When the last of the grants ends that give a person their level in a group. */
+    const endOfHolding = (person, held) => {
+      const ends = graph.grants.filter((g) => g.live && !g.renewed_by && g.person === person && g.scope === held.scope && g.level === held.level).map((g) => g.until);
+      return ends.every(Boolean) ? ends.toSorted((a, b) => Date.parse(a) - Date.parse(b)).at(-1) : undefined;
+    };
     const guestRow = (a) => {
       const name = personName(graph.names, a.person);
       return h('li.row', avatar(name, a.person),
-        h('span.what', h('strong', named(name)), a.groups.map((held) => h('small', `${levels[held.level]} in `, link(scopeHref(held.scope, 'access'), named(place(held.scope)))))),
+        h('span.what', h('strong', named(name)), a.groups.map((held) => h('small', `${levels[held.level]} in `, link(scopeHref(held.scope, 'access'), named(place(held.scope))), lasting(endOfHolding(a.person, held))))),
         h('span.end', may('admin', scope) && button('Remove', () => remove(scope, { who: a.person }, name), { 'aria-label': `Remove ${name}` })));
     };
 

@@ -19,7 +19,7 @@ import { sidebar } from './sidebar.js';
 import { follow, fromStore, listen, refresh, sleep, store } from './store.js';
 import { toast, toasts } from './ui.js';
 import { guardUploads } from './uploads.js';
-import { explain } from './words.js';
+import { explain, redrawChips } from './words.js';
 
 for (const [name, page] of Object.entries({ in: scopePage, doc: documentPage, people: peoplePage, published: publishedPage, review: reviewPage, search: searchPage })) pages.set(name, page);
 
@@ -77,6 +77,7 @@ async function start() {
   );
   fromStore(undefined, () => store.failure && explain(store.failure), (text) => fill(outage, text && banner('bad', text)));
   listen(undefined, ({ kind }) => kind === 'exported' && toast('You lost access to a space. Your unsent work is under To review.', { bad: true }));
+  listen(undefined, ({ kind }) => kind === 'overview' && redrawChips());
   addEventListener('hashchange', route);
   addEventListener('keydown', shortcuts);
   document.querySelector('.sidebar').addEventListener('click', (event) => event.target.closest('a') && showMenu(false));

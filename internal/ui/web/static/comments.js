@@ -229,7 +229,7 @@ export class CommentPanel {
       h('header', avatar(c.author_name || name, c.author), h('span.what', h('strong', named(name)), h('small', when(c.written))),
         may(isMe(c.author) ? 'write' : 'admin', this.#at.scope) && button('Erase', erase, { style: '.link', 'aria-label': 'Erase comment', 'data-key': 'erase' + c.comment })),
       c.text && h('p', { dir: 'auto' }, c.text),
-      c.state === 'local' && stateChip('local'));
+      c.state === 'local' && stateChip('local', { scope: this.#at.scope, written: c.written }));
   }
 
   /** @param {object} request */

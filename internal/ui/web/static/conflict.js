@@ -19,7 +19,7 @@ import { baseName, docHref } from './words.js';
 const blank = '[...]';
 
 /**
- * Keeps a banner in el for each conflict, until its copy is deleted. Returns the function to call when the draft has changed.
+ * Keeps a banner in el while any conflict's copy has not been deleted. Returns the function to call when the draft has changed.
  * @param {HTMLElement} el
  * @param {AbortSignal} signal
  * @param {Draft} draft
@@ -33,9 +33,10 @@ export function conflictBanners(el, signal, draft, reword) {
     when: (/** @type {object} */ event) => all().some(({ copy }) => aboutDocument(copy.resource)(event)),
     load: async () => (await Promise.all(all().map(async (conflict) => ({ ...conflict, copy: await call('document', ref(conflict.copy)).catch((error) => (error.erased ? { deleted: true } : Promise.reject(error))) })))).filter(({ copy }) => !copy.deleted),
     failed: () => {}, // the editor reports for itself
-    draw: (/** @type {Conflict[]} */ open) => fill(el, open.map((conflict) => banner('warn',
-      'Two people made changes while apart that do not merge. One wording is here, and the other is in a copy. Check for [...], and for words that either took out.',
-      button('Compare wordings', () => decide(draft, conflict, reword))))),
+    draw: (/** @type {Conflict[]} */ open) => fill(el, open.length > 0 && banner('warn',
+      ['Two people made changes while apart that do not merge. One wording is here, and the other is in a copy. Check for words that either took out.',
+        open.length > 1 && ` There are ${open.length} such copies, to compare one after another.`],
+      button('Compare wordings', () => decide(draft, open[0], reword)))),
   });
   return () => known !== (known = draft.conflicts.size) && reload();
 }

@@ -16,7 +16,7 @@ import { crumbs, whileLevel } from './scope.js';
 import { aboutDocument, lineage, live, liveNames, may, scopeOf, store } from './store.js';
 import { button, tabs } from './ui.js';
 import { isOpaque, viewer } from './viewer.js';
-import { baseName, count, docHref, explain, folderHref, folderOf, personName, someone, stateChip, when } from './words.js';
+import { baseName, count, docHref, explain, folderHref, folderOf, personName, showChip, someone, when } from './words.js';
 
 export function documentPage(page, pageSignal, scope, resource, tab = '', wanted = '') {
   const at = { scope, resource };
@@ -41,7 +41,7 @@ export function documentPage(page, pageSignal, scope, resource, tab = '', wanted
     let shownHeading;
     let mail; // whether it is, once that is known
     const hit = takeHit(at);
-    const showState = (now) => state.firstChild?.classList.contains(now) || fill(state, stateChip(now));
+    const showState = (now, of = doc) => showChip(state, now, of);
     const showFile = () => {
       editing = false;
       showState(doc.state);

@@ -10,7 +10,7 @@ import { previewer } from './preview.js';
 import { Sheet } from './sheet.js';
 import { aboutDocument, listen, may } from './store.js';
 import { button, checkbox } from './ui.js';
-import { count, docHref, explain, stateChip } from './words.js';
+import { count, docHref, explain, showChip } from './words.js';
 
 const notices = {
   overlap: 'You and a colleague wrote in the same paragraph. Both sets of changes were kept, so check how it reads.',
@@ -21,7 +21,7 @@ const notices = {
  * @param {HTMLElement} el
  * @param {AbortSignal} pageSignal
  * @param {import('./draft.js').Doc} doc
- * @param {{ showState: (state: string) => void, notText: () => void, heldBack: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string, sought?: string }} page
+ * @param {{ showState: (state: string, of: import('./draft.js').Doc) => void, notText: () => void, heldBack: () => void, passages?: import('./passages.js').Passages, nameOf: (person: string) => string, sought?: string }} page
  */
 export function editor(el, pageSignal, doc, { showState, notText, heldBack, nameOf, passages, sought }) {
   const closing = new AbortController();
@@ -39,7 +39,7 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
   /** @type {keyof typeof notices | null} */
   let notice = null;
   let shownNotes = '';
-  const sheet = new Sheet(source, signal, draft, { writable, extension: passages?.extension ?? [], undercut: () => (notice = 'undercut') });
+  const sheet = new Sheet(source, signal, draft, { writable, extension: passages?.extension ?? [], undercut });
   const layouts = markdown ? modes(panes, writable, may('comment', doc.scope)) : undefined;
   passages?.attach(sheet.view, signal, () => panes.dataset.mode === 'read' && layouts?.querySelector('button')?.click());
   const showConflicts = conflictBanners(clashes, signal, draft, writable ? (passage, wording) => sheet.replace(passage, wording) : undefined);
@@ -59,6 +59,12 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
         notice = null;
         drawNotes();
       })));
+  }
+
+  /** @param {boolean} is */
+  function undercut(is) {
+    if (is || notice === 'undercut') notice = is ? 'undercut' : null;
+    if (!is) drawNotes();
   }
 
   /** @param {import('./draft.js').News} news */
@@ -82,8 +88,8 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
     if (conflicted) notice = null; // the conflict's own banner says more
     else if (overlap && writable) notice ??= 'overlap';
     const { state, text } = draft;
-    showState(state);
-    if (!chip.firstElementChild?.classList.contains(state)) fill(chip, stateChip(state));
+    showState(state, draft.doc);
+    showChip(chip, state, draft.doc);
     words.textContent = count(text.match(/[\p{L}\p{N}]\S*/gu)?.length ?? 0, 'word');
     drawNotes();
     showConflicts();

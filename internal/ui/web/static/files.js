@@ -13,15 +13,15 @@ export const isProse = (path) => isMarkdown(path) || /\.(txt|docx|odt)$/i.test(p
 const isBlank = (/** @type {string} */ path) => !/[^\s\p{Cf}]/u.test(baseName(path));
 
 /** Only these are carried over. What follows another dot may be a part of a private name. */
-const knownExtension = /\.(md|markdown|txt|rtf|pdf|docx?|xlsx?|pptx?|od[tsp]|[ct]sv|json|xml|html?|eml|mbox|zip|png|jpe?g|gif|webp|heic|tiff?|svg|mp[34]|m4[av]|mov|webm|mkv|og[gav]|opus|wav|flac|aac)$/i;
+const knownExtension = /\.(md|markdown|txt|rtf|pdf|docx?|xlsx?|pptx?|od[tsp]|[ct]sv|json|xml|html?|eml|mbox|zip|png|jpe?g|gif|webp|heic|tiff?|svg|mp[34]|m4[av]|mov|webm|mkv|og[gav]|opus|wav|flac|aac|bmp|avi|avif|3gp|amr|7z|rar|tar|gz|msg|epub|log|ya?ml|ics|vcf|srt|vtt|tex|sql|js|py|css)$/i;
 
 /**
- * Returns the name that the user typed for a file. If that has no extension, it keeps the old one.
+ * Returns the name that the user typed for a file. Unless that ends in a known extension, it keeps the old one: “J.Smith” has none.
  * @type {(typed: string, old: string) => string}
  */
 export function newName(typed, old) {
   if (isBlank(typed)) throw new Error('the name is empty');
-  return typed.trim() + (/\.\d?[a-z][a-z\d]*$/i.test(typed.trim()) ? '' : (old.match(knownExtension)?.[0] ?? ''));
+  return typed.trim() + (knownExtension.test(typed.trim()) ? '' : (old.match(knownExtension)?.[0] ?? ''));
 }
 
 export async function newDocument(scope, folder) {

@@ -1,7 +1,7 @@
 // @ts-check
 // The first run: makes a new person's identity, and offers the other ways to begin.
 import { linkThisDevice, recoverHere } from './adopt.js';
-import { call } from './api.js';
+import { call, keepForReload } from './api.js';
 import { banner, h } from './dom.js';
 import { onPhone, opening } from './platform.js';
 import { joinSpace } from './spaces.js';
@@ -14,11 +14,14 @@ import { thisDevice } from './words.js';
 /** @typedef {(next?: () => unknown) => void} Enter Opens the app, and then calls next. */
 /** @typedef {import('./steps.js').Values} Values */
 
+/** The invitation waits there while the recovery code is on show. A source's link never does. */
+const invitationKey = 'invitation';
+
 /**
  * @param {Enter} done
  * @param {Values} typed What was in the form, on coming back to it.
  */
-export function firstRun(done, typed = { way_in: opening }) {
+export function firstRun(done, typed = { way_in: opening || JSON.parse(sessionStorage.getItem(invitationKey) ?? '""') }) {
   const back = () => firstRun(done, {});
   if (typed.way_in?.startsWith('hlanswer1')) return void linkThisDevice(done, back, typed.way_in);
   const wayIn = Object.assign(pasteBox('way_in', { required: false }), { value: typed.way_in ?? '' });
@@ -38,12 +41,15 @@ export function firstRun(done, typed = { way_in: opening }) {
     action: 'Continue',
     submit: async (values) => {
       const { name, way_in } = values;
+      sessionStorage.removeItem(invitationKey);
       const { for_source, invitation, recovery } = await call('setup/check', { name, way_in });
       if (for_source && onPhone) throw new Error('this link is for a source, and the phone app cannot protect one. Use Harborline on a computer');
       if (for_source) return beginVisit(back, way_in);
       const passphrase = passphraseOf(values);
+      keepForReload(invitationKey, way_in);
       keepRecoveryCode(recovery, () => firstRun(done, values), async () => {
         await call('setup/create', { name, way_in, passphrase, recovery });
+        sessionStorage.removeItem(invitationKey);
         await applyAutostart(values);
         done(() => invitation && joinSpace(way_in));
       });

@@ -33,7 +33,7 @@ function folderRow(f) {
     action: 'Stop syncing',
     submit: () => call('folder/remove', { dir: f.dir }),
   });
-  const standing = [states[f.state], f.read_only && 'read only', count(f.files, 'file'), f.pending && `${f.pending} to go`, f.unsaved && `${f.unsaved} on this device only`];
+  const standing = [states[f.state], f.read_only && 'read only', count(f.files, 'file'), f.pending && `${f.pending} to go`, f.unsaved && `${f.unsaved} not backed up yet`];
   return h('li.row', icon('folder'),
     h('span.what', h('strong', named(f.dir)), h('small', named(place(f.scope)), ' · ', standing.filter(Boolean).join(' · ')),
       f.reason && h('small.problem', explain({ message: f.reason })),

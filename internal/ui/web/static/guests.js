@@ -5,9 +5,9 @@ import { changeDialog } from './confirmation.js';
 import { withConsent } from './consent.js';
 import { avatar, banner, fill, h, link, named } from './dom.js';
 import { endOf, lastDayOf, peopleToPick } from './share.js';
-import { aboutAccess, aboutScope, atLeast, live, may, scopeOf, store } from './store.js';
+import { aboutAccess, aboutScope, atLeast, live, may, scopeOf } from './store.js';
 import { button, copyBox, dialog, field, input, pasteBox, select } from './ui.js';
-import { baseName, count, docHref, levels, personName } from './words.js';
+import { baseName, count, docHref, lasting, levels, personName } from './words.js';
 
 /**
  * @typedef {{scope: string, resource: string, path?: string}} Doc
@@ -33,7 +33,8 @@ const send = (doc, terms, shown) => withConsent(async ({ confirmed, answers }) =
 export async function shareDocument(doc, erased) {
   /** @type {Share[]} */
   const shares = await call('shares', ref(doc));
-  const who = select('who', [...(await peopleToPick(scopeOf(doc.scope).space)), ['card', 'Someone new, by their card']], store.contacts[0]?.person ?? 'card');
+  const who = select('who', [['', 'Choose…'], ...(await peopleToPick(scopeOf(doc.scope).space)), ['card', 'Someone new, by their card']]);
+  who.required = true;
   const level = select('level', [['read', levels.read], ['comment', levels.comment], ['write', levels.write]], 'read');
   const day = input('last_day', { type: 'date', required: false });
   const more = h('.stack');
@@ -41,7 +42,7 @@ export async function shareDocument(doc, erased) {
   let present;
   const adjust = () => {
     const before = present;
-    present = shares.findLast((share) => share.person === who.value);
+    present = shares.findLast((share) => who.value && share.person === who.value);
     if (present || before) [level.value, day.value] = [present?.level ?? 'read', lastDayOf(present?.until)];
     fill(more, who.value === 'card' && field('Their card', pasteBox('card'), 'They find it under Contacts. Make sure that it really came from them.'),
       present && banner('note', 'They have this document already, on these terms.'));
@@ -85,7 +86,7 @@ export function guestBanners(signal, doc) {
   const line = (/** @type {Share} */ share) => banner(share.held_back ? 'warn' : 'note',
     [
       h('strong', 'Shared outside. '), named(share.name ?? 'Someone'), ` can ${{ read: 'read', comment: 'read and comment on', write: 'read and edit' }[share.level]} this document`,
-      share.until ? `, until ${new Date(share.until).toLocaleString()}.` : '.',
+      `${lasting(share.until)}.`,
       share.held_back && ' Its latest version is an earlier draft or may give away more than its words, so it has not been sent.',
       share.held_back && !may('admin', doc.scope) && ' An admin can send it.',
     ],
@@ -110,7 +111,7 @@ export function guestReaders(signal, doc) {
   const el = h('');
   const row = (/** @type {Share} */ share) => {
     const name = share.name ?? personName({}, share.person);
-    return h('li.row', avatar(name, share.person || share.group), h('span.what', h('strong', named(name)), h('small', 'Has been given this document as a guest.')),
+    return h('li.row', avatar(name, share.person || share.group), h('span.what', h('strong', named(name)), h('small', `Has been given this document as a guest${lasting(share.until)}.`)),
       h('span.level', levels[share.level]), h('span.end', may('admin', doc.scope) && share.person && button('Stop sharing', () => stop(doc, share))));
   };
   live({

@@ -49,6 +49,12 @@ function summary(v) {
   return v.saves === 0 || (v.parents.length > 1 && !v.typed) ? 'Combined versions' : 'Edited';
 }
 
+/** A row's time, to the second if a row beside it is of the same minute. */
+function timeOf(row, entries) {
+  const [at, minute] = [entries.indexOf(row), (other) => Math.floor(Date.parse(other?.time) / 60000)];
+  return when(row.time, [entries[at - 1], entries[at + 1]].some((other) => minute(other) === minute(row)));
+}
+
 const peopleOf = (row) => row.people.flatMap((name, i) => [i > 0 && ', ', named(name)]);
 
 export function historyView(el, signal, at, wanted) {
@@ -69,7 +75,7 @@ export function historyView(el, signal, at, wanted) {
     const current = versions.find((v) => v.current);
     paged(rows, entries, (v) => h('li', button([
       avatar(personName({ [v.author]: v.author_name }, v.author), v.author),
-      h('span.what', h('strong', peopleOf(v), tagOf(v)), h('small', [summary(v), when(v.time), v.saves > 1 && count(v.saves, 'save')].filter(Boolean).join(' · '))),
+      h('span.what', h('strong', peopleOf(v), tagOf(v)), h('small', [summary(v), timeOf(v, entries), v.saves > 1 && count(v.saves, 'save')].filter(Boolean).join(' · '))),
     ], () => draw((chosen = v.version)), { style: '.row', 'data-key': v.version, 'aria-current': v === selected && 'true' })), paging);
     const rivals = entries.filter((v) => v.head && !toReview(v)).length > 1;
     const key = [chosen, selected.from?.version, toReview(selected), current?.version, rivals, everySave, selected.versions].join();
@@ -100,7 +106,7 @@ function tagOf(v) {
 /** A choice of what to compare a version with. */
 function rivalChoice(v, entries, compare) {
   const others = entries.filter((other) => other !== v && !other.locked && !other.deleted);
-  const label = (other) => (other.current ? 'The current text' : `${other.people.join(', ')} · ${when(other.time)} · ${summary(other)}`);
+  const label = (other) => (other.current ? 'The current text' : `${other.people.join(', ')} · ${timeOf(other, entries)} · ${summary(other)}`);
   const choice = select('rival', [['', 'The version before it'], ...others.map((other) => [other.version, label(other)])]);
   choice.onchange = () => {
     const other = others.find(({ version }) => version === choice.value);
@@ -113,12 +119,15 @@ function rivalChoice(v, entries, compare) {
 
 function showChange(el, signal, v, current, rivals, entries) {
   const body = h('.prose.plain-text', { dir: 'auto' });
-  const act = (label, operation, done, make = primary) => make(label, async () => {
+  const lastText = entries.find((other) => !other.deleted && !other.locked && !toReview(other));
+  const act = (label, operation, done, make = primary, { version } = v) => make(label, async () => {
     const here = location.hash;
-    const written = await withConsent((consent) => call(operation, { ...ref(v), version: v.version, ...consent }));
+    const written = await withConsent((consent) => call(operation, { ...ref(v), version, ...consent }));
     if (!written) return;
     await changed();
-    toast(written.conflict_copy ? `Part of it conflicts with later edits, which stay. All of it is kept as ${written.conflict_copy}.` : done);
+    const renamed = operation === 'restore' && current?.deleted && current.action !== 'moved_away' && written.path !== lastText?.path;
+    if (written.conflict_copy) toast(`Part of it conflicts with later edits, which stay. All of it is kept as ${written.conflict_copy}.`);
+    else toast(renamed ? ['Restored as ', named(written.path), ', since another document has its name now.'] : done);
     if (location.hash === here && (operation !== 'decline' || (current && !current.deleted))) location.hash = docHref(operation === 'restore' ? { ...v, resource: written.resource } : v);
   });
   const action = () => {
@@ -128,10 +137,10 @@ function showChange(el, signal, v, current, rivals, entries) {
         act('Accept this version', 'accept', 'Accepted. Its changes are now in the document.'),
       ];
     }
-    if (v.deleted) return null;
+    if (v.deleted) return v.current && v.action !== 'moved_away' && lastText && act('Restore the document', 'restore', 'Restored.', primary, lastText);
     if (current?.action === 'moved_away') return act('Restore as a new document', 'restore', 'Restored as a new document.', button);
     if (v.head && rivals) return act('Keep this one', 'restore', 'Kept. The other version is in the history.');
-    return !v.current && act('Restore this version', 'restore', 'Restored. The text that it replaced is in the history.');
+    return !v.current && act('Restore this version', 'restore', current?.deleted ? 'Restored.' : 'Restored. The text that it replaced is in the history.');
   };
   const show = latestAnswer(body);
   const id = (version) => (version && !version.deleted ? version.version : '');
@@ -139,7 +148,7 @@ function showChange(el, signal, v, current, rivals, entries) {
     result.readable ? (from ? marked(result.spans) : result.spans.map((span) => span.text)) : h('p.muted', `This kind of file cannot be compared here. This version is ${size(v.size)}.`)));
   fill(el,
     h('.toolbar',
-      h('h2', peopleOf(v), ' · ', when(v.time)),
+      h('h2', peopleOf(v), ' · ', timeOf(v, entries)),
       !v.locked && h('.actions', !v.deleted && button('Download this version', () => download(v)), may('write', v.scope) && [button('Erase this version', () => erase(v, signal, v.versions)), action()])),
     rivalChoice(v, entries, compare),
     v.disputed && banner('warn', 'Nobody can tell whether this was written before or after its author’s device lost access. The document has no current text until you accept or decline it.'),

@@ -3,7 +3,7 @@ import { call } from './api.js';
 import { fill, h, named } from './dom.js';
 import { aboutAccess, changed, live, store } from './store.js';
 import { button, copyBox, dialog, field, input, qrCode, select } from './ui.js';
-import { explain, levels, thisDevice, when } from './words.js';
+import { explain, lasting, levels, thisDevice, when } from './words.js';
 
 const states = {
   open: 'Not used yet',
@@ -59,7 +59,7 @@ export function invitationList(el, signal, wanted) {
     h('span.what', h('strong', named(i.name || (i.received ? 'An invitation to you' : i.source ? 'A source' : 'Whoever has the link'))),
       h('small', [!/^[0-9a-f]{32,}$/.test(i.scope) && i.scope, i.state !== 'admitted' && levels[i.level], i.paused ? 'Paused, since this device was put back from a backup. Keep it unless you had withdrawn it' : states[i.state],
         i.state === 'open' && `expires ${when(i.expires)}`,
-        i.state === 'open' && i.until && `access ends ${when(i.until)}`].filter(Boolean).join(' · '))),
+        i.state === 'open' && i.until && `access lasts${lasting(i.until)}`].filter(Boolean).join(' · '))),
     i.paused && button('Keep', () => call('invitation/keep', { id: i.id }).then(changed), { 'data-key': `keep-${i.id}` }),
     i.state === 'open' && !i.received && button('Withdraw', () => call('invitation/withdraw', { id: i.id }).finally(changed), { 'data-key': i.id }));
   live({

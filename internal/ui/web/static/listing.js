@@ -17,7 +17,7 @@ export function documentRow(doc, { label = doc.path, detail, extra } = {}) {
       h('strong', named(label), doc.disputed ? flag('warn', 'Disputed') : doc.set_aside > 0 && may('write', doc.scope) && flag('warn', 'To review'), doc.concurrent && !doc.damaged && flag('warn', 'Edited in two places'), doc.damaged && flag('bad', 'Being repaired'), doc.online_only && flag('warn', 'Online only')),
       h('small', [detail, when(doc.written), !doc.deleted && size(doc.size)].filter(Boolean).join(' · ')),
       extra),
-    stateChip(doc.state)));
+    stateChip(doc.state, doc)));
 }
 
 /** @type {(scope: string) => {documents: number, stranded?: boolean} | undefined} */
@@ -89,8 +89,8 @@ function setAsideBanner(docs) {
 }
 
 function folderRow(name, docs, href) {
-  const unsafe = docs.some((doc) => doc.state === 'local' || doc.state === 'pending');
-  return h('li', h('a.row', { href, 'data-key': name }, icon('folder'), h('span.what', h('strong', named(name.slice(0, -1))), h('small', count(docs.length, 'document'))), unsafe && stateChip('local')));
+  const [unsafe] = docs.filter((doc) => doc.state === 'local' || doc.state === 'pending').sort((a, b) => Date.parse(a.written) - Date.parse(b.written));
+  return h('li', h('a.row', { href, 'data-key': name }, icon('folder'), h('span.what', h('strong', named(name.slice(0, -1))), h('small', count(docs.length, 'document'))), unsafe && stateChip('local', unsafe)));
 }
 
 function acceptDrops(el, take) {

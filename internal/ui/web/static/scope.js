@@ -65,7 +65,7 @@ function syncLine({ state = 'offline', last_sync, reason, unsaved_documents: uns
   const parts = [onlyLocked ? lockedWords(locked) : syncWords[state]];
   if (state === 'offline' || state === 'behind') parts.push(asOf({ last_sync }));
   if (state === 'behind' && reason) parts.push(reason);
-  if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} on this device only`);
+  if (unsaved && state !== 'in sync') parts.push(`${count(unsaved, 'change')} not backed up yet`);
   for (const { dir, state: standing } of folders) parts.push(`${standing === 'paused' ? 'paused in' : 'synced with'} ${dir}`);
   return [onlyLocked ? 'behind' : state, parts.join(' · ')];
 }

@@ -3,6 +3,7 @@
 import { Run, carets, fade, glow, isBroughtIn, placeCaret } from './company.js';
 import { EditorSelection, EditorState, EditorView, insertNewline, keymap, standardKeymap, yCollab, yUndoManagerKeymap } from './libraries.js';
 import { may } from './store.js';
+import { Stranded } from './stranded.js';
 
 /**
  * @typedef {import('./libraries.js').Transaction} Transaction
@@ -16,6 +17,7 @@ export class Sheet {
   /** @type {Replica | null} */
   #replica = null;
   #run = new Run();
+  #stranded = new Stranded();
   #spelling = false;
   #writable = false;
   #draft;
@@ -25,7 +27,7 @@ export class Sheet {
    * @param {Element} parent
    * @param {AbortSignal} signal
    * @param {import('./draft.js').Draft} draft
-   * @param {{ writable: boolean, extension: import('./passages.js').Passages['extension'], undercut: () => void }} options `undercut` is called when a colleague deletes the passage being typed in
+   * @param {{ writable: boolean, extension: import('./passages.js').Passages['extension'], undercut: (is: boolean) => void }} options `undercut` is told when a colleague deletes the passage being typed in, and when that proves to be a move
    */
   constructor(parent, signal, draft, options) {
     this.#draft = draft;
@@ -49,7 +51,7 @@ export class Sheet {
     if (!writable) replica.undoer.clear(); // it changes the text behind the field's back
     const untouched = !this.#replica && writable && /^(#.*)?\s*$/.test(text); // only a title, ready to be written
     const caret = untouched ? text.length : this.#replica ? carry(this.view.state.selection.main.head, this.view.state.doc.toString(), text) : 0;
-    [this.#replica, this.#run, this.#draft.caret, this.#writable] = [replica, new Run(), caret, writable];
+    [this.#replica, this.#run, this.#stranded, this.#draft.caret, this.#writable] = [replica, new Run(), new Stranded(), caret, writable];
     const command = (/** @type {() => unknown} */ action) => () => (action(), true);
     this.#steadily(() => this.view.setState(EditorState.create({
       doc: text,
@@ -86,7 +88,10 @@ export class Sheet {
     const edits = transactions.filter((tr) => tr.docChanged);
     let undercut = false;
     for (const tr of edits) {
-      if (this.#replica?.undoer.undoing || this.#replica?.undoer.redoing) this.#run = new Run();
+      const undone = this.#replica?.undoer.undoing || this.#replica?.undoer.redoing;
+      if (isBroughtIn(tr) && !undone) this.#stranded.changed(tr);
+      else this.#stranded.typed(tr);
+      if (undone) this.#run = new Run();
       else if (isBroughtIn(tr)) undercut = this.#run.changed(tr) || undercut;
       else {
         const { began, revises } = this.#run.typed(tr);
@@ -100,7 +105,16 @@ export class Sheet {
     const anchor = edits.some(isBroughtIn) ? movedCaret(was, this.view.state) : undefined;
     if (anchor !== undefined) this.view.dispatch({ selection: { anchor } });
     this.#draft.caret = this.view.state.selection.main.head;
-    if (undercut) this.#options.undercut();
+    if (undercut) this.#options.undercut(true);
+    if (edits.some(isBroughtIn)) queueMicrotask(() => this.#followMoves()); // Yjs is still applying the colleague's edit
+  }
+
+  #followMoves() {
+    for (let spec; this.#writable && (spec = this.#stranded.reunion(this.view.state)); ) {
+      const reunion = this.view.state.update(spec);
+      this.#steadily(() => this.view.dispatch(reunion));
+      this.#options.undercut(false);
+    }
   }
 
   /**
@@ -151,9 +165,14 @@ export class Sheet {
     return true;
   }
 
-  /** @param {string} sign */
+  /**
+   * Puts a sign around the selection, or takes it away if it is there.
+   * @param {string} sign
+   */
   wrap(sign) {
     const { from, to } = this.view.state.selection.main;
+    const signs = signsAround(this.view.state, sign);
+    if (signs.length > 0) return this.#format({ changes: signs.map((at) => ({ from: at, to: at + sign.length })) });
     // Emphasis cannot begin or end with a space, nor take in a line's end or the sign at its start.
     const start = this.view.state.doc.lineAt(from).from;
     const stretches = [...this.view.state.sliceDoc(start, to).matchAll(/^([ \t]*(?:(?:#{1,6}|>|[-*+]|\d+[.)]) +)*).*/gm)].flatMap(({ index, 0: line, 1: lead }) => {
@@ -183,6 +202,27 @@ export class Sheet {
     this.view.dispatch(spec);
     this.view.focus();
   }
+}
+
+/**
+ * Returns where the signs are that emphasise the selection, in each of its lines, or none if a line lacks them.
+ * @param {EditorState} state
+ * @param {string} sign one or two stars. Three are both.
+ */
+function signsAround(state, sign) {
+  const { from, to } = state.selection.main;
+  const found = [];
+  for (let n = state.doc.lineAt(from).number; n <= state.doc.lineAt(to).number; n++) {
+    const line = state.doc.line(n);
+    const [start, end] = [Math.max(from - line.from, 0), Math.min(to - line.from, line.length)];
+    if (from < to && !line.text.slice(start, end).trim()) continue;
+    const around = [...line.text.matchAll(/(\*{1,3})([^*\s](?:[^*]*[^*\s])?)\1/g)].find(({ index, 1: stars, 2: words }) => (stars.length === 3 || stars === sign)
+      && index < end && start < index + 2 * stars.length + words.length);
+    const beside = around && line.text.slice(start, Math.max(start, around.index)) + line.text.slice(around.index + around[0].length, end);
+    if (!around || /[\p{L}]/u.test(beside ?? '')) return [];
+    found.push(line.from + around.index, line.from + around.index + around[0].length - sign.length);
+  }
+  return found;
 }
 
 /**

@@ -1,8 +1,8 @@
 // Buttons, dialogs, fields and passing messages.
 import { banner, fill, h, icon } from './dom.js';
 import { noteFocus } from './focus.js';
-import { changed } from './store.js';
-import { explain } from './words.js';
+import { changed, listen, may, readable } from './store.js';
+import { explain, scopeName } from './words.js';
 
 export const toasts = h('.toasts', { role: 'status' });
 
@@ -88,10 +88,11 @@ export function dialog({ title, body, action, danger, until, cancelled, submit =
   });
   const [refocus, openedAt] = [noteFocus(), location.hash];
   addEventListener('hashchange', () => location.hash !== openedAt && el.close(), { signal: closed.signal });
-  until?.addEventListener('abort', () => form.ariaBusy === 'true' || el.close(), { signal: closed.signal });
+  until = AbortSignal.any([lossOfAccess(el, closed.signal), ...(until ? [until] : [])]);
+  until.addEventListener('abort', () => form.ariaBusy === 'true' || el.close(), { signal: closed.signal });
   document.body.append(el);
   el.showModal();
-  if (until?.aborted) el.close();
+  if (until.aborted) el.close();
   opened?.({ form, confirm, closed: closed.signal });
   return new Promise((resolve) => {
     el.onclose = () => {
@@ -101,6 +102,17 @@ export function dialog({ title, body, action, danger, until, cancelled, submit =
       resolve(result);
     };
   });
+}
+
+/**
+ * Ends when the user loses a space or group that a dialog names, or on whose page it is.
+ * @type {(el: HTMLElement, closed: AbortSignal) => AbortSignal}
+ */
+function lossOfAccess(el, closed) {
+  const [lost, had] = [new AbortController(), readable()];
+  const concerns = (scope) => location.hash.includes(scope.scope) || el.textContent.includes(scopeName(scope));
+  listen(closed, ({ kind }) => kind === 'overview' && had.some((scope) => !may('read', scope.scope) && concerns(scope)) && lost.abort());
+  return lost.signal;
 }
 
 export const field = (label, control, help) => h('label.field', h('span', label), control, help && h('small', help));

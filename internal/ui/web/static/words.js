@@ -1,8 +1,8 @@
 // The newsroom's words for the peer's terms, and the app's addresses.
 import { onPhone } from './platform.js';
 import { withoutCommands } from './advice.js';
-import { h, icon } from './dom.js';
-import { isMe, lineage, scopeOf, store } from './store.js';
+import { fill, h, icon } from './dom.js';
+import { isMe, lineage, scopeOf, statusOf, store } from './store.js';
 
 export const thisDevice = onPhone ? 'this phone' : 'this computer';
 export const count = (n, one, many = one + 's') => `${n.toLocaleString('en')} ${n === 1 ? one : many}`;
@@ -15,16 +15,30 @@ export function size(bytes) {
   return unit ? `${Number((bytes / 1000 ** unit).toPrecision(3))} ${['kB', 'MB', 'GB'][unit - 1]}` : count(bytes, 'byte');
 }
 
-export function when(time) {
+/** @type {(time?: string, toTheSecond?: boolean) => string} */
+export function when(time, toTheSecond = false) {
   if (!time) return '';
   const [date, now] = [new Date(time), new Date()];
-  const clock = date.toLocaleTimeString([], { timeStyle: 'short' });
+  const clock = date.toLocaleTimeString([], { timeStyle: toTheSecond ? 'medium' : 'short' });
   if (date.toDateString() === now.toDateString()) return 'today, ' + clock;
   const year = date.getFullYear() === now.getFullYear() ? undefined : 'numeric';
   return date.toLocaleDateString([], { day: 'numeric', month: 'short', year }) + ', ' + clock;
 }
 
-export const scopeName = (scope) => (scope.public ? 'Published' : scope.name || (scope.parent ? 'A closed group' : 'Unnamed space'));
+/**
+ * Says when access ends, after a space, or nothing if it does not. The midnight that ends a day goes by that day.
+ * @type {(end?: string) => string}
+ */
+export function lasting(end) {
+  if (!end) return '';
+  const [date, lastMoment] = [new Date(end), new Date(Date.parse(end) - 1)];
+  return date.getDate() === lastMoment.getDate()
+    ? ` until ${date.toLocaleString([], { dateStyle: 'long', timeStyle: 'short' })}` : ` until the end of ${lastMoment.toLocaleDateString([], { dateStyle: 'long' })}`;
+}
+
+/** A guest's group goes by the one document that it holds. */
+const guestName = (scope) => scope.for_guest && !scope.original && (scope.guest_title ? `Shared: ${scope.guest_title.replace(/\.(md|markdown|txt)$/i, '')}` : 'Shared with you');
+export const scopeName = (scope) => (scope.public ? 'Published' : guestName(scope) || scope.name || (scope.parent ? 'A closed group' : 'Unnamed space'));
 export const place = (id) => (scopeOf(id) ? lineage(scopeOf(id)).map(scopeName).join(' / ') : 'a space that is no longer here');
 
 export function personName(names, id) {
@@ -42,22 +56,44 @@ const verbs = { hold: 'store', read: 'read', comment: 'comment on', write: 'edit
 
 export const audience = (grant, names) => (grant.group ? `everyone in ${grant.group === 'closed' ? 'a closed group' : place(grant.group)}` : someone(names, grant.person));
 export const grantee = (grant, names) => (grant.level === 'hold' ? 'A host' : grant.group ? capital(audience(grant)) : subject(names, grant.person));
-export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}${grant.until ? ` until ${new Date(grant.until).toLocaleString()}` : ''}`;
+export const allowance = (grant) => `${verbs[grant.level]} ${place(grant.scope)}${grant.can_share ? ' and invite others' : ''}${lasting(grant.until)}`;
 export const grantSentence = (grant, names) => `${subject(names, grant.issuer)} let ${audience(grant, names)} ${allowance(grant)}.`;
 
 const states = {
   unsent: ['warn', 'Not saved', 'What you typed is only in this tab.'],
   pending: ['device', 'Saving…', 'Not yet on this device’s disk.'],
   joining: ['people', 'Combining…', 'Colleagues’ changes are being combined. Other readers may still get one side’s text.'],
-  local: ['device', 'On this device only', 'No one else has it yet. It is sent as soon as there is a connection.'],
+  local: ['device', 'Not backed up yet', 'No host or other writer has confirmed a copy. Colleagues may be reading it already.'],
+  isolated: ['device', 'On this device only', 'It is sent as soon as there is a connection.'],
   saved: ['check', 'Saved', 'On this device and at least one other.'],
   replicated: ['checks', 'Replicated', 'On this device and on the space’s hosts.'],
 };
 
-export function stateChip(state) {
-  const [drawing, label, help] = states[state];
-  return h('span.state.' + state, { title: help }, icon(drawing), h('span', label));
+/** Reports whether this device has been out of everyone's reach since something was written. Otherwise a reader may have fetched it. Any listed peer but a host is connected. */
+function isIsolated({ scope, written }) {
+  const status = statusOf(scopeOf(scope)?.space);
+  return status?.state === 'offline' && status.peers.every((peer) => peer.host) && Date.parse(written) >= (Date.parse(status.last_sync) || 0);
 }
+
+/** @type {(state: string, of?: { scope?: string, written?: string }) => HTMLElement} */
+export function stateChip(state, { scope, written } = {}) {
+  return drawChip(h('span.state.' + state, { 'data-state': state, 'data-scope': scope, 'data-written': written }));
+}
+
+function drawChip(chip) {
+  const [drawing, label, help] = states[chip.dataset.state === 'local' && isIsolated(chip.dataset) ? 'isolated' : chip.dataset.state];
+  if (chip.title !== help) fill(Object.assign(chip, { title: help }), icon(drawing), h('span', label));
+  return chip;
+}
+
+/** Shows a state as the only child of an element. */
+export function showChip(el, state, of) {
+  const shown = el.firstElementChild?.dataset;
+  if (shown?.state !== state || (state === 'local' && shown.written !== of.written)) fill(el, stateChip(state, of));
+}
+
+/** Connections come and go with no change to a document. */
+export const redrawChips = () => document.querySelectorAll('.state.local').forEach(drawChip);
 
 export const syncWords = { 'in sync': 'Up to date', comparing: 'Checking for changes', behind: 'Catching up', offline: 'Offline' };
 
