@@ -79,10 +79,10 @@ func (r *round) eraseOrphans(settled map[item.ID]bool) error {
 	if len(orphans) == 0 {
 		return err
 	}
-	// While the next text is held, the copy goes on as a deletion, or an older text would be current, or nothing would be left to follow.
-	heads := idsOf(r.heads())
-	if _, held := r.held.Load(r.group); held && slices.ContainsFunc(heads, func(head item.ID) bool { return slices.Contains(orphans, head) }) {
-		if _, err := r.Vault.TidyAway(r.ctx, r.group, r.copyID(), heads); err != nil {
+	// If the next text has not been passed on, for whatever reason, the copy goes on as a deletion. Otherwise an older text would be current, or nothing would be left to follow.
+	doomed := slices.DeleteFunc(r.settler().Heads(r.group, r.copyID()), func(head item.ID) bool { return !slices.Contains(orphans, head) })
+	if len(doomed) > 0 && len(r.grantsOf(r.link)) > 0 {
+		if _, err := r.Vault.TidyAway(r.ctx, r.group, r.copyID(), doomed); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package guests
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,12 +19,13 @@ import (
 var errOvertaken = fmt.Errorf("another device is tending the share: %w", errNotCurrent)
 
 // checkNotOvertaken fails if another device may have carried a version to or from the copy since the round read that.
-// next is the version to pass on, and sent are the twins of those that it would follow. An erasure waits for nobody.
+// next is the version to pass on, and sent are the twins of those that it would follow.
+// An erasure waits for nobody, so a round that has one to make does that first, and begins again.
 func (r *round) checkNotOvertaken(next item.ID, sent []item.ID, settled map[item.ID]bool) error {
-	if orphans, err := r.orphans(settled); len(orphans) > 0 || err != nil {
-		return err
-	}
 	if r.hasUnknownGuestWork(next, sent) { // What was taken in can arrive before the version that it was taken from.
+		if orphans, err := r.orphans(settled); len(orphans) > 0 || err != nil {
+			return cmp.Or(err, errOvertaken)
+		}
 		ctx, cancel := context.WithTimeout(r.ctx, cutsWait)
 		defer cancel()
 		if r.Node.AwaitNews(ctx, r.group.Space, r.group.ID, 0) != nil {
