@@ -124,6 +124,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 |---|---|
 | [A copy's link is kept in the space](links-in-the-space.md) | A late redaction reaches a copy while its maker is off, and blanks only the passage that was redacted |
 | [One check of every merge](last-check.md) | No word that either side has ever cut comes back, for more clashes |
+| [Prose merges word by word, and asks](merging-by-words.md) | Ordinary edits are never blanked or pushed out, for a question whenever a word that was taken out is back. It replaces the entries beside it for prose |
 | [Texts merge by paragraphs](merging.md) | No merge makes a sentence that nobody wrote, for two to three times the conflicts of merging by sentences |
 | [Taking words away wins](removed-words.md) | No offline work undoes a cut, a deletion or an erasure, for more to review and 1 µs on an edit |
 | [An undecided file reaches nobody new](undecided-files.md) | A clash of files that cannot be merged leaks no removal, for one decision by a person |

@@ -107,7 +107,7 @@ func asWord(t *testing.T, text string) string {
 // Ana takes a name out and lets Dan in. Ben has seen neither, and his history is the longer and the later.
 func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
-	const extended = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
+	const extended = "We were told by young Robin Example today.\n\nTwo.\n\nThree.\n"
 	for name, c := range map[string]struct {
 		first, cut, edit, merged string
 		// stays is set if there are no words to compare, so that his version stays beside the current one.
@@ -275,7 +275,7 @@ func (c *colleagues) withDesk() {
 }
 
 func TestACutFollowsAMoveThoughItsSentenceWasEditedThere(t *testing.T) {
-	n, extended := newColleagues(t), strings.Replace(namedStory, "today", "today, twice", 1)
+	n, extended := newColleagues(t), strings.Replace(namedStory, "by Robin", "by young Robin", 1)
 	n.withDesk()
 	n.begin(namedStory)
 	n.apart(func() { n.ana.Write("news:story.md", cutStory, client.Saved) }, func() {

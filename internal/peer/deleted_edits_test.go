@@ -13,7 +13,7 @@ import (
 // Ana changes the story, deletes it and lets Dan in. Ben's edit of the first text comes afterwards.
 func TestAnEditThatCrossesADeletionBringsNoNameBack(t *testing.T) {
 	t.Parallel()
-	const extended = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
+	const extended = "We were told by young Robin Example today.\n\nTwo.\n\nThree.\n"
 	for name, c := range map[string]struct {
 		first, deleted, edit string
 		erase                bool

@@ -131,7 +131,7 @@ func TestAGuestAndAColleagueGoOnInOneSentenceAfterPauses(t *testing.T) {
 
 	// Those that were made apart are left to a person.
 	guest, colleague = typist(s.gus, s.copy), typist(s.reporter, storyDoc)
-	hers, his := strings.Replace(text, "Two", "Not Two", 1), strings.Replace(text, "Two", "Two indeed", 1)
+	hers, his := strings.Replace(text, "Two", "Not Two", 1), strings.Replace(text, "Two", "Only Two", 1)
 	guest(hers, time.Now().Add(-time.Hour))
 	colleague(his, time.Now())
 	until(t, "the team to have both wordings", func() bool { return slices.Equal(s.teamsTexts(t), []string{hers, his}) })

@@ -25,7 +25,7 @@ func (c Combined) Inbox(ctx context.Context, opts schema.InboxOptions) (out sche
 	})
 	shown := min(len(all), cmp.Or(opts.Limit, len(all)))
 	if out.Entries, out.More = all[:shown], len(all)-shown; err == nil && !opts.OnlyEntries {
-		out.ToReview, err = c.toReview()
+		out.ToReview, err = c.toReview(ctx)
 	}
 	return out, err
 }
@@ -45,7 +45,7 @@ func (c Combined) MarkRead(ctx context.Context, req schema.MarkReadRequest) (out
 	return out, nil
 }
 
-func (c Combined) toReview() (list []schema.ToReview, _ error) {
+func (c Combined) toReview(ctx context.Context) (list []schema.ToReview, _ error) {
 	add := func(command, format string, args ...any) {
 		list = append(list, schema.ToReview{Text: fmt.Sprintf(format, args...), Command: "harborline " + command})
 	}
@@ -89,5 +89,6 @@ func (c Combined) toReview() (list []schema.ToReview, _ error) {
 	for _, f := range files {
 		add("unsaved", "%q was not yet saved when you lost access", f.Name)
 	}
-	return slices.Compact(list), cmp.Or(err, unlisted)
+	questions, unasked := c.questionsToReview(ctx)
+	return slices.Compact(append(list, questions...)), cmp.Or(err, unlisted, unasked)
 }

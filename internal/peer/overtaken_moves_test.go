@@ -42,7 +42,7 @@ func TestAnEditWithWordsThatWereCutBeforeAMoveIsNotCopiedToTheNewPlace(t *testin
 		n.ana.Write("news:story.md", cutStory, client.Saved)
 		must(n.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedAndSaved))(t)
 	}, func() {
-		n.ben.Write("news:story.md", strings.Replace(namedStory, "today", "today, twice", 1), client.Local)
+		n.ben.Write("news:story.md", strings.Replace(namedStory, "by Robin", "by young Robin", 1), client.Local)
 	})
 	n.ben.AwaitText("news/desk:story.md", cutStory)
 	n.awaitPaths(n.ben, "news")

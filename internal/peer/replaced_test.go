@@ -45,7 +45,7 @@ func TestARenamedReplacementWaitsForReviewThoughItWasRewordedSince(t *testing.T)
 }
 
 func TestAReplacementThatWouldUndoARemovalWaitsForReview(t *testing.T) {
-	const edit = "We were told by Robin Example today, twice.\n\nTwo.\n\nThree.\n"
+	const edit = "We were told by young Robin Example today.\n\nTwo.\n\nThree.\n"
 	for name, remove := range map[string]func(n *colleagues, named string){
 		"deleted": func(n *colleagues, _ string) {
 			must(n.ana.Remove(n.Context(), testnet.Doc("news:story.md"), client.WriteOptions{}))(n.T)

@@ -93,6 +93,10 @@ func TestASuggestionBringsBackNoRemovedWords(t *testing.T) {
 			must(c.ana.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc(tip), Version: first.Version}))(t)
 		}
 		for _, id := range []string{around, elsewhere, byHand} {
+			if id == elsewhere && !erase { // Everyone can still read the name, so accepting it would only ask.
+				awaitSuggestion(t, c.ben, tip, id, client.SuggestionOpen)
+				continue
+			}
 			got := awaitSuggestion(t, c.ben, tip, id, client.SuggestionOutdated)
 			wantCode(t, decide(t, c.ben, tip, id, true), client.CodeConflict)
 			if got.Resolved {
@@ -190,13 +194,13 @@ func TestASuggestionStaysWithItsOwnPassage(t *testing.T) {
 	}
 }
 
-func TestASuggestionBringsBackNoNameThatCameAndWentAfterIt(t *testing.T) {
+func TestASuggestionBringsBackNoErasedNameThatCameAndWentAfterIt(t *testing.T) {
 	c := newTip(t)
 	id := suggest(t, c.ana, tip, "Nobody else", "Petrov alone")
 	c.rewrite(c.ana, tipText+"\nAsk Petrov.\n")
 	named := c.stat(c.ana, tip)
 	c.rewrite(c.ana, tipText)
-	awaitSuggestion(t, c.ana, tip, id, client.SuggestionOutdated)
+	awaitSuggestion(t, c.ana, tip, id, client.SuggestionOpen)
 	must(c.ana.Erase(t.Context(), client.EraseRequest{Doc: testnet.Doc(tip), Version: named.Version}))(t)
 	wantCode(t, decide(t, c.ana, tip, id, true), client.CodeConflict)
 }

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,10 +145,22 @@ func TestACutThatMayNotFollowAMoveIsBlankedThere(t *testing.T) {
 	n.ana.AwaitText("news/ready:story.md", "One.\n\nIt came from a clerk.\n")
 }
 
-func TestAWinnerWhoseOwnWordsAreBlankedIsKeptWhole(t *testing.T) {
+func TestWordsThatEachTypedAndTheOtherTookOutStayAndAreAskedAbout(t *testing.T) {
 	const hers, his = "The mayor claimed it. The bill is massive.\n\nA massive crowd came.\n", "The mayor stated it.\n\nA large crowd came. Police stated nothing.\n"
 	n := newColleagues(t)
 	base := n.begin("The mayor stated it.\n\nA massive crowd came.\n")
+	n.fork(n.ana, base, hers)
+	n.fork(n.ana, base, his)
+	n.awaitTexts(n.ana, "The mayor claimed it. The bill is massive.\n\nA large crowd came. Police stated nothing.\n")
+	if q := n.awaitQuestion(n.ana, "news:story.md"); !slices.Equal(q.Words, []string{"massive", "stated"}) {
+		t.Errorf("the question is %+v", q)
+	}
+}
+
+func TestAWinnerWhoseNameIsBlankedIsKeptWhole(t *testing.T) {
+	const hers, his = "We met Mr Quill.\n", "We met Robin Q.\n"
+	n := newColleagues(t)
+	base := n.begin("We met Robin Quill.\n")
 	n.fork(n.ana, base, hers)
 	n.fork(n.ana, base, his)
 	n.awaitJoined(n.ana, "news:story.md", "[...]")

@@ -27,6 +27,8 @@ const (
 	// A public manifest has no [Provenance]. Nor has a private one of an earlier release.
 	plainFormat      = 1
 	provenanceFormat = 2
+	// asksFormat is that with [Provenance.Asks], and only for a version that has some.
+	asksFormat = 3
 
 	flagDeleted = item.FlagDeleted
 	flagPublic  = 1 << 1
@@ -99,14 +101,20 @@ func (m *Manifest) append(b []byte) []byte {
 	} else if flags |= m.Marks.flags(); !m.Shows.IsZero() {
 		flags |= flagShows
 	}
+	if !m.public && len(m.Asks) > 0 {
+		format = asksFormat
+	}
 	b = append(b, format, flags, byte(m.depth))
 	b = binary.BigEndian.AppendUint16(b, uint16(m.Mode.Perm()))
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Time.Unix()))
 	b = binary.BigEndian.AppendUint32(b, uint32(m.Time.Nanosecond()))
 	b = append(b, m.cutKey[:]...)
 	b = append(binary.BigEndian.AppendUint16(b, uint16(len(m.Path))), m.Path...)
-	if format == provenanceFormat {
+	if format != plainFormat {
 		b = m.Provenance.append(b)
+	}
+	if format == asksFormat {
+		b = appendAsks(b, m.Asks)
 	}
 	if flags&flagShows != 0 {
 		b = m.Shows.append(b)
@@ -128,13 +136,16 @@ func (m *Meta) Check() error {
 	if len(m.Edits) > MaxEdits {
 		return fmt.Errorf("%w: its editing state is over %d KiB", ErrInvalid, MaxEdits>>10)
 	}
+	if !asksFit(m.Asks) {
+		return fmt.Errorf("%w: it has too many questions", ErrInvalid)
+	}
 	return CheckPath(m.Path)
 }
 
 func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	r := flat.NewReader(raw)
 	format := r.Uint8()
-	if format != plainFormat && (format != provenanceFormat || public) {
+	if format != plainFormat && (format != provenanceFormat && format != asksFormat || public) {
 		return nil, fmt.Errorf("%w: format %d is not known; a newer Harborline may read it", ErrInvalid, format)
 	}
 	flags := r.Uint8()
@@ -145,8 +156,11 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 	m.Time = time.Unix(seconds, int64(nanos))
 	copy(m.cutKey[:], r.Take(len(m.cutKey)))
 	m.Path = string(r.Take(int(r.Uint16())))
-	if m.Written = m.Time; format == provenanceFormat {
-		m.Provenance = parseProvenance(&r)
+	asksValid := true
+	if m.Written = m.Time; format != plainFormat {
+		if m.Provenance = parseProvenance(&r); format == asksFormat {
+			m.Asks, asksValid = parseAsks(&r)
+		}
 		m.Marks, flags = parseMarks(flags), flags&^byte(allMarks)
 		if flags&flagShows != 0 {
 			if m.Shows = parseShown(&r); !m.Shows.IsZero() {
@@ -165,7 +179,7 @@ func parseManifest(raw []byte, self item.ID, public bool) (*Manifest, error) {
 		return nil, err
 	}
 	size, chunks := total(m.root)
-	if flags > flagDeleted|flagPublic || m.public != public || m.Mode != m.Mode.Perm() || nanos >= 1e9 ||
+	if !asksValid || flags > flagDeleted|flagPublic || m.public != public || m.Mode != m.Mode.Perm() || nanos >= 1e9 ||
 		m.depth > maxDepth || size > MaxSize || chunks > MaxChunks || (m.Deleted && size > 0) || (m.Action == MovedAway && !m.Deleted) ||
 		!m.Shows.IsZero() && (m.Deleted || size > 0 || m.Shows.Size < 0 || m.Shows.Size > MaxSize) {
 		return nil, fmt.Errorf("%w: a field of its manifest is out of range", ErrInvalid)

@@ -53,6 +53,8 @@ type Provenance struct {
 	Marks Marks
 	// Shows, unless zero, is the version of another document whose content stands for this one's. It then has none of its own.
 	Shows Shown
+	// Asks are what merges up to this version have asked, and nobody has answered.
+	Asks []Ask
 }
 
 // Marks say how a version fares against those that are concurrent with it. Releases up to 0.5.0 set none.

@@ -17,11 +17,8 @@ type Choice struct {
 // A nil base is an unknown one, and then every difference is a choice.
 func Choices(name string, base, winner, kept, lost, now []byte) (choices []Choice) {
 	rival, suggestions := string(lost), map[string]string{}
-	if base != nil && IsProse(name) {
-		if b := newBlend(string(base), string(winner), rival); len(b.tiedPlaces) == 0 { // No mixture of two lists of records is safe.
-			b.yield = true
-			rival, suggestions = b.text(), b.suggestions()
-		}
+	if base != nil {
+		rival, suggestions = rivalOf(name, base, winner, lost)
 	}
 	old := paragraphs(string(kept))
 	isRewording := func(c change) bool {
@@ -46,28 +43,24 @@ func Choices(name string, base, winner, kept, lost, now []byte) (choices []Choic
 	return stillOpen(choices, string(kept), string(now))
 }
 
-// suggestions returns, for each paragraph of theirs that clashes, what it would be with our changes too.
-func (b *blend) suggestions() map[string]string {
-	found := map[string]string{}
-next:
-	for id, p := range b.base.list {
-		ours, theirs := b.ours.find(id), b.theirs.find(id)
-		if ours == nil || theirs == nil || !b.changed(b.ours, id) || !b.changed(b.theirs, id) {
-			continue
-		}
-		old, done := words(p.text), 0
-		var both []string
-		for i, c := range slices.CompactFunc(bothChanges(old, words(ours.text), words(theirs.text)), func(x, y sided) bool { return x.equals(y.change) }) {
-			if i > 0 && c.start <= done {
-				continue next
+// rivalOf returns what a merge would be if lost had won every clash. With it come, by their wordings there, the paragraphs that could have the changes of both.
+func rivalOf(name string, base, winner, lost []byte) (rival string, suggestions map[string]string) {
+	with := Options{Firm: true, Verbatim: true}
+	merged, ok := Prose(name, base, lost, winner, with)
+	m := newMerger(base, lost, winner, with)
+	m.mixing, suggestions = true, map[string]string{}
+	if whole := ok && m.run(true); !ok || m.torn || m.tied != (stretch{}) { // No mixture of two lists of records is safe.
+		return string(lost), nil
+	} else if whole {
+		own := withoutGaps(paragraphs(string(merged.Text)))
+		both := withoutGaps(paragraphs(string(m.Text)))
+		for i := 0; i < len(own) && len(own) == len(both); i++ {
+			if own[i] != both[i] {
+				suggestions[own[i]] = both[i]
 			}
-			both, done = append(append(both, old[done:c.start]...), c.with...), c.end
-		}
-		if text := join(append(both, old[done:]...)); text != ours.text && text != theirs.text {
-			found[theirs.text] = text
 		}
 	}
-	return found
+	return string(merged.Text), suggestions
 }
 
 // stillOpen carries the choices about one text over to a later one, and leaves out those that have been made.
@@ -100,26 +93,4 @@ func stillOpen(choices []Choice, kept, now string) (open []Choice) {
 		}
 	}
 	return open
-}
-
-// OnlyAdded reports whether both sides only added paragraphs to some prose, and kept has them all. Then a conflict copy would have nothing more.
-func OnlyAdded(name string, base, winner, kept, lost []byte) bool {
-	lined := func(text []byte) (list []string) {
-		previous := ""
-		for line := range strings.Lines(string(text)) {
-			if line = strings.TrimSpace(line); line != "" && previous != "" && isWrapped(previous, "\n", line) {
-				list[len(list)-1] += "\n" + line
-			} else if line != "" {
-				list = append(list, line)
-			}
-			previous = line
-		}
-		return list
-	}
-	extends := func(before, after []byte) bool {
-		return !slices.ContainsFunc(changes(lined(before), lined(after)), func(c change) bool { return !c.isInsertion() })
-	}
-	// A paragraph that both added, and that is kept once, would shuffle their additions into each other.
-	apart := len(lined(kept))+len(lined(base)) == len(lined(winner))+len(lined(lost))
-	return IsProse(name) && apart && extends(base, winner) && extends(base, lost) && extends(winner, kept) && extends(lost, kept)
 }

@@ -162,6 +162,21 @@ func (c Cuts) find(tokens []string) (found []int) {
 	return found
 }
 
+// Returned returns the words of a text that were cut. Unlike [Cuts.In] it spares none for being short.
+func (c Cuts) Returned(text string) (found []Span) {
+	if len(c) == 0 {
+		return nil
+	}
+	tokens := words(text)
+	at := offsets(tokens)
+	for _, w := range wordsAmong(tokens) {
+		if c.has(w) || c[w.markAs(toAsk)] {
+			found = append(found, Span{at[w.token], at[w.token+1]})
+		}
+	}
+	return found
+}
+
 // In counts the words of a text that were cut.
 func (c Cuts) In(text string) int {
 	if len(c) == 0 {

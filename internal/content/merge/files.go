@@ -16,24 +16,11 @@ import (
 // base. It reports false, with no text, unless all of these hold:
 //
 //  1. All three are text, in a format that can be edited piece by piece.
-//  2. No paragraph, and outside prose no line, was changed by both in different ways.
-//     It is sure where each of those paragraphs ends, and which of several like lines each change is to.
+//  2. In prose no edits clash, as [Prose] says. Elsewhere no line or paragraph was changed by both in different ways,
+//     and it is sure which of several like lines each change is to.
 //  3. Nothing that one side cut would come back through the other side's changes. That goes for single words too, as [Cuts] says.
 //  4. The result has one encoding and one kind of line end, and is well formed if its format has a grammar.
 func Files(name string, base, a, b []byte) (text []byte, clean bool) {
-	return files(name, base, a, b, false)
-}
-
-// Favouring is for prose that [Files] cannot merge. It returns winner with those
-// of other's changes that conflict with nothing, as [blend] says. If that breaks rule 1 or 4, it returns winner as it is.
-func Favouring(name string, base, winner, other []byte) []byte {
-	if text, clean := files(name, base, winner, other, true); clean {
-		return text
-	}
-	return winner
-}
-
-func files(name string, base, a, b []byte, favourA bool) (text []byte, clean bool) {
 	if !Mergeable(base) || !Mergeable(a) || !Mergeable(b) { // 1
 		return nil, false
 	}
@@ -43,25 +30,26 @@ func files(name string, base, a, b []byte, favourA bool) (text []byte, clean boo
 	case bytes.Equal(base, a):
 		return b, true
 	}
-	ext := extension(name)
-	var merged string
-	if IsProse(name) && favourA {
-		merged, clean = newBlend(string(base), string(a), string(b)).text(), true
-	} else if IsProse(name) { // 2 and 3
-		merged, clean = byParagraphs(string(base), string(a), string(b))
-	} else if merged, clean = byLines(string(base), string(a), string(b)); clean && !slices.Contains(recordExtensions, ext) {
-		// Any other file may hold prose that is wrapped over several lines.
-		_, clean = byParagraphs(string(base), string(a), string(b))
+	if IsProse(name) {
+		merged, ok := Prose(name, base, a, b, Options{})
+		text, clean = merged.Text, ok && merged.Lost == [2]bool{}
+	} else {
+		text, clean = otherThanProse(extension(name), base, a, b)
 	}
-	undoes := func(side []byte) bool { return CutsOf(string(base), string(side), false).In(merged) > 0 }
-	if blended := favourA && IsProse(name); !blended && (undoes(a) || undoes(b)) { // 3
-		return nil, false
-	}
-	text = []byte(merged)
-	if !clean || !sameEncoding(base, a, b) || mixesLineEnds(text) && !mixesLineEnds(a) && !mixesLineEnds(b) || !wellFormed(ext, a, b, text) { // 4
+	undoes := func(side []byte) bool { return CutsOf(string(base), string(side), false).In(string(text)) > 0 }
+	if !clean || undoes(a) || undoes(b) { // 3
 		return nil, false
 	}
 	return text, true
+}
+
+func otherThanProse(ext string, base, a, b []byte) (text []byte, clean bool) {
+	merged, clean := byLines(string(base), string(a), string(b))
+	if clean && !slices.Contains(recordExtensions, ext) { // Any other file may hold prose that is wrapped over several lines.
+		clean = !ShareParagraph(base, a, b)
+	}
+	text = []byte(merged)
+	return text, clean && sameEncoding(base, a, b) && (!mixesLineEnds(text) || mixesLineEnds(a) || mixesLineEnds(b)) && wellFormed(ext, a, b, text)
 }
 
 var (
@@ -75,7 +63,7 @@ var (
 
 func extension(name string) string { return strings.ToLower(path.Ext(name)) }
 
-// IsProse reports whether a file of that name is merged by paragraphs.
+// IsProse reports whether a file of that name is merged word by word.
 func IsProse(name string) bool { return slices.Contains(proseExtensions, extension(name)) }
 
 // Mergeable reports whether [Files] could merge a file with this content.
@@ -88,6 +76,12 @@ func byLines(base, a, b string) (string, bool) {
 	return weave(lines(base), lines(a), lines(b), func(first, second change) bool {
 		return first.isInsertion() || second.isInsertion()
 	})
+}
+
+// ShareParagraph reports whether two edits changed one paragraph in different ways, or added paragraphs at one place.
+func ShareParagraph(base, a, b []byte) bool {
+	_, apart := byParagraphs(string(base), string(a), string(b))
+	return !apart
 }
 
 // byParagraphs merges whole paragraphs, and never makes one that neither side has.

@@ -37,7 +37,15 @@ func check(t *testing.T, examples ...example) {
 	}
 }
 
-func TestEditsToOneSentenceConflict(t *testing.T) {
+// favouring is the merge in which a wins every clash, with its own wording.
+func favouring(name string, base, a, b []byte) []byte {
+	if m, ok := Prose(name, base, a, b, Options{Firm: true, Verbatim: true}); ok {
+		return m.Text
+	}
+	return a
+}
+
+func TestEditsToOneSentenceAreNeverMixedUnnoticed(t *testing.T) {
 	for _, c := range [][5]string{ // a sentence, and each side's replacement
 		{"The judge was accused of bribery.", "was", "was never", "accused", "acquitted"},
 		{"The bridge cost 7 thousand.", "7", "70", "thousand", "million"},
@@ -83,7 +91,12 @@ func TestEditsToOneSentenceConflict(t *testing.T) {
 		for _, name := range []string{"a.md", "a.txt", "NOTES", "a.html", "a.tex"} {
 			base := "A heading\n\n" + c[0] + "\n"
 			edit := func(old, with string) string { return "A heading\n\n" + strings.Replace(c[0], old, with, 1) + "\n" }
-			check(t, example{name, base, edit(c[1], c[2]), edit(c[3], c[4]), conflict})
+			m, isProse := Prose(name, []byte(base), []byte(edit(c[1], c[2])), []byte(edit(c[3], c[4])), Options{})
+			if marked := quoted(m.Text, m.Shared); !isProse || m.Lost != [2]bool{} {
+				check(t, example{name, base, edit(c[1], c[2]), edit(c[3], c[4]), conflict})
+			} else if len(marked) != 1 || !strings.Contains(marked[0], c[2]) || !strings.Contains(marked[0], c[4]) {
+				t.Errorf("%s: %q has the marks %q", name, m.Text, marked)
+			}
 		}
 	}
 }
@@ -105,7 +118,7 @@ func TestEditsToSeparateParagraphsMerge(t *testing.T) {
 		example{"a.md", "It rained.\n\nIt cleared.\n", "It snowed.\n\nIt cleared.\n", "It snowed.\n\nIt froze.\n", "It snowed.\n\nIt froze.\n"},
 		example{"a.csv", "a,1\nb,2\n", "a,3\nb,2\n", "a,1\nb,4\n", "a,3\nb,4\n"},
 		example{"a.go", "a\nb\nc\n", "A\nb\nc\n", "a\nb\nC\n", "A\nb\nC\n"},
-		example{"a.md", "It rained.\n", "It rained. Ships waited.\n", "It rained. Ships left.\n", conflict},
+		example{"a.md", "It rained.\n", "It rained. Ships waited.\n", "It rained. Ships left.\n", "It rained. Ships left. Ships waited.\n"},
 		example{"a.md", "It rained. Ships waited.\n", "It rained.\n", "It rained. Ships left.\n", conflict},
 		example{"a.md", "It rained. Ships waited.\n", "It rained unless Ships waited.\n", "It rained. Boats waited.\n", conflict},
 	)
@@ -117,18 +130,20 @@ func TestWhatIsCutDoesNotComeBackThroughAMove(t *testing.T) {
 		text := func(parts ...string) string { return strings.Join(parts, gap) + "\n" }
 		base, cut := text(one, secret, two, three, "Prices rose."), text(one, two, three, "Prices rose.")
 		moved, movedAndEdited := cut, text(one, two, three, "Prices fell.")
-		if gap == " " { // It is all one paragraph.
-			moved, movedAndEdited = conflict, conflict
-		}
 		check(t,
 			example{"a.md", base, cut, text(one, two, three, "Prices rose.", secret), moved},
 			example{"a.md", base, cut, text(one, two, three, secret, "Prices fell."), movedAndEdited},
-			example{"a.md", base, cut, text(one, secret, two, three, "Prices rose. "+secret), conflict},
+			example{"a.md", base, cut, text(one, secret, two, three, "Prices rose. "+secret), conflict}, // A copy is typed.
 			example{"a.md", base, cut, text(one, two, three, "Prices rose.", "Our main source is the town clerk."), conflict},
 			example{"a.md", base, cut, text(one, secret, two, three, "Prices rose.", secret), conflict},
-			example{"a.md", base, text(one, "Our source is a resident.", two, three, "Prices rose."), text(one, two, three, "Prices rose.", secret), conflict},
-			example{"a.md", base, text(one, two, three, secret, "Prices rose."), text(one, two, three, "Prices rose.", secret), conflict},
 		)
+		reworded := merged(t, "a.md", base, text(one, "Our source is a resident.", two, three, "Prices rose."), text(one, two, three, "Prices rose.", secret))
+		if reworded != text(one, two, three, "Prices rose.", "Our source is a resident.") {
+			t.Errorf("reworded and moved, it gives %q", reworded)
+		}
+		if twice := merged(t, "a.md", base, text(one, two, three, secret, "Prices rose."), text(one, two, three, "Prices rose.", secret)); strings.Count(twice, secret) != 1 {
+			t.Errorf("moved by both, it gives %q", twice)
+		}
 	}
 	check(t, example{"a.csv", "a,1\nclerk,2\nb,3\nc,4\nd,5\n", "a,1\nb,3\nc,4\nd,5\n", "a,1\nb,3\nc,4\nd,5\nclerk,2\n", conflict})
 }
@@ -203,7 +218,7 @@ func TestEncodingsAndLineEndsAreNeverMixed(t *testing.T) {
 		example{"a.txt", "a\n\nb\n", "caf\xe9\n\nb\n", "a\n\n\xf7\xe0\xe9\n", conflict},
 		example{"a.txt", "caf\xe9\n\nb\n", "café\n\nb\n", "caf\xe9\n\nth\xe9\n", conflict},
 		example{"a.txt", "a\n\nb\n", "\uFEFFa\n\nb\n", "a\n\nth\xe9\n", conflict},
-		example{"a.txt", "a\n\nb\n\nc", "a\r\n\r\nb\r\n\r\nc", "a\n\nb\n\nc\n\nd", conflict},
+		example{"a.log", "a\n\nb\n\nc", "a\r\n\r\nb\r\n\r\nc", "a\n\nb\n\nc\n\nd", conflict},
 		example{"a.txt", "a\n\n\xe9t\xe9\n\nb\n", "caf\xe9\n\n\xe9t\xe9\n\nb\n", "a\n\n\xe9t\xe9\n\nth\xe9\n", "caf\xe9\n\n\xe9t\xe9\n\nth\xe9\n"},
 		example{"a.txt", "a\r\n\r\nb\r\n", "café\r\n\r\nb\r\n", "a\r\n\r\nthé\r\n", "café\r\n\r\nthé\r\n"},
 	)
@@ -230,7 +245,7 @@ func FuzzFiles(f *testing.F) {
 		for _, name := range []string{"a.md", "a.csv", "a.yaml", "a.toml", "a.c"} {
 			merged(t, name, base, a, b)
 		}
-		Choices("a.md", []byte(base), []byte(a), Favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b), []byte(base))
+		Choices("a.md", []byte(base), []byte(a), favouring("a.md", []byte(base), []byte(a), []byte(b)), []byte(b), []byte(base))
 		if rest := Without("a.md", []byte(base), []byte(a), []byte(b)); len(bytes.ReplaceAll(rest, []byte(Blank), nil)) > len(b) {
 			t.Fatalf("%q is left of %q", rest, b)
 		}
@@ -250,10 +265,10 @@ func FuzzFiles(f *testing.F) {
 func TestFavouringKeepsWhatConflictsWithNothing(t *testing.T) {
 	const base, winner = "It rained.\n\nShips waited.\n\nPrices rose.", "It snowed.\n\nShips waited.\n\nPrices rose."
 	for other, want := range map[string]string{
-		"It froze.\n\nShips waited.\n\nPrices fell.":        "It snowed.\n\nShips waited.\n\nPrices fell.",
-		"Ships waited.\n\nPrices rose.\n\nLater it rained.": winner,
+		"It froze.\n\nShips waited.\n\nPrices fell.": "It snowed.\n\nShips waited.\n\nPrices fell.",
+		"Ships waited.\n\nPrices fell.":              "It snowed.\n\nShips waited.\n\nPrices fell.",
 	} {
-		if got := Favouring("a.md", []byte(base), []byte(winner), []byte(other)); string(got) != want {
+		if got := favouring("a.md", []byte(base), []byte(winner), []byte(other)); string(got) != want {
 			t.Errorf("with %q: got %q, want %q", other, got, want)
 		}
 	}
@@ -261,19 +276,17 @@ func TestFavouringKeepsWhatConflictsWithNothing(t *testing.T) {
 
 func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 	for name, c := range map[string]struct{ base, winner, other, want string }{
-		"at the end":             {"It rained.|End.", "It snowed.|End.|Ann wrote.", "It froze.|End.|Bob wrote.|And more", "It snowed.|End.|Ann wrote.|Bob wrote.|And more"},
-		"after the clash":        {"It rained.", "It snowed.|Ann wrote.", "It froze.|Bob wrote.", "It snowed.|Ann wrote.|Bob wrote."},
-		"at the start":           {"It rained.", "It snowed.", "Bob wrote.|It froze.", "Bob wrote.|It snowed."},
-		"between two changes":    {"It rained.|- Ships waited.", "It snowed.|- Ships waited.", "It froze.|Bob wrote.|- Ships left.", "It snowed.|Bob wrote.|- Ships left."},
-		"on the same subject":    {"The mayor was cleared.|End.", "The mayor was fined.|End.", "The mayor was jailed.|End.|The mayor declined.", "The mayor was fined.|End.|The mayor declined."},
-		"one that both have":     {"It rained.", "It snowed.|Both wrote.", "It froze.|Both wrote.|Bob wrote.", "It snowed.|Both wrote.|Bob wrote."},
-		"no whole rewording":     {"Guilty.|End.", "Cleared.|End.", "Acquitted.|End.", "Cleared.|End."},
-		"no moved rewording":     {"The clerk saw it.|Two.|End.", "A source saw it.|Two.|End.", "Two.|End.|The clerk saw it all.", "A source saw it.|Two.|End."},
-		"no half of a split one": {"One. The clerk saw it.", "One. A source saw it.", "One.|The clerk saw it all.", "One. A source saw it."},
+		"at the end":          {"It rained.|End.", "It snowed.|End.|Ann wrote.", "It froze.|End.|Bob wrote.|And more", "It snowed.|End.|Bob wrote.|And more|Ann wrote."},
+		"after the clash":     {"It rained.", "It snowed.|Ann wrote.", "It froze.|Bob wrote.", "It snowed.|Bob wrote.|Ann wrote."},
+		"at the start":        {"It rained.", "It snowed.", "Bob wrote.|It froze.", "Bob wrote.|It snowed."},
+		"between two changes": {"It rained.|- Ships waited.", "It snowed.|- Ships waited.", "It froze.|Bob wrote.|- Ships left.", "It snowed.|Bob wrote.|- Ships left."},
+		"on the same subject": {"The mayor was cleared.|End.", "The mayor was fined.|End.", "The mayor was jailed.|End.|The mayor declined.", "The mayor was fined.|End.|The mayor declined."},
+		"one that both have":  {"It rained.", "It snowed.|Both wrote.", "It froze.|Both wrote.|Bob wrote.", "It snowed.|Both wrote.|Bob wrote."},
+		"no whole rewording":  {"Guilty.|End.", "Cleared.|End.", "Acquitted.|End.", "Cleared.|End."},
 	} {
 		for _, gap := range []string{"\n\n", "\n", "\r\n\r\n"} {
 			text := func(s string) []byte { return []byte(strings.ReplaceAll(s, "|", gap) + gap[len(gap)/2:]) }
-			got := Favouring("a.md", text(c.base), text(c.winner), text(c.other))
+			got := favouring("a.md", text(c.base), text(c.winner), text(c.other))
 			if !bytes.Equal(got, text(c.want)) {
 				t.Errorf("%s: got %q, want %q", name, got, text(c.want))
 			}
@@ -286,19 +299,17 @@ func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 }
 
 func TestLinesThatBothAddedToOneSentenceAreNoParagraphs(t *testing.T) {
-	base, a, b := []byte("The judge was\naccused\n"), []byte("The judge was\nnever\naccused\n"), []byte("The judge was\nfalsely\naccused\n")
-	if OnlyAdded("a.md", base, a, []byte("The judge was\nnever\nfalsely\naccused\n"), b) {
-		t.Error("two changes to one sentence were mixed")
+	check(t, example{"a.md", "The judge was\naccused.\n", "The judge was\nnever\naccused.\n", "The judge was\nfalsely\naccused.\n", conflict})
+	// With no stop at all they may be a list, so both stay.
+	m := mergeProse(t, "The judge was\naccused\n", "The judge was\nnever\naccused\n", "The judge was\nfalsely\naccused\n", Options{})
+	if marked := quoted(m.Text, m.Shared); !slices.Equal(marked, []string{"falsely\nnever"}) {
+		t.Errorf("%q has the marks %q", m.Text, marked)
 	}
 }
 
 func TestSectionsThatShareALineAreNotShuffledIntoOne(t *testing.T) {
 	base := "# Interviews\n\n"
-	a, b := base+"## Jones\n\nOn the record:\n\nI forged them.\n", base+"## Smith\n\nOn the record:\n\nI took no money.\n"
-	shuffled := base + "## Jones\n\n## Smith\n\nOn the record:\n\nI forged them.\n\nI took no money.\n"
-	if OnlyAdded("a.md", []byte(base), []byte(a), []byte(shuffled), []byte(b)) {
-		t.Error("one's words under the other's name need no conflict copy")
-	}
+	check(t, example{"a.md", base, base + "## Jones\n\nOn the record:\n\nI forged them.\n", base + "## Smith\n\nOn the record:\n\nI took no money.\n", conflict})
 }
 
 func TestWithoutBlanksWhatWasCut(t *testing.T) {
@@ -328,7 +339,7 @@ func TestWithoutBlanksWhatWasCut(t *testing.T) {
 func TestASentenceThatRunsIntoAnotherIsNotDoubledBesideAClash(t *testing.T) {
 	base, added, cut := "One. The source is Zorbek. Two.\n", "One. The source is Zorbek. Two. Guest.\n", "One. Two.\n"
 	for _, sides := range [][2]string{{added, cut}, {cut, added}} {
-		if got := string(Favouring("a.md", []byte(base), []byte(sides[0]), []byte(sides[1]))); strings.Count(got, "Two.") != 1 {
+		if got := string(favouring("a.md", []byte(base), []byte(sides[0]), []byte(sides[1]))); strings.Count(got, "Two.") != 1 {
 			t.Errorf("favouring %q gives %q", sides[0], got)
 		}
 	}

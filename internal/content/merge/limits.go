@@ -15,6 +15,10 @@ const (
 	maxIndent = 64
 	// maxSharers is how many new paragraphs may have a word that is still to tell which of them rewords an old one.
 	maxSharers = 64
+	// minRewording is the share of their words that a rewording has in common with a paragraph or a sentence, and minMoved that which shows it to be one at another place.
+	minRewording, minMoved = 0.5, 0.7
+	// minShared is from how many tokens a sentence is unlikely to have been typed by two people.
+	minShared = 4
 	// maxAnchorDepth bounds how often a gap between anchors is searched for more.
 	maxAnchorDepth = 16
 )

@@ -3,7 +3,6 @@ package merge
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 )
@@ -14,11 +13,8 @@ type paragraph struct {
 	gap, text string
 	// id is its number in the base, if it is that paragraph or a rewording of it. An added one has a higher number.
 	id int
-	// at is the place in the base where it stands, and moved is set if it comes from another.
-	at    int
-	moved bool
-	// unlike is set if little but its place makes it a rewording.
-	unlike bool
+	// share is how much of their words the two have in common. It is 1 or more for the same text.
+	share float64
 }
 
 // prose is a text as paragraphs, and the space after the last.
@@ -36,8 +32,18 @@ func proseOf(text string) *prose {
 			p.end += token
 			continue
 		}
-		s := &paragraph{gap: p.end, text: strings.TrimRightFunc(token, unicode.IsSpace), id: len(p.list), at: len(p.list)}
+		s := &paragraph{gap: p.end, text: strings.TrimRightFunc(token, unicode.IsSpace), id: len(p.list)}
 		p.list, p.end = append(p.list, s), token[len(s.text):]
+	}
+	p.index()
+	return p
+}
+
+// proseFrom takes each of some texts for a paragraph.
+func proseFrom(texts []string) *prose {
+	p := new(prose)
+	for id, text := range texts {
+		p.list = append(p.list, &paragraph{text: text, id: id})
 	}
 	p.index()
 	return p
@@ -66,32 +72,6 @@ func (p *prose) texts() []string {
 	return texts
 }
 
-// gapBetween returns the space between two paragraphs, if one follows the other.
-func (p *prose) gapBetween(first, second int) (string, bool) {
-	if i := p.place[second]; i > 0 && p.list[i-1].id == first {
-		return p.list[i].gap, true
-	}
-	return "", false
-}
-
-// top stands for the id of what is before the first paragraph.
-const top = -1
-
-func (p *prose) idBefore(s *paragraph) int {
-	if i := p.place[s.id]; i > 0 {
-		return p.list[i-1].id
-	}
-	return top
-}
-
-// firstGap returns the space between the first two paragraphs, if there are two.
-func (p *prose) firstGap() string {
-	if len(p.list) < 2 {
-		return ""
-	}
-	return p.list[1].gap
-}
-
 // trace finds out which paragraph of base each one is, and numbers the added ones from firstNew.
 // A new paragraph is a rewording of one that has gone if they have half of their words in common, or if it stands in its place.
 func (p *prose) trace(base *prose, firstNew int) {
@@ -100,20 +80,20 @@ func (p *prose) trace(base *prose, firstNew int) {
 	found, from, rest := changes(base.texts(), p.texts()), 0, p.list
 	for number, c := range append(found, change{start: len(base.list), end: len(base.list)}) {
 		for ; from < c.start; from, rest = from+1, rest[1:] {
-			rest[0].id, rest[0].at = from, from
+			rest[0].id, rest[0].share = from, identical
 		}
 		for ; from < c.end; from++ {
 			gone[from] = number
 		}
 		for range c.with {
-			rest[0].id, rest[0].at, came[rest[0]] = firstNew, c.start, number
+			rest[0].id, came[rest[0]] = firstNew, number
 			firstNew, rest = firstNew+1, rest[1:]
 		}
 	}
 	pair := func(old int, s *paragraph, share float64) {
 		_, isGone := gone[old]
 		if _, isNew := came[s]; isGone && isNew {
-			s.id, s.unlike = old, share < 0.5
+			s.id, s.share = old, share
 			delete(gone, old)
 			delete(came, s)
 		}
@@ -130,7 +110,6 @@ func (p *prose) trace(base *prose, firstNew int) {
 		}
 	}
 	p.index()
-	p.markMoves(len(base.list))
 }
 
 // likeness is the share of their words that a paragraph which has gone and a new one have in common.
@@ -147,7 +126,7 @@ const identical = 3
 
 // score puts a fair likeness in the same place before a better one elsewhere.
 func (l likeness) score() float64 {
-	if l.inPlace && l.share >= 0.5 {
+	if l.inPlace && l.share >= minRewording {
 		return l.share + 1
 	}
 	return l.share
@@ -174,7 +153,7 @@ func (p *prose) likenesses(base *prose, gone map[int]int, came map[*paragraph]in
 			}
 		}
 		for s, n := range shared {
-			if share := 2 * float64(n) / float64(len(list)+sizes[s]); share >= 0.5 || came[s] == number {
+			if share := 2 * float64(n) / float64(len(list)+sizes[s]); share >= minRewording || came[s] == number {
 				found = append(found, likeness{old, s, share, came[s] == number})
 			}
 		}
@@ -188,23 +167,6 @@ func (p *prose) likenesses(base *prose, gone map[int]int, came map[*paragraph]in
 		return cmp.Or(cmp.Compare(y.score(), x.score()), x.old-y.old, x.now.id-y.now.id)
 	})
 	return found
-}
-
-// markMoves marks as few of the base's paragraphs as explain their order.
-func (p *prose) markMoves(inBase int) {
-	var before, after []string
-	for id := range inBase {
-		if p.find(id) != nil {
-			before = append(before, strconv.Itoa(id))
-		}
-	}
-	old := slices.DeleteFunc(slices.Clone(p.list), func(s *paragraph) bool { return s.id >= inBase })
-	for _, s := range old {
-		s.moved, after = true, append(after, strconv.Itoa(s.id))
-	}
-	for _, stays := range anchors(before, after) {
-		old[stays.b].moved = false
-	}
 }
 
 func lowerWords(text string) []string {

@@ -33,9 +33,6 @@ func TestANameThatIsTypedAfreshClashesWithItsCut(t *testing.T) {
 					t.Errorf("clean is %v, with %q", clean, text)
 				}
 			}
-			if kept := merge.Favouring(c.file, base, cutter, other); c.clashes && string(kept) != string(cutter) {
-				t.Errorf("the cutter's text becomes %q", kept)
-			}
 		})
 	}
 }
@@ -102,13 +99,10 @@ func TestOnlyChangedLinesAreCompared(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLengthAloneTellsANameInSmallLettersFromAWord(t *testing.T) {
-	merges := func(sentence, old, with string) bool {
-		base := sentence + "\n\nTwo.\n"
-		_, clean := merge.Files("a.md", []byte(base), []byte(strings.Replace(base, old, with, 1)), []byte(base+"\nThen "+old+" again.\n"))
-		return clean
-	}
-	if !merges("It came from kim today.", "kim", "someone") || merges("The firm asked twice.", "asked", "called") {
-		t.Error("this is fixed: make it an ordinary test, and take it out of the README's known issues")
+func TestAWordThatIsGoneIsAskedAboutHoweverShort(t *testing.T) {
+	cuts := merge.CutsOf("It came from kim today. It is so.", "It came from someone today. Now so.", false)
+	const text = "Then kim said it again."
+	if back := cuts.Returned(text); len(back) != 1 || text[back[0].Start:back[0].End] != "kim" {
+		t.Errorf("got %v", back)
 	}
 }

@@ -10,10 +10,8 @@ import (
 
 // settled is what a document comes to, with a as the winner.
 func settled(base, a, b []byte) (text []byte, clean bool) {
-	if text, clean = Files("a.md", base, a, b); clean {
-		return text, true
-	}
-	return Without("a.md", base, b, Favouring("a.md", base, a, b)), false
+	m, _ := Prose("a.md", base, a, b, Options{Firm: true, Verbatim: true})
+	return m.Text, m.Lost == [2]bool{}
 }
 
 func TestAddedPassagesStayWholeThoughTheirLinesRepeat(t *testing.T) {
@@ -74,19 +72,17 @@ func TestItemsThatBothAddedStayInOneList(t *testing.T) {
 	}
 }
 
-func TestTwoChangesToOneParagraphAreOnlySuggested(t *testing.T) {
-	story := func(who, sum string) []byte {
-		return []byte("# Port\n\n" + who + " told us. It cost " + sum + " million.\n")
-	}
-	base, a, b := story("Karl Berg", "3"), story("Karl Berg", "4"), story("A clerk", "3")
+func TestTwoChangesThatTouchAreOnlySuggested(t *testing.T) {
+	story := func(sum string) []byte { return []byte("# Port\n\nA clerk told us. It cost " + sum + ".\n") }
+	base, a, b := story("3 million"), story("4 million"), story("3 billion")
 	kept, clean := settled(base, a, b)
-	if clean || string(kept) != string(story(Blank, "4")) {
+	if clean || string(kept) != string(a) {
 		t.Fatalf("got %q, %v", kept, clean)
 	}
-	if choices := Choices("a.md", base, a, kept, b, kept); len(choices) != 1 || choices[0].Both != "A clerk told us. It cost 4 million." {
+	if choices := Choices("a.md", base, a, kept, b, kept); len(choices) != 1 || choices[0].Both != "A clerk told us. It cost 4 billion." {
 		t.Errorf("the choices are %+v", choices)
 	}
-	if choices := Choices("a.md", base, a, kept, b, story("A clerk", "4")); len(choices) > 0 {
+	if choices := Choices("a.md", base, a, kept, b, story("4 billion")); len(choices) > 0 {
 		t.Errorf("with the suggestion taken, %+v are left", choices)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,9 +24,6 @@ var shapes = []string{
 	"Witness%d %s on Yahoo! Finance that Dr. Lund had met %s bidders.",
 	"It was councillor%d who %s that the vote had %s abstentions.",
 }
-
-// mixed matches a claim with the changes of both sides.
-var mixed = regexp.MustCompile(`denied (that the port paid|to the Calif\. Senate that|after|on Yahoo! Finance that Dr\. Lund had met|that the vote had) under`)
 
 func (c claim) String() string { return fmt.Sprintf(shapes[c.shape], c.subject, c.verb, c.figure) }
 
@@ -54,14 +50,6 @@ func (s story) find(subject int) (claim, bool) {
 		return all[i], true
 	}
 	return claim{}, false
-}
-
-// hasParagraphOf reports whether a story has, unchanged, the paragraph of base in which a claim is.
-func (s story) hasParagraphOf(base story, subject int) bool {
-	return slices.ContainsFunc(base, func(paragraph []claim) bool {
-		_, there := story{paragraph}.find(subject)
-		return there && slices.ContainsFunc(s, func(other []claim) bool { return slices.Equal(other, paragraph) })
-	})
 }
 
 // edit makes a few changes as one side, whose added claims are numbered from firstNew.
@@ -107,68 +95,40 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 			}
 		}
 		a, b := base.edit(r, 200, func(c *claim) { c.verb = "denied" }), base.edit(r, 300, func(c *claim) { c.figure = fmt.Sprint("under ", c.subject) })
-		text, clean := settled(base.bytes(), a.bytes(), b.bytes())
-		if clean {
-			merges++
-		}
-		var choices []Choice
-		if !clean {
-			choices = Choices("a.md", base.bytes(), a.bytes(), text, b.bytes(), text)
-		}
+		m, _ := Prose("a.md", base.bytes(), a.bytes(), b.bytes(), Options{Firm: true, Verbatim: true})
+		text, clean := string(m.Text), m.Lost == [2]bool{}
 		fail := func(why string, c any) {
-			t.Fatalf("seed %d, clean %v: %s: %v\nbase:\n%s\na:\n%s\nb:\n%s\nresult:\n%s\nchoices: %+v", seed, clean, why, c, base.bytes(), a.bytes(), b.bytes(), text, choices)
+			t.Fatalf("seed %d, clean %v: %s: %v\nbase:\n%s\na:\n%s\nb:\n%s\nresult:\n%s", seed, clean, why, c, base.bytes(), a.bytes(), b.bytes(), text)
 		}
-		offered := func(c claim) bool {
-			return slices.ContainsFunc(choices, func(e Choice) bool { return strings.Contains(e.Text, c.String()) })
+		if !clean {
+			if len(Choices("a.md", base.bytes(), a.bytes(), m.Text, b.bytes(), m.Text)) == 0 {
+				fail("there is nothing to choose", nil)
+			}
+			continue
 		}
-		written := slices.Concat(slices.Concat(a...), slices.Concat(b...))
-		for _, c := range written {
-			old, inBase := base.find(c.subject)
+		merges++
+		rest, seen := text, map[int]bool{}
+		for _, c := range slices.Concat(slices.Concat(a...), slices.Concat(b...)) {
+			_, inBase := base.find(c.subject)
 			ofA, inA := a.find(c.subject)
 			ofB, inB := b.find(c.subject)
-			switch n := strings.Count(string(text), c.String()); {
-			case n > 1:
-				fail("it is there twice", c)
-			case inBase && c == old && (ofA != old || ofB != old):
-				if n > 0 {
-					fail("it was cut or reworded, and is back", c)
-				}
-			case n == 0 && inA && c == ofA && !clean && !b.hasParagraphOf(base, c.subject) && slices.ContainsFunc(lines(string(text)), func(p string) bool {
-				return strings.Contains(p, Blank) && (c == old || strings.Contains(p, c.verb)) && (inBase || strings.Contains(p, fmt.Sprint(c.subject)))
-			}): // Its paragraph shows that the loser took words out, and the winner's own are all there.
-			case n == 0 && (inA && c == ofA || !inB || !offered(c)):
-				fail("it is neither there nor offered", c)
+			if seen[c.subject] || inBase && (!inA || !inB) {
+				continue
+			} else if seen[c.subject] = true; inBase {
+				c.verb, c.figure = ofA.verb, ofB.figure
 			}
+			if !strings.Contains(rest, c.String()) {
+				fail("it is missing", c)
+			} else if inBase && c != ofA && c != ofB && !strings.Contains(strings.Join(quoted(m.Text, m.Shared), "|"), c.String()) {
+				fail("both changed it, and it is not marked", c)
+			}
+			rest = strings.Replace(rest, c.String(), "", 1)
 		}
-		// Whatever is chosen, the text is made of whole sentences that someone wrote, each once, or shows where it is not, and loses none that both have.
-		for line := range strings.Lines(string(text)) {
-			if strings.Contains(line, Blank) && !regexp.MustCompile("(?m)^"+strings.ReplaceAll(regexp.QuoteMeta(line), regexp.QuoteMeta(Blank), ".+")).Match(a.bytes()) {
-				fail("it is no paragraph of the winner's with words left out", line)
-			}
-		}
-		texts := []string{string(text)}
-		for _, e := range choices {
-			texts = append(texts, string(text[:e.Start])+e.Text+string(text[e.End:]))
-		}
-		for _, rest := range texts {
-			for _, c := range slices.Concat(b...) {
-				if ofA, _ := a.find(c.subject); ofA == c && strings.Contains(string(text), c.String()) && !strings.Contains(rest, c.String()) {
-					fail("a choice drops it", c)
-				}
-			}
-			seen := map[claim]bool{}
-			for _, c := range written {
-				if !seen[c] {
-					seen[c], rest = true, strings.Replace(rest, c.String(), "", 1)
-				}
-			}
-			paragraphs := slices.DeleteFunc(strings.Split(rest, "\n"), func(p string) bool { return strings.Contains(p, Blank) })
-			if mixed.MatchString(rest) || strings.TrimSpace(join(paragraphs)) != "# Harbour board under fire" {
-				fail("nobody wrote this, or it is doubled", rest)
-			}
+		if strings.TrimSpace(rest) != "# Harbour board under fire" {
+			fail("this was cut, is doubled, or is nobody's", rest)
 		}
 	}
-	if merges < seeds/4 {
+	if merges < seeds*3/4 {
 		t.Errorf("only %d of %d merged", merges, seeds)
 	}
 }
@@ -242,7 +202,7 @@ func TestNoMergeGivesOneRecordsChangeToAnother(t *testing.T) {
 			if clean {
 				merges++
 			}
-			for _, text := range [][]byte{text, Favouring(name, old, ofA, ofB), Favouring(name, old, ofB, ofA)} {
+			for _, text := range [][]byte{text, favouring(name, old, ofA, ofB), favouring(name, old, ofB, ofA)} {
 				if named := f.named(text); len(named) > 1 || len(named) == 1 && named[0] != base[agreed].Name {
 					t.Fatalf("seed %d, %s, clean %v: %q may be named, from %v, %v and %v:\n%s", seed, name, clean, named, base, a, b, text)
 				}
@@ -267,7 +227,7 @@ func TestAClashCostsOnlyItsOwnParagraph(t *testing.T) {
 		"the next paragraph is cut": {"A source named Karl Berg handed us the invoices last week.\n\n", ""},
 	} {
 		loser := edit(edit(base, pairs...), "3 million", "4 million")
-		got := Favouring("a.md", []byte(base), []byte(winner), []byte(loser))
+		got := favouring("a.md", []byte(base), []byte(winner), []byte(loser))
 		if want := edit(winner, pairs...); string(got) != want {
 			t.Errorf("%s: got %q, want %q", what, got, want)
 		}
@@ -278,7 +238,7 @@ func TestAClashCostsOnlyItsOwnParagraph(t *testing.T) {
 	moved := func(text string) string { return edit(text, first, "") + "\n" + strings.TrimSuffix(first, "\n") }
 	reworded, want := []byte(edit(base, "denied", "admitted")), edit(moved(base), "denied", "admitted")
 	for _, sides := range [][2][]byte{{reworded, []byte(moved(base))}, {[]byte(moved(base)), reworded}} {
-		got := Favouring("a.md", []byte(base), sides[0], sides[1])
+		got := favouring("a.md", []byte(base), sides[0], sides[1])
 		if choices := Choices("a.md", []byte(base), sides[0], got, sides[1], got); string(got) != want || len(choices) > 0 {
 			t.Errorf("a moved paragraph gives %q, and the choices %+v", got, choices)
 		}

@@ -24,6 +24,13 @@ func words(text string) (tokens []string) {
 		if strings.HasPrefix(text, "\r\n") {
 			n = 2
 		}
+		for isWordRune(r) && !inWord(r) && n < len(text) { // A character that stands alone keeps its marks.
+			next, size := utf8.DecodeRuneInString(text[n:])
+			if !unicode.IsMark(next) {
+				break
+			}
+			n += size
+		}
 		for inWord(r) && n < len(text) {
 			next, size := utf8.DecodeRuneInString(text[n:])
 			if !inWord(next) && !inNumber(text, n) {
@@ -36,9 +43,14 @@ func words(text string) (tokens []string) {
 	return tokens
 }
 
+var unspacedAlphabets = []*unicode.RangeTable{unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar}
+
+// longVowel is a letter of both kinds of kana, and so is in the table of neither.
+const longVowel = 'ー'
+
 // inWord lets each character stand alone in scripts that are written without spaces.
 func inWord(r rune) bool {
-	if r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana) {
+	if r >= utf8.RuneSelf && (r == longVowel || unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana) || unicode.In(r, unspacedAlphabets...)) {
 		return false
 	}
 	return isWordRune(r)

@@ -88,6 +88,8 @@ const (
 	unlessSlight reach = "+"
 	withCapital  reach = "^"
 	onlyAsName   reach = "!"
+	// toAsk is for any word at all that is gone from the whole text. It is enough for a question, and for nothing else.
+	toAsk reach = "?"
 )
 
 func (w word) markAs(r reach) mark { return markOf(string(r), w.text, string(r)) }
@@ -112,7 +114,7 @@ func (w word) marksIfCut(paraphrased bool) []mark {
 	if !w.standsAlone() {
 		return marks
 	}
-	if !w.slight() { // 2
+	if marks = append(marks, w.markAs(toAsk)); !w.slight() { // 2
 		marks = append(marks, w.markAs(unlessSlight))
 	}
 	if paraphrased { // 3

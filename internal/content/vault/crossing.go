@@ -225,13 +225,19 @@ func (e *edit) marks() document.Marks {
 // So does an edit of a version that newcomers are not known to have: a grant's records can arrive before the cut that it followed.
 // If a removal has spoilt the epochs there, it goes under one that only readers with history have.
 func (e *edit) key(heads []authority.RecordID) (*tip, error) {
-	if behind := e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted; !e.s.hasHorizon() || !behind && e.descendsFromGiven() {
+	if !e.s.hasHorizon() {
+		return e.s.writeKey(heads)
+	}
+	follows := e.askedBehind()
+	if e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted || !e.descendsFromGiven() {
+		follows = append(follows, e.base)
+	} else if len(follows) == 0 {
 		return e.s.writeKey(heads)
 	}
 	e.behind = true
 	var since []authority.RecordID
-	if !e.unbased {
-		epoch, err := e.s.item(item.Epoch, e.base.item.Epoch)
+	if !e.unbased && !slices.ContainsFunc(follows, func(ver *version) bool { return ver.item.Epoch != follows[0].item.Epoch }) {
+		epoch, err := e.s.item(item.Epoch, follows[0].item.Epoch)
 		if err != nil {
 			return nil, err
 		} else if !e.s.isForHistory(epoch.ID) {

@@ -77,6 +77,13 @@ func (v *Vault) Thin(ctx context.Context, in Scope, resource item.ResourceID, po
 	if policy.KeepFor > 0 {
 		doomed = append(doomed, v.pairDeclines(in, log, h.expired(now.Add(-policy.KeepFor)))...)
 	}
+	if len(doomed) > 0 {
+		awaited, err := v.awaitedByAsks(Doc{in, resource})
+		if err != nil {
+			return 0, true, err
+		}
+		doomed = without(doomed, awaited)
+	}
 	if doomed = codec.SortIDs(doomed); len(doomed) == 0 {
 		return 0, more, nil
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 // When files clash that cannot be merged, the one that keeps the name may have what the other took out.
+// So may a merge of prose (asks.go).
 // Until a person has decided, its key goes to nobody who was let in without history and lacks it.
 
 // Rivals returns the versions of a document that wait for a person's decision: its heads if it has several, and those that its conflict copies show.
@@ -41,6 +42,8 @@ func (s *scope) isUndecided(ver *version) bool {
 func (s *scope) awaitsDecision(shown view, given func(item.ID) bool) bool {
 	if given == nil {
 		return false
+	} else if slices.ContainsFunc(shown.Asks, holds) && !given(shown.item.ID) && s.isUndecided(shown.version) {
+		return true
 	} else if forerunnerIn(shown.item.Nonce) != nil && !slices.ContainsFunc(shown.edited, given) && len(s.rivals(shown.doc)) == 0 {
 		return s.isUndecided(shown.version) // It may undo a cut in the document that it replaces.
 	}

@@ -37,6 +37,8 @@ type Entry struct {
 	Marks     document.Marks
 	// Shows is set for a conflict copy that nobody has edited.
 	Shows document.Shown
+	// Asks are what merges have asked, and nobody has answered. Each names its merge.
+	Asks []document.Ask
 	// Serial is set for a public version.
 	Serial document.Serial
 	// Edits is set by Stat and Open. It must not be modified.
@@ -80,7 +82,7 @@ func (ver *version) entry() Entry {
 		Parents: ver.item.Parents, Author: ver.item.Author,
 		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
 		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor, Serial: ver.serial,
-		Marks: ver.Marks, Shows: ver.Shows,
+		Marks: ver.Marks, Shows: ver.Shows, Asks: ver.asks(),
 	}
 }
 

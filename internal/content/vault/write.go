@@ -48,6 +48,9 @@ type Write struct {
 	Origin item.ResourceID
 	// Edits is an editor's state. No later version inherits it, and a public one has none.
 	Edits []byte
+	// Ask is what the version asks the writers, and Answers are the merges whose asks it ends.
+	Ask     *NewAsk
+	Answers []item.ID
 	// Bulk yields to live edits.
 	Bulk bool
 	// NewRun begins a [document.Run] of a public document, as a deletion does.
@@ -127,6 +130,9 @@ type edit struct {
 	blobs     []item.BlobID
 	// undecided is set if base is a file whose clash nobody has decided.
 	undecided bool
+	// asking are the parents whose ask about words it carries on, and ask is its own.
+	asking []*version
+	ask    *NewAsk
 	// behind is set if newcomers can open it only through an inventory.
 	behind bool
 }
@@ -327,6 +333,9 @@ func (e *edit) describe(w Write) (err error) {
 		e.meta.Time = now
 	}
 	e.meta.Provenance = document.Provenance{Action: w.Action, Origin: w.Origin, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
+	if err := e.carryAsks(w); err != nil {
+		return err
+	}
 	if err := e.meta.Check(); err != nil || !e.s.public {
 		return err
 	} else if len(w.Edits) > 0 {
@@ -398,6 +407,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	} else if since, had := e.hadPath(); had && !e.unlisted {
 		e.meta.Since = since
 	}
+	e.addOwnAsk(written.Content.Size())
 	ver := &version{Manifest: &document.Manifest{Meta: e.meta, Content: written.Content}}
 	var err error
 	ver.item, err = e.publish(item.Version, written.Last, func(body *item.Body) error {
@@ -411,7 +421,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 		if !body.Merged && len(e.parents) > 0 {
 			body.Reserves, body.OnSetAside = e.s.v.node.Reserves(e.s.Space, e.parents, e.decides())
 		}
-		key, err := e.key(body.Heads)
+		key, err := e.checkedKey(body.Heads)
 		if err == nil {
 			body.Epoch, body.Sealed = key.id, ver.Seal(key.secret, e.nonce)
 		}

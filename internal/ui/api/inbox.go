@@ -19,6 +19,12 @@ func inboxRoutes() []route {
 				}
 				return c.peer.Inbox(c.ctx, opts)
 			}),
+		get("/v1/questions", "What merges ask of the writers of a document, of a scope, or of all", []param{
+			{"scope", "The space or group. Default: all.", false}, {"path", "One document's path.", false}, {"resource", "One document's ID, in place of its path.", false},
+		}, func(c *call) ([]client.Question, error) { return c.peer.Questions(c.ctx, c.doc()) }),
+		change("/v1/questions/answer", "Say that a document may stay as it is, and go to new readers", func(p *peer.Peer, ctx context.Context, req client.AnswerRequest) (client.Written, error) {
+			return p.Documents.Answer(ctx, req)
+		}),
 		post("/v1/inbox/read", "Take entries out of the inbox", func(p *peer.Peer, ctx context.Context, req client.MarkReadRequest) (client.MarkedRead, error) {
 			return peer.Combined{Peer: p}.MarkRead(ctx, req)
 		}),

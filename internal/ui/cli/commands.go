@@ -52,6 +52,7 @@ type commands struct {
 	Search   searchCmd   `cmd:"" group:"Documents" help:"Find documents by the words in them, or in their names."`
 	Log      logCmd      `cmd:"" group:"Documents" help:"Show a document's history."`
 	Comment  commentCmd  `cmd:"" group:"Documents" help:"Comment on a passage, suggest other words, reply, and resolve."`
+	Question questionCmd `cmd:"" group:"Documents" help:"Answer what a merge asks about words that a colleague took out."`
 	Rm       rmCmd       `cmd:"" group:"Documents" help:"Delete a document or a folder. Its history stays."`
 	Erase    eraseCmd    `cmd:"" group:"Documents" help:"Destroy a document with its history, or one version, on every peer."`
 	Erasures erasuresCmd `cmd:"" group:"Documents" help:"Show which peers have yet to carry out your erasures."`

@@ -24,6 +24,11 @@ func commentOperations(c *client.Client) Operations {
 		"comments/people": call(func(ctx context.Context, doc client.Doc) ([]client.Mentionable, error) {
 			return c.Mentionable(ctx, doc.Scope)
 		}),
+		"questions/answer": call(func(ctx context.Context, r client.AnswerRequest) (client.Written, error) {
+			r.Wait = client.Local
+			return c.Answer(ctx, r)
+		}),
+		"questions":      call(c.Questions),
 		"inbox":          call(c.Inbox),
 		"inbox/read":     call(c.MarkRead),
 		"comments/erase": call(c.EraseComment),

@@ -46,12 +46,13 @@ func (s *Service) apply(ctx context.Context, d discussion, t thread, consent sch
 	if err != nil {
 		return item.ID{}, err
 	}
-	text, fits := s.texts(ctx).withSuggestion(t, d.Document, d.current.Version)
-	if !fits {
+	text, admission := s.texts(ctx).withSuggestion(t, d.Document, d.current.Version)
+	if admission == nil {
 		return item.ID{}, schema.Errorf(schema.CodeConflict, "the suggestion no longer fits the text").WithHint("decline it, or make the change by hand")
 	}
 	doc := schema.Doc{Scope: d.Scope.ID.String(), Resource: d.Resource.String()}
-	written, err := s.Put(ctx, doc, bytes.NewReader(typing.FromEditor([]byte(text), stored)), schema.WriteOptions{Wait: schema.Local, Base: d.current.Version.String(), Consent: consent})
+	content := typing.FromEditor([]byte(text), stored)
+	written, err := s.Put(admission.Writing(ctx, d.Doc(), content), doc, bytes.NewReader(content), schema.WriteOptions{Wait: schema.Local, Base: d.current.Version.String(), Consent: consent})
 	if schema.CodeOf(err) == schema.CodeConflict {
 		return item.ID{}, schema.Errorf(schema.CodeConflict, "the text has just changed, so nothing was written").WithHint("try again")
 	} else if err != nil {

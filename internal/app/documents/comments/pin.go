@@ -152,8 +152,8 @@ func (s *Service) Outlast(ctx context.Context, in vault.Scope, resource item.Res
 			if now, found := x.place(t, at, latest[at]); found {
 				e := t.next(pins)
 				e.Pin = &pin{latest[at], now}
-				var suggested string
-				if suggested, e.Fits = x.withSuggestion(t, at, latest[at]); !rests && (e.Fits || suggested == "") {
+				suggested, admission := x.withSuggestion(t, at, latest[at])
+				if e.Fits = admission.IsFree(); !rests && (e.Fits || suggested == "") {
 					continue
 				}
 				if _, err := s.Vault.Remark(t.home().Scope, t.home().Resource, codec.Marshal(e)); err != nil {

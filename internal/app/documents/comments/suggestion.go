@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"harborline/internal/app/lookup/locate"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/app/merging/typing"
 	"harborline/internal/content/merge"
 	"harborline/internal/content/merge/confined"
@@ -76,19 +77,25 @@ func (x *texts) wording(t thread) (basis pin, replacement string, ok bool) {
 	return pin{}, "", false
 }
 
-// withSuggestion returns the text of a version as a suggestion would have it, and whether that fits. There is no text unless its passage is sure.
-func (x *texts) withSuggestion(t thread, at locate.Document, version item.ID) (string, bool) {
+// withSuggestion returns the text of a version as a suggestion would have it and, if that fits, the leave to write it. There is no text unless its passage is sure.
+func (x *texts) withSuggestion(t thread, at locate.Document, version item.ID) (string, *resolve.Admission) {
 	basis, replacement, known := x.wording(t)
 	if !known {
-		return "", false
+		return "", nil
 	}
 	text := x.of(at, version)
 	now, found := x.place(t, at, version)
 	if !found || now.of(text) != x.quote(t, basis) || now.readsAs(text, replacement) || !basis.Span.keepsSubject(x.pinned(t, basis), now, text) {
-		return "", false
+		return "", nil
 	}
-	suggested := text[:now.Start] + replacement + text[now.End:]
-	return suggested, !t.foundUnfit() && !x.bringsBack(suggested, t, basis.Version, at, version)
+	suggested := resolve.Suggested{
+		Doc: at.Doc(), Basis: basis.Version, Version: version,
+		Text: text[:now.Start] + replacement + text[now.End:], Span: merge.Span{Start: now.Start, End: now.Start + len(replacement)},
+	}
+	if t.foundUnfit() {
+		return suggested.Text, nil
+	}
+	return suggested.Text, x.admit(suggested, t, at)
 }
 
 // foundUnfit reports whether a suggestion did not fit when versions were erased, which may have been all that showed why.
@@ -106,16 +113,16 @@ func (s span) readsAs(text, replacement string) bool {
 	return false
 }
 
-// bringsBack reports whether a text has anything that was cut from a document since a suggestion was made on basis. In doubt it has.
-func (x *texts) bringsBack(text string, t thread, basis item.ID, at locate.Document, version item.ID) bool {
-	if x.of(at, basis) == "" { // It was made on a guest's copy.
-		if merge.CutsOf(x.of(t.home(), basis), x.of(at, version), false).In(text) > 0 {
-			return true
+// admit returns nil if a suggestion has words that were taken out since it was made, and that not all readers know. In doubt it does.
+func (x *texts) admit(suggested resolve.Suggested, t thread, at locate.Document) *resolve.Admission {
+	if x.of(at, suggested.Basis) == "" { // It was made on a guest's copy, whose versions show nothing about the other readers.
+		if merge.CutsOf(x.of(t.home(), suggested.Basis), x.of(at, suggested.Version), false).In(suggested.Text) > 0 {
+			return nil
 		}
-		basis = cmp.Or(x.original(t.home(), basis, at), version)
+		suggested.Basis = cmp.Or(x.original(t.home(), suggested.Basis, at), suggested.Version)
 	}
-	cuts, err := x.settler.CutSince(x.ctx, at.Doc(), basis, version)
-	return err != nil || cuts.In(text) > 0
+	admission, _ := x.settler.Admit(x.ctx, suggested) // A failure gives none.
+	return admission
 }
 
 // original returns the version that a document had when a version of its guest's copy was written, or zero.
@@ -149,7 +156,7 @@ func (x *texts) suggestion(t thread, d discussion) *schema.Suggestion {
 	case declines:
 		out.Status = schema.SuggestionDeclined
 	default:
-		if _, fits := x.withSuggestion(t, d.Document, d.current.Version); fits {
+		if _, admission := x.withSuggestion(t, d.Document, d.current.Version); admission != nil {
 			out.Status = schema.SuggestionOpen
 		}
 	}

@@ -20,48 +20,62 @@ import (
 // takeContent merges next's content into joined, and reports whether all of it has merged and passed the check.
 // Otherwise it takes nothing or, with partly, what clashes with nothing. Either way joined gains no word that its side took out.
 func (j *joiner) takeContent(joined, base, next *draft, partly bool) (bool, error) {
+	return j.takeAs(taking, joined, base, next, partly)
+}
+
+func (j *joiner) takeAs(how manner, joined, base, next *draft, partly bool) (bool, error) {
 	if same, err := j.same(joined, next); same || err != nil {
 		return same, err
 	}
-	before := *joined
-	clean, err := j.mergeContent(joined, base, next, partly)
-	if err != nil || !clean && !partly {
+	result := *joined
+	out, err := j.mergeProse(&result, base, next, how)
+	if err != nil {
 		return false, err
+	} else if out == nil {
+		return j.takeWhole(joined, base, next)
 	}
-	if doubles, err := j.doubles(joined, &before, next); doubles || err != nil {
-		*joined = before
-		return false, err
+	clean := out.lost == [2]bool{} && !out.undoes
+	if clean || partly {
+		*joined = result
 	}
-	ours, errOurs := j.cuts(&before, base, next)
-	theirs, errTheirs := j.cuts(next, base, &before)
-	result, _, err := j.wording(joined)
-	if err := errors.Join(errOurs, errTheirs, err); err != nil || ours.In(result)+theirs.In(result) == 0 {
-		return clean && err == nil, err
-	}
-	gone, err := j.keepOut(joined, ours)
-	if !gone || !partly {
-		*joined = before
-	}
-	return false, err
+	return clean, nil
 }
 
-// doubles reports whether a merge repeats a paragraph that both sides have from the same version. A base that was joined from several may lack that.
-// In doubt it does.
-func (j *joiner) doubles(result, a, b *draft) (bool, error) {
+// takeWhole is [joiner.takeContent] for what [joiner.mergeProse] has left alone.
+func (j *joiner) takeWhole(joined, base, next *draft) (bool, error) {
+	result := *joined
+	if clean, err := j.mergeContent(&result, base, next); !clean || err != nil {
+		return false, err
+	} else if garbles, err := j.garbles(result.text, joined, next); garbles || err != nil {
+		return false, err
+	}
+	ours, errOurs := j.cuts(joined, base, next)
+	theirs, errTheirs := j.cuts(next, base, joined)
+	words, _, err := j.wording(&result)
+	if err := errors.Join(errOurs, errTheirs, err); err != nil || ours.In(words)+theirs.In(words) > 0 {
+		return false, err
+	}
+	*joined = result
+	return true, nil
+}
+
+// garbles reports whether a merge repeats a paragraph that both sides have from the same version, or lacks a word that both have.
+// A base that was joined from several may lack the one, or have the other twice. In doubt it does.
+func (j *joiner) garbles(result []byte, a, b *draft) (bool, error) {
 	if may, err := j.mayShareHiddenSave(a.tips(), b.tips()); may || err != nil {
 		return may, err
 	}
 	bases, err := j.withTakenInTwice(j.history.Bases(a.tips(), b.tips()), a.tips(), b.tips())
-	if len(bases) < 2 || !merge.IsProse(result.Path) {
+	if len(bases) < 2 || !merge.IsProse(a.Path) {
 		return false, err
 	}
 	for _, id := range bases {
 		var texts [][]byte
 		base, err := j.load(id)
 		if err == nil {
-			texts, err = j.texts(result, base, a, b)
+			texts, err = j.texts(base, a, b)
 		}
-		if err == nil && merge.Doubles(texts[0], texts[1], texts[2], texts[3]) {
+		if err == nil && (merge.Doubles(result, texts[0], texts[1], texts[2]) || merge.Drops(result, texts[1], texts[2])) {
 			return true, nil
 		} else if err = unlessUnmergeable(err); err != nil && !isLost(err) {
 			return false, err

@@ -174,14 +174,11 @@ func (c claim) beats(other claim) bool {
 
 // clash decides between joined and a version that does not merge with it, and reports whether that one has taken its place.
 // It also returns the winner as it was before any of it was blanked.
-// A base takes all that it can of the loser, since whatever it lacks will seem to have been added by both who built on it.
-func (j *joiner) clash(joined, base, next *draft, done []item.ID, forBase bool) (whole *draft, replaced bool, _ error) {
-	nextInPart, errNext := j.isTakenInPart([]item.ID{next.Version}, done)
-	doneInPart, errDone := j.isTakenInPart(done, []item.ID{next.Version})
-	ours, errOurs := j.claim(joined, base, next, nextInPart || forBase)
-	theirs, errTheirs := j.claim(next, base, joined, doneInPart || forBase)
+func (j *joiner) clash(joined, base, next *draft) (whole *draft, replaced bool, _ error) {
+	ours, errOurs := j.claim(joined, base, next, false)
+	theirs, errTheirs := j.claim(next, base, joined, false)
 	loser := *next
-	if err := cmp.Or(errNext, errDone, errOurs, errTheirs); err != nil {
+	if err := cmp.Or(errOurs, errTheirs); err != nil {
 		return nil, false, err
 	} else if replaced = theirs.beats(ours); replaced {
 		ours, loser = theirs, *joined

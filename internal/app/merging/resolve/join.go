@@ -20,7 +20,6 @@ import (
 	"harborline/internal/content/merge/confined"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
-	"harborline/internal/sync/replicate"
 )
 
 // draft is a version, or what several come to when they are joined.
@@ -31,6 +30,10 @@ type draft struct {
 	text   []byte
 	// standsFor are the versions that it follows in the document which is being joined, unless that is just its own.
 	standsFor []item.ID
+	// asked is what the merges that made it have to ask.
+	asked asked
+	// heldOut are the words for which a merge has left a passage of it out.
+	heldOut []string
 }
 
 func (d *draft) tips() []item.ID {
@@ -83,9 +86,8 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 // join returns what versions come to, and those whose content is not part of it.
 //
 //  1. Each side's change of name or mode is kept. If both changed it, the later save's is.
-//  2. Texts merge if [merge.Files] can merge them.
-//  3. Otherwise one wins as [claim.beats] says, or else the later save, and the other is a loser. A loser that was
-//     typed may be hours of work, and a guest is shown no conflict copy, so their changes to other paragraphs are kept too.
+//  2. Prose merges as prose.go says. A side that loses a passage is a loser. Other texts merge if [merge.Files] can merge them.
+//  3. Otherwise one wins whole, as [claim.beats] says, or else the later save, and the other is a loser.
 //  4. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
@@ -130,12 +132,19 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 	if err != nil {
 		return nil, err
 	}
-	partly, err := j.isTakenInPart([]item.ID{next.Version}, done)
-	if err != nil {
+	joined.takeName(base, next)
+	if same, err := j.same(joined, next); same || err != nil {
 		return nil, err
 	}
+	how := joining
+	if depth > 0 {
+		how = forBase
+	}
+	if out, err := j.mergeProse(joined, base, next, how); out != nil || err != nil {
+		return out.losers(taken, next), err
+	}
 	before := *joined
-	switch kept, err := j.take(joined, base, next, partly); {
+	switch kept, err := j.takeWhole(joined, base, next); {
 	case kept || err != nil:
 		return nil, err
 	case j.overrules(done, []item.ID{next.Version}):
@@ -146,7 +155,7 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 		return j.losers([]*draft{next}, taken, &whole, joined, base)
 	}
 	joined.adopt(&before)
-	whole, replaced, err := j.clash(joined, base, next, done, depth > 0)
+	whole, replaced, err := j.clash(joined, base, next)
 	if err != nil {
 		return nil, err
 	} else if replaced {
@@ -195,28 +204,6 @@ next:
 		versions = append(versions, d)
 	}
 	return versions, nil
-}
-
-// isTakenInPart reports whether some versions' words, as far as the others lack them, were typed, accepted or passed on through a share.
-// A rename or a join has no words of its own, so its parents count.
-func (j *joiner) isTakenInPart(versions, others []item.ID) (is bool, err error) {
-	j.history.Walk(versions, others, func(r replicate.Revision) ancestry.Next {
-		d, failure := j.load(r.ID)
-		switch {
-		case errors.Is(failure, document.ErrInvalid), errors.Is(failure, vault.ErrWithheld):
-			return ancestry.Prune
-		case failure != nil:
-			err = failure
-			return ancestry.Stop
-		case len(d.Edits) > 0, d.Action == document.Mirrored, d.Action == document.Accepted:
-			is = true
-			return ancestry.Stop
-		case d.Action == document.Renamed, d.Action == document.Joined, d.Action == document.Conflicted:
-			return ancestry.Follow
-		}
-		return ancestry.Prune
-	})
-	return is, err
 }
 
 // split parts edits from deletions. A resolution, or the start of a conflict copy, is no
@@ -298,17 +285,22 @@ func noBase() *draft { return &draft{Entry: vault.Entry{Deleted: true}} }
 // take adds next's changes to joined (rules 1 and 2), and reports whether it could add them all.
 // If it cannot, it adds none to the text, or with partly those that conflict with nothing.
 func (j *joiner) take(joined, base, next *draft, partly bool) (bool, error) {
-	if joined.Path == base.Path {
-		joined.Path = next.Path
-	}
-	if joined.Mode == base.Mode {
-		joined.Mode = next.Mode
-	}
+	joined.takeName(base, next)
 	return j.takeContent(joined, base, next, partly)
 }
 
-// mergeContent is [joiner.takeContent] without its check.
-func (j *joiner) mergeContent(joined, base, next *draft, partly bool) (bool, error) {
+// takeName applies rule 1.
+func (d *draft) takeName(base, next *draft) {
+	if d.Path == base.Path {
+		d.Path = next.Path
+	}
+	if d.Mode == base.Mode {
+		d.Mode = next.Mode
+	}
+}
+
+// mergeContent merges all of next's content into joined, or none. It looks at no history.
+func (j *joiner) mergeContent(joined, base, next *draft) (bool, error) {
 	if same, err := j.same(base, next); same || err != nil {
 		return same, err
 	}
@@ -320,8 +312,8 @@ func (j *joiner) mergeContent(joined, base, next *draft, partly bool) (bool, err
 	if err != nil {
 		return false, unlessUnmergeable(err)
 	}
-	text, clean, err := confined.Files(j.ctx, joined.Path, texts[0], texts[1], texts[2], partly)
-	if err != nil || !clean && !partly {
+	text, clean, err := confined.Files(j.ctx, joined.Path, texts[0], texts[1], texts[2])
+	if !clean {
 		return false, err
 	}
 	joined.setText(text)

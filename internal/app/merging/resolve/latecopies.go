@@ -138,7 +138,7 @@ func (j *joiner) undo(there vault.Entry, text *draft, run lateRun) (gone bool, _
 func (j *joiner) putBack(text, late, clean *draft) (bool, error) {
 	taken, _, errTaken := j.wording(late)
 	now, _, errNow := j.wording(text)
-	merged, err := j.mergeContent(text, late, clean, false)
+	merged, err := j.mergeContent(text, late, clean)
 	if err := errors.Join(errTaken, errNow, err); err != nil || !merged {
 		return false, err
 	}

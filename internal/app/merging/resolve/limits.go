@@ -11,6 +11,8 @@ const (
 	maxJoinsCrossed = 64
 	// maxStepsKept is for how many edits it is remembered what they took out, and maxWordings how many versions' words one join keeps.
 	maxStepsKept, maxWordings = 1 << 16, 8
+	// maxOwnVersions is how many of a side's latest versions are searched for a word, and maxHoldRounds how often a merge is made again to hold words out.
+	maxOwnVersions, maxHoldRounds = 256, 8
 	// maxHeirs is through how many turns of replacing and moving a story is followed.
 	maxHeirs = 4
 	// maxRemnants is how many of the versions that one request erases leave a remnant: the latest.

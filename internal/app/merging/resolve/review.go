@@ -68,7 +68,8 @@ func (s Settler) Accept(ctx context.Context, in vault.Scope, resource item.Resou
 		}
 		joined = accepted
 	default:
-		if kept, err := j.take(joined, base, accepted, true); err != nil {
+		joined.takeName(base, accepted)
+		if kept, err := j.takeAs(accepting, joined, base, accepted, true); err != nil {
 			return out, err
 		} else if !kept {
 			loser := accepted

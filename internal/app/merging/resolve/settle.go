@@ -169,6 +169,7 @@ func (j *joiner) write(d *draft, versions []item.ID, action document.Action) (va
 	case d.Deleted:
 		return j.Vault.RemoveSeen(j.ctx, j.scope, j.resource, parents)
 	case d.merged:
+		w.Ask = d.asked.in(d.text)
 		return j.Vault.Put(j.ctx, j.scope, w, bytes.NewReader(d.text))
 	default:
 		return j.Vault.Amend(j.ctx, j.scope, w)
@@ -250,7 +251,9 @@ func (j *joiner) saveCopy(loser *draft, in vault.Scope, beside string) (vault.En
 		New: true, Seed: copySeed(origin), Path: vault.ConflictName(beside, hex.EncodeToString(origin[:4])),
 		Mode: loser.Mode, Time: loser.Time, Action: document.Conflicted,
 	}
-	if in == loser.Scope {
+	if w.Ask, err = j.askOfCopy(loser); err != nil {
+		return vault.Entry{}, err
+	} else if in == loser.Scope {
 		return j.Vault.PutCopy(j.ctx, w, loser.Entry)
 	}
 	content, err := j.Vault.Open(loser.Scope, loser.Resource, loser.Version)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
+	"harborline/internal/app/local/input"
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/content/document"
 	"harborline/internal/content/merge"
@@ -14,10 +16,16 @@ import (
 	"harborline/schema"
 )
 
-// Undecided reports whether a file may have what was taken out in a version that it clashed with. That lasts until a person
-// has dealt with the conflict copy, or has written on both versions. Prose never is, since a join takes such words out of it.
-// Any file is, while it undoes a removal from the document that it has replaced.
+// Undecided reports whether a version may have what a colleague took out, and so is kept from new readers until a writer has decided.
 func (s Settler) Undecided(ctx context.Context, file vault.Entry) bool {
+	_, held := s.heldWords(ctx, file)
+	return held || s.mayUndoRival(ctx, file)
+}
+
+// mayUndoRival reports whether a file may have what was taken out in a version that it clashed with. That lasts until a person
+// has dealt with the conflict copy, or has written on both versions. Prose never does, since its merge asks instead.
+// Any file does, while it undoes a removal from the document that it has replaced.
+func (s Settler) mayUndoRival(ctx context.Context, file vault.Entry) bool {
 	if !file.Deleted && s.awaitsCheck(ctx, file) {
 		return true
 	}
@@ -39,10 +47,19 @@ func (s Settler) Undecided(ctx context.Context, file vault.Entry) bool {
 
 // Doubts returns a warning for a file that is [Settler.Undecided], which is to be shown before it reaches new readers.
 func (s Settler) Doubts(ctx context.Context, file vault.Entry) []schema.Warning {
-	if !s.Undecided(ctx, file) {
+	if words, held := s.heldWords(ctx, file); held {
+		return []schema.Warning{{Kind: schema.WarnHidden, Field: "a merge", Value: "it has words that a colleague took out, and no writer has said that they may stay" + listed(words)}}
+	} else if !s.mayUndoRival(ctx, file) {
 		return nil
 	}
 	return []schema.Warning{{Kind: schema.WarnHidden, Field: "a clash", Value: "it may have what a colleague took out of another version, and nobody has decided between the two"}}
+}
+
+func listed(words []string) string {
+	if len(words) == 0 {
+		return ""
+	}
+	return ": " + input.Clip(strings.Join(words, ", "))
 }
 
 // mayUndo reports whether a file may have something that a rival took out. Only words can be shown to be gone.

@@ -1,10 +1,13 @@
 package typing_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"harborline/client"
+	"harborline/tools/testnet"
 )
 
 // typeOn saves each text on the one before, as someone does who is apart.
@@ -15,7 +18,7 @@ func (d desk) typeOn(held client.Typed, texts ...string) client.Typed {
 	return held
 }
 
-func TestANameThatOneCutStaysOutThoughAnotherTypedItApart(t *testing.T) {
+func TestANameThatOneCutIsAskedAboutIfAnotherTypedItApart(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "Source: \n\nNotes: \n")
 	start := d.open()
@@ -24,7 +27,15 @@ func TestANameThatOneCutStaysOutThoughAnotherTypedItApart(t *testing.T) {
 	if got := d.catchUp(held); len(got.Base) != 1 {
 		t.Fatal("the editor is told to combine the two")
 	}
-	if d.afterPause(held); strings.Contains(d.text(), "Petrov") || !strings.Contains(d.text(), "a clerk") {
+	testnet.Eventually(t, "a question about the name", func() error {
+		d.catchUp(held)
+		open, err := d.Questions(t.Context(), d.doc)
+		if err == nil && (len(open) != 1 || !open[0].Holds || !slices.Equal(open[0].Words, []string{"Petrov"})) {
+			err = fmt.Errorf("there are %+v", open)
+		}
+		return err
+	})
+	if d.text() != "Source: a clerk\n\nNotes: ask Petrov again\n" {
 		t.Errorf("it reads %q", d.text())
 	}
 }

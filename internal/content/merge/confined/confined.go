@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -21,8 +22,8 @@ import (
 type texts struct {
 	Name       string
 	Base, A, B []byte
-	// Partly asks for [merge.Favouring] if the texts do not merge.
-	Partly bool
+	// Options are for [merge.Prose].
+	Options merge.Options
 	// Kept is what A and B came to, and Now what has become of it, for [merge.Choices].
 	Kept, Now []byte
 	// Replay is for [Combined].
@@ -32,10 +33,8 @@ type texts struct {
 type merged struct {
 	Text  []byte
 	Clean bool
-	// Whole is set if the texts do not merge, but Text has all of both.
-	Whole bool
-	// Borders is [merge.Borders].
-	Borders bool
+	// Verdict is for [Judge].
+	Verdict Verdict
 }
 
 // Go's strings need not be UTF-8, and here they must come back exactly.
@@ -75,6 +74,7 @@ func (in texts) encode() []byte {
 
 var (
 	mergeJob  job[merged]
+	proseJob  job[*merge.Merged]
 	diffJob   job[[]merge.Edit]
 	choiceJob job[[]merge.Choice]
 	cutJob    job[[]byte]
@@ -83,12 +83,15 @@ var (
 
 func init() {
 	mergeJob = newJob("merge", func(in texts) (out merged) {
-		if out.Text, out.Clean = merge.Files(in.Name, in.Base, in.A, in.B); !out.Clean && in.Partly {
-			out.Text = merge.Favouring(in.Name, in.Base, in.A, in.B)
-			out.Whole = merge.OnlyAdded(in.Name, in.Base, in.A, out.Text, in.B)
-		}
-		out.Borders = merge.Borders(string(in.Base), string(in.A), string(in.B))
+		out.Text, out.Clean = merge.Files(in.Name, in.Base, in.A, in.B)
+		out.Verdict = Verdict{!out.Clean || merge.IsProse(in.Name) && merge.ShareParagraph(in.Base, in.A, in.B), merge.Borders(string(in.Base), string(in.A), string(in.B))}
 		return out
+	})
+	proseJob = newJob("prose", func(in texts) *merge.Merged {
+		if out, ok := merge.Prose(in.Name, in.Base, in.A, in.B, in.Options); ok {
+			return &out
+		}
+		return nil
 	})
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
 	choiceJob = newJob("choices", func(in texts) []merge.Choice { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B, in.Now) })
@@ -99,18 +102,30 @@ func init() {
 	cutJob = newJob("cut", func(in texts) []byte { return merge.Without(in.Name, in.Base, in.A, in.B) })
 }
 
-// Files is [merge.Files]. If that fails it is [merge.Favouring] of a, which is clean if [merge.OnlyAdded],
-// and is otherwise returned only with partly. The only error is that of ctx.
-func Files(ctx context.Context, name string, base, a, b []byte, partly bool) (text []byte, clean bool, _ error) {
-	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b, Partly: true})
+// Files is [merge.Files]. The only error is that of ctx.
+func Files(ctx context.Context, name string, base, a, b []byte) (text []byte, clean bool, _ error) {
+	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b})
 	if err != nil {
-		return a, false, ctx.Err()
+		return nil, false, ctx.Err()
 	}
-	verdicts.Add(keyOf(name, base, a, b), Verdict{!out.Clean, out.Borders})
-	if clean = out.Clean || out.Whole; !clean && !partly {
-		return nil, false, nil
+	verdicts.Add(keyOf(name, base, a, b), out.Verdict)
+	return out.Text, out.Clean, nil
+}
+
+// Prose is [merge.Prose]. Its spans are always within its text. The only error is that of ctx.
+func Prose(ctx context.Context, name string, base, a, b []byte, with merge.Options) (_ merge.Merged, ok bool, _ error) {
+	out, err := proseJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b, Options: with})
+	if err != nil || out == nil {
+		return merge.Merged{}, false, ctx.Err()
 	}
-	return out.Text, clean, nil
+	spans := slices.Concat(out.Spared, out.Shared)
+	for _, typed := range out.Typed {
+		spans = append(spans, typed.Span)
+	}
+	if slices.ContainsFunc(spans, func(s merge.Span) bool { return s.Start < 0 || s.End < s.Start || s.End > len(out.Text) }) {
+		return merge.Merged{}, false, nil
+	}
+	return *out, true, nil
 }
 
 // Without is [merge.Without]. Failing all else, text stays whole. The only error is that of ctx.
@@ -135,7 +150,7 @@ func keyOf(name string, base, a, b []byte) [sha256.Size]byte {
 
 // Verdict says how two edits of a text bear on each other.
 type Verdict struct {
-	// Clash is set if [merge.Files] fails, and Borders is [merge.Borders].
+	// Clash is set if [merge.Files] fails, or the two [merge.ShareParagraph]. Borders is [merge.Borders].
 	Clash, Borders bool
 }
 
@@ -146,11 +161,11 @@ func Judge(ctx context.Context, name string, base, a, b []byte) Verdict {
 		return verdict
 	}
 	out, err := mergeJob.ask(ctx, texts{Name: name, Base: base, A: a, B: b})
-	verdict := Verdict{err != nil || !out.Clean, err != nil || out.Borders}
-	if err == nil {
-		verdicts.Add(key, verdict)
+	if err != nil {
+		return Verdict{true, true}
 	}
-	return verdict
+	verdicts.Add(key, out.Verdict)
+	return out.Verdict
 }
 
 // Diff is [merge.Diff]. The edits always turn before into after: failing all else, one replaces the whole.

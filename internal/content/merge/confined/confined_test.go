@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -24,9 +25,12 @@ const (
 func TestTheAnswersAreThoseOfPackageMerge(t *testing.T) {
 	for other, merges := range map[string]bool{last: true, rivals: false} {
 		old, a, b := []byte(base), []byte(first), []byte(other)
-		text, clean, err := Files(t.Context(), name, old, a, b, true)
-		if err != nil || clean != merges || !bytes.Equal(text, merge.Favouring(name, old, a, b)) {
+		want, _ := merge.Prose(name, old, a, b, merge.Options{Firm: true})
+		if text, clean, err := Files(t.Context(), name, old, a, b); err != nil || clean != merges || clean && !bytes.Equal(text, want.Text) {
 			t.Errorf("merging %q gives %q, %v, %v", other, text, clean, err)
+		}
+		if got, ok, err := Prose(t.Context(), name, old, a, b, merge.Options{Firm: true}); err != nil || !ok || !reflect.DeepEqual(got, want) {
+			t.Errorf("merging %q gives %+v, not %+v: %v", other, got, want, err)
 		}
 		for range 2 { // the second is remembered
 			if Judge(t.Context(), name, old, a, b).Clash == merges {
@@ -66,7 +70,7 @@ func TestEachCallHasAProcessOfItsOwn(t *testing.T) {
 func TestAProcessThatFailsOrLiesLosesNothing(t *testing.T) {
 	defer func(m job[merged], d job[[]merge.Edit]) { mergeJob, diffJob = m, d }(mergeJob, diffJob)
 	mergeJob, diffJob = crashing, lying
-	if text, clean, err := Files(t.Context(), "a.md", []byte(base), []byte(first), []byte(last), true); string(text) != first || clean || err != nil {
+	if text, clean, err := Files(t.Context(), "a.md", []byte(base), []byte(first), []byte(last)); text != nil || clean || err != nil {
 		t.Errorf("a crash gives %q, %v, %v", text, clean, err)
 	}
 	for _, before := range []string{"far", "near"} {
@@ -79,7 +83,7 @@ func TestAProcessThatFailsOrLiesLosesNothing(t *testing.T) {
 func TestAMergeThatIsCancelledIsNoConflict(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, _, err := Files(ctx, name, []byte(base), []byte(first), []byte(last), false); !errors.Is(err, context.Canceled) {
+	if _, _, err := Files(ctx, name, []byte(base), []byte(first), []byte(last)); !errors.Is(err, context.Canceled) {
 		t.Errorf("it ends with %v", err)
 	}
 }
@@ -94,17 +98,7 @@ func BenchmarkMerge(b *testing.B) {
 	})
 	b.Run("confined", func(b *testing.B) {
 		for b.Loop() {
-			_, _, _ = Files(b.Context(), name, old, one, other, false)
+			_, _, _ = Files(b.Context(), name, old, one, other)
 		}
 	})
-}
-
-func TestParagraphsThatBothOnlyAddedNeedNoCopy(t *testing.T) {
-	for sides, whole := range map[[2]string]bool{{base, base}: true, {first, rivals}: false} {
-		other := sides[1] + "\nBob wrote.\n"
-		text, clean, err := Files(t.Context(), name, []byte(base), []byte(sides[0]+"\nAnn wrote.\n"), []byte(other), true)
-		if err != nil || clean != whole || !strings.HasSuffix(string(text), "\n\nAnn wrote.\n\nBob wrote.\n") {
-			t.Errorf("merging %q gives %q, %v, %v", other, text, clean, err)
-		}
-	}
 }

@@ -84,7 +84,8 @@ func TestAClashAndItsChoicesLeaveTheRestAlone(t *testing.T) {
 		"a cut paragraph":                {cut, []string{"last week.", "last month."}, cut, "Use the copy’s wording", []string{"The audit", strings.Replace(cut[0], "week", "month", 1) + "The audit"}},
 		"a paragraph to bring back":      {[]string{"last week.", "last month."}, cut, cut, "Use the copy’s wording", []string{"The audit", strings.Replace(cut[0], "week", "month", 1) + "The audit"}},
 		"an addition to a cut paragraph": {cut, []string{"last week.", "last week. Two are forged."}, cut, "Use the copy’s wording", []string{"The audit", invoices + " Two are forged.\n\nThe audit"}},
-		"two sentences of a paragraph":   {four, []string{"denied", "admitted"}, []string{"3 million", "[...] million", "denied", "admitted"}, "Use both changes", []string{"[...]", "4"}},
+		"neighbouring words":             {four, []string{"million", "billion"}, []string{"million", "billion"}, "Use both changes", []string{"3", "4"}},
+		"two sentences of a paragraph":   {four, []string{"denied", "admitted"}, append(slices.Clone(four), "denied", "admitted"), "", nil},
 		"a moved paragraph":              {move, []string{"denied", "admitted"}, append(slices.Clone(move), "denied", "admitted"), "", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,17 +105,17 @@ func TestAClashAndItsChoicesLeaveTheRestAlone(t *testing.T) {
 			n.editor.AwaitText(draft, edited(harbour, c.bo))
 			mend()
 			bo.editorReads(edited(harbour, c.met))
-			bo.click("Compare wordings")
 			if c.choice == "" {
-				bo.seeIn("dialog", "nothing left to choose")
-			} else {
-				bo.seeIn("dialog", "In the copy")
-				if shown := bo.text("dialog"); strings.Count(shown, "In the copy") != 1 {
-					t.Errorf("the choices are %q", shown)
-				}
-				bo.click(c.choice)
-				bo.seeIn("dialog", "nothing left to choose") // so it cannot be made twice
+				n.wantNoCopy(t)
+				return
 			}
+			bo.click("Compare wordings")
+			bo.seeIn("dialog", "In the copy")
+			if shown := bo.text("dialog"); strings.Count(shown, "In the copy") != 1 {
+				t.Errorf("the choices are %q", shown)
+			}
+			bo.click(c.choice)
+			bo.seeIn("dialog", "nothing left to choose") // so it cannot be made twice
 			bo.submit("Finish, and delete the copy")
 			n.editor.AwaitText(draft, edited(edited(harbour, c.met), c.chosen))
 		})

@@ -135,9 +135,9 @@ func TestUndoPutsNoCutNameIntoATextThatWasReplaced(t *testing.T) {
 func TestFinishingAClashAsksAboutBlanks(t *testing.T) {
 	t.Parallel()
 	n := newNewsroom(t)
-	a := n.typists(t, "Petrov met Quill.\n", away, "Courts desk")[0]
+	a := n.typists(t, "We met Petrov Quill.\n", away, "Courts desk")[0]
 	mend := a.cut()
-	n.editor.Write(draft, "Someone met Quill.\n", client.Saved)
+	n.editor.Write(draft, "We met Mr Quill.\n", client.Saved)
 	a.selectText("Quill", 0)
 	a.press("nobody")
 	a.see("On this device only")

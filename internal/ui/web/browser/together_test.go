@@ -171,7 +171,7 @@ func TestALinkThatDiesInSilenceCountsAsApart(t *testing.T) {
 	time.Sleep(4 * time.Second) // people who hear of each other within 3 are typing together
 	mend()
 	b.see("while apart that do not merge")
-	if text := n.agree(t, people); text != "It cost 40 [...].\n" && text != "It cost [...] billion.\n" {
+	if text := n.agree(t, people); text != "It cost 40 million.\n" && text != "It cost 4 billion.\n" {
 		t.Errorf("the text is %q", text)
 	}
 }

@@ -7,6 +7,7 @@ import { downloadText, isMarkdown } from './files.js';
 import { locate } from './found.js';
 import { EditorView } from './libraries.js';
 import { previewer } from './preview.js';
+import { questionBanners } from './questions.js';
 import { Sheet } from './sheet.js';
 import { aboutDocument, listen, may } from './store.js';
 import { button, checkbox } from './ui.js';
@@ -43,6 +44,8 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
   const layouts = markdown ? modes(panes, writable, may('comment', doc.scope)) : undefined;
   passages?.attach(sheet.view, signal, () => panes.dataset.mode === 'read' && layouts?.querySelector('button')?.click());
   const showConflicts = conflictBanners(clashes, signal, draft, writable ? (passage, wording) => sheet.replace(passage, wording) : undefined);
+  const questions = h('');
+  if (writable) questionBanners(questions, signal, doc);
 
   function drawNotes() {
     const problem = draft.failure && (draft.unsent || !draft.replica) && explain(draft.failure);
@@ -110,7 +113,7 @@ export function editor(el, pageSignal, doc, { showState, notText, heldBack, name
       format('H', 'Heading', () => sheet.startLine('## ')), format('“', 'Quotation', () => sheet.startLine('> ')), format('•', 'List', () => sheet.startLine('- '))),
     words, !writable && h('span.tag', 'Read only')),
     h('.actions', writable && checkbox('Spelling', spelling), layouts)),
-  chip, panes, h('.notes', { role: 'alert' }, clashes, notes)));
+  chip, panes, h('.notes', { role: 'alert' }, clashes, questions, notes)));
 
   draft.addEventListener('change', (event) => update(/** @type {CustomEvent} */ (event).detail), { signal });
   listen(signal, (/** @type {object} */ event) => aboutDocument(doc.resource)(event) && draft.poke());

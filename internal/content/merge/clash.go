@@ -1,0 +1,235 @@
+package merge
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// inOrder sorts the alterations of both sides by place. Of those at one place, what carries on
+// the sentence before comes first, and what leads into the next one last.
+func inOrder(all []*alteration) {
+	rank := func(a *alteration) int {
+		switch {
+		case !a.opens():
+			return 0
+		case a.addsParagraphs():
+			return 1
+		case !a.closes():
+			return 4
+		case slices.Contains(a.wording(), paragraphEnd):
+			return 3
+		}
+		return 2
+	}
+	slices.SortStableFunc(all, func(x, y *alteration) int { return cmp.Or(x.start-y.start, x.end-y.end, rank(x)-rank(y)) })
+}
+
+// voidRepeats voids each alteration that the other side has made too, or has made and carried on.
+func (m *merger) voidRepeats() {
+	for i, x := range m.all {
+		for _, y := range m.all[i+1:] {
+			if y.stretch != x.stretch {
+				break
+			} else if x.by == y.by || x.void || y.void || x.deletes() != y.deletes() {
+				continue
+			}
+			short, long := y, x
+			if len(x.wording()) < len(y.wording()) {
+				short, long = x, y
+			}
+			if slices.Equal(short.wording(), long.wording()[:len(short.wording())]) {
+				short.drop()
+				long.repeated = len(short.wording()) == len(long.wording())
+			}
+		}
+	}
+}
+
+// drop voids an alteration. The passages that it would have brought stay where they were.
+func (a *alteration) drop() {
+	a.void = true
+	for _, p := range a.with {
+		if p.move != nil {
+			p.move.undone = true
+		}
+	}
+}
+
+// touch reports whether an alteration touches a later one of the other side, with no word between them. It does unless:
+//
+//  1. both only delete;
+//  2. one adds paragraphs between paragraphs that the other deletes; or
+//  3. a sentence ends between them, and neither has run on over that place.
+func (m *merger) touch(x, y *alteration) bool {
+	switch {
+	case x.deletes() && y.deletes(): // 1
+		return false
+	case y.start < x.end:
+		return !x.deletes() || !y.addsParagraphs() || !x.opensParagraph() // 2
+	case sharesSentence(x, y):
+		return true
+	case x.end == y.start && y.addsParagraphs():
+		return !x.closesParagraph()
+	case x.end == y.start && x.inserts() && !x.addsParagraphs() && y.deletes() && y.opensParagraph() && slices.Contains(m.base.tokens[y.start:y.end], paragraphEnd):
+		return true // It adds to a paragraph that is gone.
+	}
+	for place := x.end; place <= y.start; place++ { // 3
+		if m.base.between[place] && (place > x.end || x.closes()) && (place < y.start || y.opens()) {
+			return false
+		}
+	}
+	return true
+}
+
+// sharesSentence reports whether two additions may be two states of one, so that keeping both would say things twice.
+func sharesSentence(x, y *alteration) bool {
+	seen := map[string]*alteration{}
+	for _, a := range []*alteration{x, y} {
+		start := a.now.start
+		for place := start + 1; place <= a.now.end; place++ {
+			if !a.by.between[place] {
+				continue
+			}
+			if a.by.between[start] && place-start >= minShared && a.by.from[start] == absent {
+				sentence := strings.Join(a.by.tokens[start:place], " ")
+				if seen[sentence] == x && a == y {
+					return true
+				}
+				seen[sentence] = a
+			}
+			start = place
+		}
+	}
+	return false
+}
+
+// clashes returns the runs of alterations that touch each other. All those in a tied stretch do.
+func (m *merger) clashes() (groups [][]*alteration) {
+	tied := m.tied
+	live := slices.DeleteFunc(slices.Clone(m.all), func(a *alteration) bool { return a.void })
+	isTied := func(a *alteration) bool { return tied.start < tied.end && a.start <= tied.end && tied.start <= a.end }
+	lastTied := -1
+	for i, a := range live {
+		if isTied(a) {
+			lastTied = i
+		}
+	}
+	first, last := 0, -1
+	for i, x := range live {
+		if i > last {
+			first = i
+		}
+		if last = max(last, i); isTied(x) {
+			last = max(last, lastTied)
+		}
+		reach := x.end
+		for reach < len(m.base.tokens) && !isWord(m.base.tokens[reach]) {
+			reach++
+		}
+		for n := i + 1; n < len(live) && live[n].start <= reach; n++ {
+			if live[n].by != x.by && m.touch(x, live[n]) {
+				last = max(last, n)
+			}
+		}
+		if i == last && slices.ContainsFunc(live[first:i], func(a *alteration) bool { return a.by != x.by }) {
+			groups = append(groups, live[first:i+1])
+		}
+	}
+	return groups
+}
+
+// decide gives a passage the wording of one side: that which undoes least of the other's deletions, or else the favoured one.
+func (m *merger) decide(group []*alteration) {
+	var undone [2][]int
+	var harm [2]int
+	for side := range 2 {
+		undone[side], harm[side] = m.undoneBy(side, group)
+	}
+	winner := m.favoured
+	if !m.Firm && harm[1-winner] < harm[winner] {
+		winner = 1 - winner
+	}
+	m.lost[1-winner] = true
+	for _, a := range group {
+		if a.clashed = true; a.by.side != winner && !a.repeated {
+			a.drop()
+		}
+	}
+	for _, token := range undone[winner] {
+		m.spared[token] = true
+		if !m.Verbatim && (m.Strict || m.exposure(token, m.sides[1-winner]) != NoName) {
+			m.blanked[token], m.lost[winner] = true, true
+		}
+	}
+}
+
+// undoneBy returns the words of the base that a side's wording of a passage keeps and the other side deleted.
+// The harm is 0 if that wording has no word which the other's lost, and otherwise grows with their [Exposure].
+func (m *merger) undoneBy(side int, group []*alteration) (kept []int, harm int) {
+	other, gone, retyped := m.sides[1-side], map[string]Exposure{}, map[string]bool{}
+	for _, a := range group {
+		for _, token := range a.wording() {
+			retyped[token] = retyped[token] || a.by == other
+		}
+	}
+	for _, a := range group {
+		for i := a.start; i < a.end && a.by == other; i++ {
+			if token := m.base.tokens[i]; isWord(token) && !retyped[token] {
+				if gone[token] = m.exposure(i, other); m.sides[side].to[i] != absent {
+					kept, harm = append(kept, i), max(harm, 1+int(gone[token]))
+				}
+			}
+		}
+	}
+	for _, a := range group {
+		for _, token := range a.wording() {
+			if exposure, is := gone[token]; is && a.by != other {
+				harm = max(harm, 1+int(exposure))
+			}
+		}
+	}
+	return kept, harm
+}
+
+// exposure returns that of a word of the base which a side has deleted.
+func (m *merger) exposure(token int, by *revision) Exposure {
+	w := word{text: strings.ToLower(m.base.tokens[token]), form: m.base.form(token)}
+	switch {
+	case w.form == asName:
+		return Name
+	case w.form == opening && !w.slight() && !by.has(w.text):
+		return PerhapsName
+	}
+	return NoName
+}
+
+func (r *revision) has(word string) bool {
+	if r.vocabulary == nil {
+		r.vocabulary = countWords(r.text)
+	}
+	return r.vocabulary[word] > 0
+}
+
+// undoTornMoves leaves a passage where it was if the other side has run it together with a neighbour.
+func (m *merger) undoTornMoves() {
+	for _, r := range m.sides {
+		if len(r.moves) == 0 {
+			continue
+		}
+		// tears has the places that an alteration of the other side has run over, for sentences and for paragraphs.
+		tears := map[bool]map[int]bool{false: {}, true: {}}
+		for _, a := range m.sides[1-r.side].alterations {
+			for place := a.start + 1; place <= a.end && !a.void; place++ {
+				inside := place < a.end
+				tears[false][place] = !a.closes() || inside && (!a.deletes() || !a.opens())
+				tears[true][place] = !a.closesParagraph() || inside && (!a.deletes() || !a.opensParagraph())
+			}
+		}
+		for _, moved := range r.moves {
+			if torn := tears[moved.paragraphs]; !moved.undone && (torn[moved.start] || torn[moved.end]) {
+				moved.undone, m.lost[r.side], m.torn = true, true, true
+			}
+		}
+	}
+}

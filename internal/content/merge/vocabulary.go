@@ -1,0 +1,41 @@
+package merge
+
+import "strings"
+
+// Vocabulary has where a text first has each of its words, whatever their case.
+type Vocabulary map[string]Span
+
+// VocabularyOf reads a text.
+func VocabularyOf(text string) Vocabulary {
+	v, at := Vocabulary{}, 0
+	for _, token := range words(text) {
+		if key := strings.ToLower(token); isWord(token) && !v.Has(key) {
+			v[key] = Span{at, at + len(token)}
+		}
+		at += len(token)
+	}
+	return v
+}
+
+// Find returns the first place of a word.
+func (v Vocabulary) Find(word string) (at Span, found bool) {
+	at, found = v[strings.ToLower(word)]
+	return at, found
+}
+
+// Has reports whether the text has a word.
+func (v Vocabulary) Has(word string) bool {
+	_, found := v.Find(word)
+	return found
+}
+
+// Drops reports whether a merge lacks a word that both sides have.
+func Drops(merged, a, b []byte) bool {
+	kept, ofB := VocabularyOf(string(merged)), VocabularyOf(string(b))
+	for word := range VocabularyOf(string(a)) {
+		if ofB.Has(word) && !kept.Has(word) {
+			return true
+		}
+	}
+	return false
+}

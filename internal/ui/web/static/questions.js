@@ -1,0 +1,50 @@
+// @ts-check
+// Shows what merges ask of a story's writers, and takes their answers.
+import { call, ref } from './api.js';
+import { banner, fill, h, link } from './dom.js';
+import { aboutDocument, live } from './store.js';
+import { button } from './ui.js';
+import { docHref } from './words.js';
+
+/**
+ * @typedef {{ question: string, scope: string, resource: string, path: string, holds?: boolean, words?: string[], held_out?: boolean, mine?: boolean, sentences?: string[] }} Question
+ */
+
+/** @param {string[]} texts */
+const quoted = (texts) => texts.flatMap((text) => [' ', h('q', { dir: 'auto' }, text)]);
+
+/** @param {Question} question */
+function asks({ holds, words = [], held_out, mine, sentences = [] }) {
+  if (held_out) return [`A passage${mine ? ' of yours' : ''} was held out of the story, and waits in a copy. It has words that a colleague took out, which not all readers have seen.`, ...quoted(words)];
+  return [
+    ...(holds ? ['This story is kept from new readers, since it has words that a colleague took out. Take them out again, or keep them.', ...quoted(words), ' '] : []),
+    ...(sentences.length ? ['Two people changed this separately, so check how it reads.', ...quoted(sentences)] : []),
+  ];
+}
+
+/**
+ * Keeps a banner in el for each open question of a document.
+ * @param {HTMLElement} el
+ * @param {AbortSignal} signal
+ * @param {import('./draft.js').Doc} doc
+ */
+export function questionBanners(el, signal, doc) {
+  /** @type {Question[]} */
+  let shown = [];
+  /** @param {Question} question */
+  const action = (question) => (question.resource !== doc.resource ? link(docHref(question), 'Open the copy', '.button')
+    : button(question.holds ? 'Keep the words' : 'It reads well', async () => {
+      await call('questions/answer', { ...ref(question), questions: [question.question] });
+      reload();
+    }));
+  const reload = live({
+    signal,
+    when: (/** @type {object} */ event) => [doc, ...shown].some(({ resource }) => aboutDocument(resource)(event)),
+    load: () => call('questions', ref(doc)),
+    failed: () => {}, // the editor reports for itself
+    draw: (/** @type {Question[]} */ open) => {
+      fill(el, open.map((question) => banner('warn', asks(question), action(question))));
+      shown = open;
+    },
+  });
+}
