@@ -23,8 +23,12 @@ type Ask struct {
 // Span is the bytes of a text from Start to End.
 type Span struct{ Start, End uint32 }
 
-// MaxAsks bounds the asks of one version, and MaxSpans the words or the sentences of one ask.
-const MaxAsks, MaxSpans = 32, 255
+const (
+	// MaxAsks bounds the asks of one version.
+	MaxAsks = 32
+	// MaxSpans bounds the words, and the sentences, of one ask.
+	MaxSpans = 255
+)
 
 func appendAsks(b []byte, asks []Ask) []byte {
 	b = append(b, byte(len(asks)))

@@ -89,11 +89,6 @@ func mayRunOn(first, gap, second string) bool {
 	return strings.Count(gap, "\n") == 1 && !begins(blockStart, second) && !isHeading(first)
 }
 
-// isWrapped reports whether two lines with no stop between them may be one sentence.
-func isWrapped(first, gap, second string) bool {
-	return !isStopped(first) && mayRunOn(first, gap, second) && !begins(listItem, second)
-}
-
 // changesNeighbours reports whether the two sides changed lines next to each other that may be one paragraph.
 func changesNeighbours(base []string, all []sided) bool {
 	by := make([][2]*change, len(base))

@@ -119,7 +119,7 @@ func (p *printer) between(x, y node, parted bool) string {
 	if parted {
 		return p.paragraphSpace(x, y, before, after)
 	}
-	if near := append(before, after...); len(near) > 0 && (len(before) > 0 && before[0] != "" || !isWord(y.text)) {
+	if near := slices.Concat(before, after); len(near) > 0 && (len(before) > 0 && before[0] != "" || !isWord(y.text)) {
 		return near[0]
 	} else if len(after) > 0 && !isWord(x.text) {
 		return after[0]

@@ -40,11 +40,12 @@ func (s *scope) isUndecided(ver *version) bool {
 
 // awaitsDecision reports whether a document's current file is undecided, and newcomers have neither a head nor that side of the clash.
 func (s *scope) awaitsDecision(shown view, given func(item.ID) bool) bool {
-	if given == nil {
+	switch {
+	case given == nil:
 		return false
-	} else if slices.ContainsFunc(shown.Asks, holds) && !given(shown.item.ID) && s.isUndecided(shown.version) {
+	case slices.ContainsFunc(shown.Asks, holds) && !given(shown.item.ID) && s.isUndecided(shown.version):
 		return true
-	} else if forerunnerIn(shown.item.Nonce) != nil && !slices.ContainsFunc(shown.edited, given) && len(s.rivals(shown.doc)) == 0 {
+	case forerunnerIn(shown.item.Nonce) != nil && !slices.ContainsFunc(shown.edited, given) && len(s.rivals(shown.doc)) == 0:
 		return s.isUndecided(shown.version) // It may undo a cut in the document that it replaces.
 	}
 	rivals := without(s.rivals(shown.doc), []item.ID{shown.item.ID})

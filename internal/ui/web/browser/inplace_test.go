@@ -4,6 +4,7 @@ package browser
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -145,11 +146,17 @@ func TestFinishingAClashAsksAboutBlanks(t *testing.T) {
 	a.click("Compare wordings")
 	a.click("Finish, and delete the copy")
 	a.see("The text still has [...]")
-	if docs := must(a.peer.List(t.Context(), "Courier", client.ListOptions{}))(t); len(docs) != 2 || !strings.Contains(a.editorText(), "[...]") {
+	if docs := must(a.peer.List(t.Context(), "Courier", client.ListOptions{}))(t); len(docs) != 3 || !strings.Contains(a.editorText(), "[...]") {
 		t.Errorf("before the answer, the documents are %+v", docs)
 	}
 	a.click("Finish anyway")
-	a.seeNo(".banner", "while apart")
+	testnet.Eventually(t, "one of the two copies to go", func() error {
+		docs, err := a.peer.List(t.Context(), "Courier", client.ListOptions{})
+		if err == nil && len(docs) != 2 {
+			err = fmt.Errorf("there are %+v", docs)
+		}
+		return err
+	})
 }
 
 func TestANameThatWasCutOfflineStaysOutThoughItsBaseWasThinned(t *testing.T) {
