@@ -29,9 +29,12 @@ func (j *joiner) takeAs(how manner, joined, base, next *draft, partly bool) (boo
 	}
 	result := *joined
 	out, err := j.mergeProse(&result, base, next, how)
-	if err != nil {
+	switch {
+	case errors.Is(err, errWrongBase):
+		return false, nil
+	case err != nil:
 		return false, err
-	} else if out == nil {
+	case out == nil:
 		return j.takeWhole(joined, base, next)
 	}
 	clean := out.lost == [2]bool{} && !out.undoes
@@ -46,7 +49,7 @@ func (j *joiner) takeWhole(joined, base, next *draft) (bool, error) {
 	result := *joined
 	if clean, err := j.mergeContent(&result, base, next); !clean || err != nil {
 		return false, err
-	} else if garbles, err := j.garbles(result.text, joined, next); garbles || err != nil {
+	} else if doubles, err := j.doubles(result.text, joined, next); doubles || err != nil {
 		return false, err
 	}
 	ours, errOurs := j.cuts(joined, base, next)
@@ -59,9 +62,9 @@ func (j *joiner) takeWhole(joined, base, next *draft) (bool, error) {
 	return true, nil
 }
 
-// garbles reports whether a merge repeats a paragraph that both sides have from the same version, or lacks a word that both have.
-// A base that was joined from several may lack the one, or have the other twice. In doubt it does.
-func (j *joiner) garbles(result []byte, a, b *draft) (bool, error) {
+// doubles reports whether a merge repeats a paragraph that both sides have from the same version. A base that was joined from several may lack that.
+// In doubt it does.
+func (j *joiner) doubles(result []byte, a, b *draft) (bool, error) {
 	if may, err := j.mayShareHiddenSave(a.tips(), b.tips()); may || err != nil {
 		return may, err
 	}
@@ -75,7 +78,7 @@ func (j *joiner) garbles(result []byte, a, b *draft) (bool, error) {
 		if err == nil {
 			texts, err = j.texts(base, a, b)
 		}
-		if err == nil && (merge.Doubles(result, texts[0], texts[1], texts[2]) || merge.Drops(result, texts[1], texts[2])) {
+		if err == nil && merge.Doubles(result, texts[0], texts[1], texts[2]) {
 			return true, nil
 		} else if err = unlessUnmergeable(err); err != nil && !isLost(err) {
 			return false, err

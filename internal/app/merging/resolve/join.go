@@ -140,7 +140,9 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 	if depth > 0 {
 		how = forBase
 	}
-	if out, err := j.mergeProse(joined, base, next, how); out != nil || err != nil {
+	if out, err := j.mergeProse(joined, base, next, how); errors.Is(err, errWrongBase) {
+		base = noBase()
+	} else if out != nil || err != nil {
 		return out.losers(taken, next), err
 	}
 	before := *joined

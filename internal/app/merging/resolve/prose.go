@@ -54,6 +54,9 @@ func (o *proseOutcome) losers(first []*draft, second *draft) (lost []*draft) {
 	return lost
 }
 
+// errWrongBase is a base that was joined from several and has a word twice, so that each side seems to have deleted one of the two.
+var errWrongBase = errors.New("the merge would lose a word that both sides have")
+
 // mergeProse merges next's text into joined. It returns nil, and changes nothing, unless they are prose with a base and can be merged.
 func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcome, error) {
 	texts, err := j.texts(base, joined, next)
@@ -69,6 +72,9 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 	}
 	if ok, err := p.run(); !ok {
 		return nil, err
+	}
+	if base.merged && merge.Drops(p.Text, texts[1], texts[2]) {
+		return nil, errWrongBase
 	}
 	if len(p.back) > 0 {
 		if twin, err := j.writtenByBoth(sides); err != nil {
@@ -97,7 +103,7 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 			return nil, err
 		}
 	}
-	if garbles, err := j.garbles(p.Text, joined, next); garbles || err != nil {
+	if doubles, err := j.doubles(p.Text, joined, next); doubles || err != nil {
 		return nil, err
 	}
 	switch {
