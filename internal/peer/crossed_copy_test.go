@@ -83,6 +83,10 @@ func TestAPublisherIsToldOfACutThatFollowsAMoveMuchLater(t *testing.T) {
 	earlier.At = earlier.At.Add(-time.Hour)
 	must(0, n.editor.Running.Door.LateCuts.Published(earlier))(t)
 	n.editor.Stop()
+	n.reporter.Config.NoSettling = true // So that it is sent as it is, and follows later.
+	n.reporter.Start().AwaitStatus("all to be saved", func(s client.Status) bool { return s.Spaces[0].Unsaved == 0 })
+	n.reporter.Stop()
+	n.reporter.Config.NoSettling = false
 	n.reporter.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
 	n.editor.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
 	awaitWordOfACut(n.editor)

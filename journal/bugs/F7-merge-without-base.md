@@ -8,6 +8,6 @@
 
 **Fix.** If both sides pass through one removed version, there is no base, and one becomes a conflict copy (`settle/gap.go`). The side of the device that removed the base keeps the name, since the other may still have the words that had to go.
 
-**Test.** `TestTextsWhoseBaseWasErasedAreNotMerged`.
+**Test.** `TestAFileSavedOfflineOnAnErasedVersionIsMergedWithoutTheErasedWords`.
 
 **Cost.** A conflict copy where the true base would have merged. Each join walks both sides' versions once more.

@@ -8,17 +8,16 @@ import (
 )
 
 // A device that has built on a version unseen keeps it for a while after its thinning or erasure, so that it can still merge exactly.
-// An erased one goes as soon as ownwork.go says that the work is settled.
+// With [Config.Settles] it goes as soon as ownwork.go says that the work is settled, whether or not it could be merged.
 
 // beginGrace follows an order's taking effect.
 func (o *order) beginGrace() {
 	s := o.entry.scope.s
-	erases := o.Extent == item.Listed && s.settles()
-	if o.Extent != item.Thinned && !erases || s.settles() && o.entry.own() || !o.takesBaseOfOwnWork() {
+	if o.Extent != item.Thinned && (o.Extent != item.Listed || !s.settles()) || s.settles() && o.entry.own() || !o.takesBaseOfOwnWork() {
 		return
 	}
 	// It could merge while the hosts were deciding, and the two waits together must leave time to converge.
-	if o.graceUntil = s.wakeIn(max(mergeGrace-o.took.Sub(o.came), mergeGrace/3)); erases {
+	if o.graceUntil = s.wakeIn(max(mergeGrace-o.took.Sub(o.came), mergeGrace/3)); s.settles() {
 		s.outbox.ownWork.add(o.doc)
 	}
 }
@@ -29,16 +28,16 @@ func (o *order) keepsErased() bool { return o.inGrace() && o.Extent == item.List
 
 func (d *document) keepsErased() bool { return slices.ContainsFunc(d.orders, (*order).keepsErased) }
 
-// awaitsSpared reports whether a version has yet to come that was made from an erased one which is kept.
+// awaitsSpared reports whether a version has yet to come that was made from one which is kept.
 func (d *document) awaitsSpared() bool {
 	absent := func(id item.ID) bool { return d.scope.s.item(id) == nil && !d.erasedID(id) }
-	return slices.ContainsFunc(d.orders, func(o *order) bool { return o.keepsErased() && slices.ContainsFunc(o.Spared, absent) })
+	return slices.ContainsFunc(d.orders, func(o *order) bool { return o.inGrace() && slices.ContainsFunc(o.Spared, absent) })
 }
 
-// endErasedGrace lets the erased versions go that were kept.
-func (d *document) endErasedGrace() {
+// endGrace lets the versions go that were kept.
+func (d *document) endGrace() {
 	for _, o := range slices.Clone(d.orders) {
-		if o.keepsErased() {
+		if o.inGrace() {
 			o.graceUntil = time.Time{}
 			o.condemn()
 		}

@@ -16,7 +16,7 @@ import (
 // Only an edit's own device is sure to have the version that it was made from, so with [Config.Settles] that device settles it:
 //
 //  1. When a peer is in reach again, the unsaved edits of documents that others have are withheld until this device has caught up.
-//  2. A version that it has built on unseen outlasts its erasure here, as grace.go says.
+//  2. A version that it has built on unseen outlasts its erasure or thinning here, as grace.go says.
 //  3. If the edits are still all that is new in their document, they go. Otherwise the document is among [Writes.Unsettled].
 //
 // Nothing is withheld for longer than settleWithin, since saving it matters more. None of this is stored: a start finds the unsaved edits again.
@@ -174,7 +174,7 @@ func (w *ownWork) release(d *document) {
 	delete(w.docs, d)
 	delete(s.n.Writes.settling.due, d)
 	s.n.Writes.settling.released.fire()
-	d.endErasedGrace()
+	d.endGrace()
 	owed := slices.DeleteFunc(slices.SortedFunc(maps.Keys(u.owed), bySeq), isErased)
 	if len(owed) == 0 {
 		return
@@ -240,7 +240,7 @@ func (ws *Writes) AwaitSettled(ctx context.Context, space authority.SpaceID, res
 	})
 }
 
-// Settled sends what is left of a document's withheld items, and lets its erased versions go.
+// Settled sends what is left of a document's withheld items, and lets its erased and thinned versions go.
 func (ws *Writes) Settled(space authority.SpaceID, resource item.ResourceID) {
 	ws.node.lock()
 	defer ws.node.unlock()

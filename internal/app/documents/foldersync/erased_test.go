@@ -158,7 +158,7 @@ func TestATemplateThatAnErasedDocumentBeganAsIsStillSent(t *testing.T) {
 }
 
 // Bob saves last, and his text still has the name.
-func TestTextsWhoseBaseWasErasedAreNotMerged(t *testing.T) {
+func TestAFileSavedOfflineOnAnErasedVersionIsMergedWithoutTheErasedWords(t *testing.T) {
 	story := func(first, name, last string) string {
 		return first + "\n\nThe council paid.\n\n" + name + "Nobody knows why.\n\n" + last + "\n"
 	}
@@ -185,8 +185,8 @@ func TestTextsWhoseBaseWasErasedAreNotMerged(t *testing.T) {
 			ann.Start()
 			ann.erase("story.md", named)
 			bob.Start()
-			current := strings.Replace(hers, "More follows", "[...]", 1) // Bob has cut that, and it may be a name.
-			if got := converge(having(current, his), ann, bob); got["story.md"] != current || len(got) != 2 {
+			current := strings.Replace(hers, "More follows", "An inquiry opens", 1)
+			if got := converge(having(current), ann, bob); got["story.md"] != current || len(got) != 1 {
 				t.Errorf("got %q", got)
 			}
 		})

@@ -19,7 +19,7 @@ import (
 //
 //  1. If the document has moved to where fewer people read it, they are made again there.
 //  2. If they were made from a version that has been erased, they are made again without what the eraser took out, and merged with the present text.
-//  3. If that version has been thinned, they are merged.
+//  3. If that version has been thinned, they are merged, or follow their document.
 //
 // Under the first two rules, the saves as they were written are dropped unless they have been sent already.
 
@@ -87,7 +87,12 @@ func (s Settler) settleOwn(ctx context.Context, u replicate.Unsettled) error {
 	case shown.Locked:
 		return vault.ErrNoKey
 	case shown.Action == document.MovedAway:
-		return j.remakeAfterMove(shown, u.Erased)
+		if slices.Contains(u.Erased, s.Vault.TextOf(vault.Doc{Scope: in, Resource: u.Resource}, shown.Version)) && !slices.Contains(u.Seen, shown.Version) {
+			return nil // The move has crossed the erasure too, and its copy is about to go.
+		} else if err := j.remakeAfterMove(shown, u.Erased); err != nil || !u.Thinned {
+			return err
+		}
+		return s.Follow(ctx, in, u.Resource, func(edit vault.Entry) bool { return edit.Author == s.Device })
 	case shown.Deleted:
 	case len(u.Erased) > 0:
 		return j.remakeAfterErasure(u)
@@ -125,7 +130,7 @@ func (j *joiner) remakeAfterMove(moved vault.Entry, erased []item.ID) error {
 			return err
 		} else if there, err = j.carryName(moved, there, run.last()); err != nil {
 			return err
-		} else if err := (&remaking{j, run, &draft{Entry: there, standsFor: []item.ID{moved.Version}}}).onTop(document.Accepted); err != nil {
+		} else if err := (&remaking{j, run, &draft{Entry: there, standsFor: []item.ID{moved.Version}}}).onTop(); err != nil {
 			return err
 		}
 	}
@@ -176,15 +181,15 @@ func (j *joiner) remakeAfterErasure(u replicate.Unsettled) error {
 		switch {
 		case err != nil:
 			return err
-		case run == nil || present == (item.ID{}):
+		case run == nil || len(present) == 0 || len(present) > MaxHeads:
 			continue
 		case run.isBeingTyped() && run.last().Written.Before(u.Since):
 			return errTooEarly
 		case run.isBeingTyped(): // Its editor goes on from the last save, so that must stay.
 			run.unsent, run.sent = nil, tip
 		}
-		onto, err := j.load(present)
-		if err != nil || onto.Deleted {
+		onto, losers, err := j.join(present, 0)
+		if err != nil || onto.Deleted || len(losers) > 0 {
 			return err
 		} else if run.base, _, err = j.join(run.saves[0].Parents, 0); err != nil {
 			return err
@@ -195,7 +200,7 @@ func (j *joiner) remakeAfterErasure(u replicate.Unsettled) error {
 }
 
 // splitAtErasure returns the erased versions with all that was made from them unseen, and the latest of the others that count.
-func (j *joiner) splitAtErasure(u replicate.Unsettled) (tainted map[item.ID]bool, present item.ID) {
+func (j *joiner) splitAtErasure(u replicate.Unsettled) (tainted map[item.ID]bool, present []item.ID) {
 	tainted = map[item.ID]bool{}
 	standings := j.Vault.Standings(j.scope, j.resource)
 	for _, r := range slices.Backward(slices.Collect(j.history.NewestFirst())) {
@@ -204,7 +209,7 @@ func (j *joiner) splitAtErasure(u replicate.Unsettled) (tainted map[item.ID]bool
 		if slices.Contains(u.Erased, r.ID) || (onErased || inherits) && !slices.Contains(u.Seen, r.ID) {
 			tainted[r.ID] = true
 		} else if standings.Of(r.ID).Admitted() && !slices.Contains(j.crossed(), r.ID) {
-			present = r.ID
+			present = append(slices.DeleteFunc(present, func(id item.ID) bool { return j.history.Includes(r.Parents, []item.ID{id}) }), r.ID)
 		}
 	}
 	return tainted, present

@@ -52,11 +52,11 @@ func (m *remaking) remake(save *draft) (r remade, err error) {
 
 // inPlace writes the saves again where they were, without what has been erased, and merges the last with the present text.
 func (m *remaking) inPlace() error {
-	if m.onto.Action == document.Mirrored && m.run.sent == (item.ID{}) { // The other side of a share can take in only what builds on a text that it has.
+	if m.onto.Action == document.Mirrored && len(m.onto.tips()) == 1 && m.run.sent == (item.ID{}) { // The other side of a share can take in only what builds on a text that it has.
 		if r, err := m.remake(m.run.last()); err != nil {
 			return err
 		} else if r.loser == nil {
-			return m.onTop(document.Saved)
+			return m.onTop()
 		}
 	}
 	var r remade
@@ -72,16 +72,22 @@ func (m *remaking) inPlace() error {
 				continue
 			}
 		}
-		if side, err = m.put(m.scope, vault.Write{Resource: m.resource, Parents: parents, Path: save.Path, Mode: save.Mode, Time: save.Time}, r.own); err != nil {
+		if side, err = m.putFor(save, m.scope, vault.Write{Resource: m.resource, Parents: parents, Path: save.Path, Mode: save.Mode}, r.own); err != nil {
 			return err
 		}
 		parents = []item.ID{side.Version}
 	}
-	w := vault.Write{Resource: m.resource, Parents: []item.ID{m.onto.Version, side.Version}, Path: m.path(), Mode: m.mode(), Time: side.Time, Action: document.Joined}
+	w := vault.Write{Resource: m.resource, Parents: append(slices.Clone(m.onto.tips()), side.Version), Path: m.path(), Mode: m.mode(), Time: side.Time, Action: document.Joined}
 	var err error
 	switch {
 	case r.loser == m.onto:
-		_, err = m.saveCopy(m.onto, m.scope, w.Path)
+		for _, id := range m.onto.tips() {
+			if lost, unread := m.load(id); unread != nil {
+				return unread
+			} else if _, err := m.saveCopy(lost, m.scope, w.Path); err != nil {
+				return err
+			}
+		}
 	case r.loser != nil && r.listable:
 		_, err = m.saveCopy(&draft{Entry: side}, m.scope, w.Path)
 	case r.loser != nil:
@@ -101,7 +107,7 @@ func (m *remaking) inPlace() error {
 }
 
 // onTop writes the saves again as successors of the present text, wherever that is. Those that clash are the versions of one conflict copy.
-func (m *remaking) onTop(action document.Action) error {
+func (m *remaking) onTop() error {
 	latest, aside := m.onto.Entry, vault.Entry{}
 	for _, save := range m.run.kept() {
 		r, err := m.remake(save)
@@ -117,8 +123,8 @@ func (m *remaking) onTop(action document.Action) error {
 		} else if same && latest.Path == m.path() || latest.Deleted {
 			continue
 		}
-		w := vault.Write{Resource: latest.Resource, Parents: []item.ID{latest.Version}, Path: m.path(), Mode: m.mode(), Time: save.Time, Action: action}
-		if latest, err = m.put(latest.Scope, w, r.joined); err != nil {
+		w := vault.Write{Resource: latest.Resource, Parents: []item.ID{latest.Version}, Path: m.path(), Mode: m.mode()}
+		if latest, err = m.putFor(save, latest.Scope, w, r.joined); err != nil {
 			return err
 		}
 	}
@@ -171,6 +177,16 @@ func (m *remaking) mode() fs.FileMode {
 		return m.run.last().Mode
 	}
 	return m.onto.Mode
+}
+
+// putFor writes a version with the dates of the save that it stands for. By those a copy of the document tells whether it has missed a redaction.
+func (j *joiner) putFor(save *draft, in vault.Scope, w vault.Write, d *draft) (vault.Entry, error) {
+	content, err := j.open(d)
+	if err != nil {
+		return vault.Entry{}, err
+	}
+	w.Time = save.Time
+	return j.Vault.PutRemade(j.ctx, in, w, save.Written, content)
 }
 
 func (j *joiner) put(in vault.Scope, w vault.Write, d *draft) (vault.Entry, error) {

@@ -1,0 +1,17 @@
+package vault
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"harborline/internal/content/document"
+)
+
+// PutRemade is [Vault.Put] for a version that stands for one of this device's own, and keeps the date on which that was written.
+func (v *Vault) PutRemade(ctx context.Context, in Scope, w Write, written time.Time, content io.Reader) (Entry, error) {
+	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
+		e.meta.Written = written
+		return e.draft().Write(content)
+	})
+}
