@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/sync/item"
 	"harborline/tools/testnet"
 )
 
@@ -196,4 +197,66 @@ func TestARedactionThatArrivesBetweenADeletionAndItsReplacementIsMergedIn(t *tes
 	n.awaitVersion(n.ben, cut.Version)
 	n.ben.Write("news:story.md", sourcedStory+"\nMore.\n", client.Saved)
 	n.cat.AwaitText("news:story.md", edited(sourcedStory, "Robin Example", "a clerk")+"\nMore.\n")
+}
+
+func TestAnEditWhoseMoveCrossedAnErasureWaitsForReview(t *testing.T) {
+	c := newColleagues(t)
+	c.crossOver("edit, mv news/desk:story.md", "erase-version")
+	var edit client.Version
+	until(t, "a version to wait for review", func() bool { // Two devices may each have kept it.
+		waiting := must(c.ana.SetAside(t.Context(), ""))(t)
+		if len(waiting) > 0 {
+			edit = waiting[0]
+		}
+		return len(waiting) > 0
+	})
+	if text := must(c.ana.ReadAll(t.Context(), client.Doc{Scope: edit.Scope, Resource: edit.Resource}, edit.Version))(t); string(text) != snowed(withSource) {
+		t.Errorf("she is shown %q", text)
+	}
+}
+
+func TestTheHistoryOfAFormerConflictCopyListsNoVersionWhoseTextWasErased(t *testing.T) {
+	n := newColleagues(t)
+	his, own := n.clashed(), testnet.Doc("news:his.md")
+	must(n.ana.Move(t.Context(), testnet.Doc("news:"+n.conflictCopy(n.ana).Path), own, client.WriteOptions{}))(t)
+	n.eraseVersion(his)
+	for _, v := range must(n.ana.Log(t.Context(), own))(t) {
+		if _, err := n.ana.ReadAll(t.Context(), own, v.Version); err != nil {
+			t.Errorf("%q is listed, and: %v", v.Path, err)
+		}
+	}
+}
+
+func TestAThinnedBaseIsKeptNoLongerThanItTakesToSettleTheWorkOnIt(t *testing.T) {
+	const moved = "news/desk:story.md"
+	for name, c := range map[string]struct {
+		then func(*colleagues)
+		doc  string
+	}{
+		"it merges": {func(*colleagues) {}, "news:story.md"},
+		"it has moved": {func(n *colleagues) {
+			must(n.ana.Move(n.Context(), testnet.Doc("news:story.md"), testnet.Doc(moved), agreed))(n.T)
+		}, moved},
+		"it cannot merge": {func(n *colleagues) {
+			must(n.ana.Remove(n.Context(), testnet.Doc("news:story.md"), client.WriteOptions{}))(n.T)
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.withDesk()
+			n.ana.Share(n.cat, "news/desk", client.Read)
+			base, at := must(item.ParseID(n.begin(sourcedStory)))(t), located(t, n.ana, "news:story.md")
+			hers := edited(sourcedStory, "Robin Example", "a clerk")
+			n.returning(func() {
+				n.ana.Write("news:story.md", hers, client.Replicated)
+				must(0, n.ana.Running.Documents.Vault.ThinVersions(t.Context(), at.Doc(), []item.ID{base}))(t)
+				c.then(n)
+				n.ana.Write("news:later.md", "Later.", client.Replicated)
+			}, edited(sourcedStory, "mayor", "deputy"))
+			until(t, "Ben's device to let the base go", func() bool { return !n.ben.Running.Documents.Node.Reader.Holds(at.Scope.Space, base) })
+			if c.doc != "" {
+				n.cat.AwaitText(c.doc, edited(hers, "mayor", "deputy"))
+			}
+		})
+	}
 }

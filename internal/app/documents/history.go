@@ -68,6 +68,18 @@ func (s *Service) history(at locate.Document, names schema.Names) ([]schema.Vers
 	return s.describeLog(at, log, vault.Spells(log), names), nil
 }
 
+// showsNothing reports whether a version is that of a conflict copy whose text has gone with the version that it showed, or is withheld.
+func (s *Service) showsNothing(at locate.Document, r vault.Revision) bool {
+	if !vault.IsConflictName(r.Path) {
+		return false
+	}
+	made, err := s.Vault.Stat(at.Scope, at.Resource, r.Version)
+	if err == nil && !made.Shows.IsZero() {
+		_, err = s.Vault.Stat(at.Scope, made.Shows.Resource, made.Shows.Version)
+	}
+	return errors.Is(err, vault.ErrNotFound)
+}
+
 func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells []item.ID, names schema.Names) []schema.Version {
 	current, _ := s.Vault.Stat(at.Scope, at.Resource, item.ID{}) // there is none if all are set aside or locked
 	if current.Version == (item.ID{}) {
@@ -76,7 +88,7 @@ func (s *Service) describeLog(at locate.Document, log []vault.Revision, spells [
 	versions, authorOf := make([]schema.Version, 0, len(log)), s.Catalog.AuthorsIn(at.Scope.Space)
 	resource, scope := at.Resource.String(), at.Scope.ID.String()
 	for i, r := range slices.Backward(log) {
-		if r.Locked && s.Vault.IsStub(at.Scope, r.Version) {
+		if r.Locked && s.Vault.IsStub(at.Scope, r.Version) || s.showsNothing(at, r) {
 			continue
 		}
 		author := authorOf(r.Author)

@@ -69,4 +69,9 @@ func (s Service) IsOvertaken(m Move) (bool, error) {
 }
 
 // CallOff deletes the copy of such a move unless someone has edited it, and asks its admins to erase it.
-func (s Service) CallOff(ctx context.Context, m Move) error { return s.dropCopies(ctx, m) }
+func (s Service) CallOff(ctx context.Context, m Move) error {
+	if err := s.keepMovedEdit(ctx, m); err != nil && !isFinal(err) {
+		return err
+	}
+	return s.dropCopies(ctx, m)
+}

@@ -70,10 +70,28 @@ func (s Service) dropCrossed(ctx context.Context, original vault.Doc) error {
 		}
 		first, _ := v.Stat(m.To.Scope, m.To.Resource, m.Copy)                          // zero has no origin
 		if origin, err := v.Origin(first); err == nil && origin == original.Resource { // Any writer can name any document as the copy.
-			failed = errors.Join(failed, s.dropCopies(ctx, m))
+			failed = errors.Join(failed, s.CallOff(ctx, m))
 		}
 	}
 	return failed
+}
+
+// keepMovedEdit comes before the deletion of a copy whose text is an edit of the erased version. That edit waits for review at the new place.
+// If the eraser has put a text in that version's place, the edit becomes its conflict copy instead, when it follows the move.
+func (s Service) keepMovedEdit(ctx context.Context, m Move) error {
+	v := s.Settler.Vault
+	end, err := v.Stat(m.From.Scope, m.From.Resource, item.ID{})
+	if err != nil || end.Successor != m.To.Resource || len(end.LeftBehind) > 0 || len(s.Settler.Node.Reader.History(m.To.Scope.Space, m.To.Resource)) > 1 {
+		return err
+	}
+	if _, err := v.Stat(m.From.Scope, m.From.Resource, v.TextOf(m.From, end.Version)); err != nil { // It may be the erased text itself.
+		return err
+	}
+	copied, err := v.Stat(m.To.Scope, m.To.Resource, m.Copy)
+	if err == nil {
+		_, err = s.Settler.KeepForReview(ctx, copied, copied.Scope, copied.Path)
+	}
+	return err
 }
 
 func (s Service) dropCopiesOf(ctx context.Context, originals map[item.ResourceID]bool, in vault.Scope) (failed error) {
