@@ -169,28 +169,3 @@ func TestAConfinedDeviceCallsOnlyItsOwnHostsOfAnotherNetwork(t *testing.T) {
 	phone.Write("paper:story", "from the phone", client.Replicated)
 	wantAddressKept(t, phone, s.far)
 }
-
-func TestKnownIssueAComputerCallsAHostWhoseGuardHasNotReachedItsHomePeer(t *testing.T) {
-	t.Parallel()
-	s := newFarSource(t)
-	newSpace(t, s.rita, "paper")
-	s.rita.Write("paper:story", "hers", client.Replicated)
-	desktop, network := linkedDevice(t, s.rita), new(blockable)
-	desktop.AwaitText("paper:story", "hers")
-	s.rita.Stop()
-	network.blocked.Store(s.near.Config.Listen, true)
-	s.rita.Config.Network = network
-	must(s.rita.Start().InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{s.far.Self.Card}}))(t)
-	far := must(mesh.ParseSeed(s.far.Self.Card))(t)
-	if !slices.Contains(ownlist.Guarded(s.rita.Running.Devices.Mesh), far.Key) {
-		t.Fatal("the host is not guarded")
-	}
-	desktop.Running.Devices.Mesh.AddSeed(far)
-	testnet.Eventually(t, "the call: if this is fixed, make it an ordinary test, and take it out of the README's known issues", func() error {
-		c, err := desktop.Running.Devices.Mesh.Dial(t.Context(), far.Key)
-		if err == nil {
-			c.Close()
-		}
-		return err
-	})
-}

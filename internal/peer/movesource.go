@@ -1,12 +1,14 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"harborline/internal/app/local/input"
+	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/app/people/invitations"
 	"harborline/internal/authority"
@@ -37,7 +39,7 @@ func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (
 	if req.Replace != "" {
 		return as.replaceLink(req)
 	} else if req.From == "" {
-		return as.invite(ctx, req)
+		return as.inviteListed(ctx, req)
 	}
 	old, err := as.everyday.Names.Space(req.From)
 	if err != nil {
@@ -46,7 +48,7 @@ func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (
 		return schema.Invitation{}, schema.Errorf(schema.CodeInvalid, "%q is not a source's space under your everyday key", input.Clip(req.From)).
 			WithHint("`harborline status` names any that are")
 	}
-	out, err := as.invite(ctx, req)
+	out, err := as.inviteListed(ctx, req)
 	if err != nil {
 		return out, err
 	}
@@ -59,6 +61,29 @@ func (as *Aliases) InviteSource(ctx context.Context, req schema.SourceRequest) (
 		return schema.Invitation{}, errors.Join(err, q.Invitations.CloseInvitations(schema.InvitationWithdrawn, func(invitations.Invitation) bool { return true }))
 	}
 	return out, nil
+}
+
+// inviteListed gives out the link only once a home peer has the alias in this person's list.
+// Nothing else ties the two, so without that no other device could retire this one from the source's space.
+func (as *Aliases) inviteListed(ctx context.Context, req schema.SourceRequest) (schema.Invitation, error) {
+	p := as.everyday
+	listed := func() bool {
+		stored := func() bool { return len(p.home.Settings.Get().Peers) == 0 || p.mesh.Published() }
+		p.life.Poll(ctx, awaitsync.JoinWait, stored)
+		return stored()
+	}
+	if err := cmp.Or(p.Self.CheckManagesDevices(), p.Self.CheckMeetsSources()); err != nil {
+		return schema.Invitation{}, err
+	} else if !listed() {
+		return schema.Invitation{}, schema.Errorf(schema.CodeUnavailable, "none of your home peers answers, and a source is invited only once one knows of it").
+			WithHint("go online, and try again")
+	}
+	out, err := as.invite(ctx, req)
+	if err == nil && !listed() {
+		return schema.Invitation{}, schema.Errorf(schema.CodeTimeout, "the source's space was made, but none of your home peers has heard of it, so its link is held back").
+			WithHint("once you are online, `harborline source invite --replace %.12s` gives one", out.Scope)
+	}
+	return out, err
 }
 
 // moveSource leaves the old space as it is, but for the note. The copies are durable before that is written.

@@ -6,5 +6,5 @@
 - **Fix.** A space's hosts, or without hosts its members, read the cards of its people in turn (`WatchRetirements`). A host passes on any retirement. A member sends the person a notice of the space, and their device does the rest.
   A member who passed it on herself disputed all that the device had written.
 - **Cost.** Up to four look-ups every 30 s on each such peer. So a host with 1,000 people takes about two hours for a round.
-- **What no design removes.** `device retire` cannot wait for a space that nothing names, nor review whom the device let in there. Nothing ties an alias that was never listed to its reporter, so its key is not retired.
+- **What no design removes.** `device retire` cannot wait for a space that nothing names, nor review whom the device let in there. Nothing ties an alias that was never listed to its reporter, so its key is not retired. A new source's link is therefore held back until a home peer has the alias.
 - **Test.** `TestARetirementReachesASpaceThatNoHomePeerHeardOf`.

@@ -218,7 +218,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 			"if every host that it knew has gone, add it again until the present hosts have caught up", host)
 	}
 	if out.ToReview > 0 {
-		problem("%d records were handed over by someone who had been removed, and have no effect until an admin reviews them; see `harborline late list %.12s`", out.ToReview, space)
+		problem("%d records were signed on a device that had lost access, and have no effect until an admin reviews them; see `harborline late list %.12s`", out.ToReview, space)
 	}
 	if status.SetAside > 0 && r.Role != mesh.RoleCommunity {
 		problem("%d versions arrived after their authors lost access, and are set aside for review", status.SetAside)
@@ -227,7 +227,7 @@ func (r *Reporter) describeStatus(status replicate.SpaceStatus) schema.SpaceStat
 		problem("%d documents were edited while they were being deleted or moved, and those edits are set aside for review; see `harborline set-aside`", n)
 	}
 	if lateCuts > 0 {
-		problem("%d cuts were signed by someone who has been removed; see `harborline late list %.12s`", lateCuts, space)
+		problem("%d removals were made on a device that has since lost access, and are in force until an admin reviews them; see `harborline late list %.12s`", lateCuts, space)
 	}
 	return out
 }

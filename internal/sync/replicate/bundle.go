@@ -234,11 +234,25 @@ func (n *Node) Unpack(ctx context.Context, port *gate.Port) (got Bundled, err er
 	if err := n.withSpace(got.Space, func(s *space) {
 		known = s.graph.Membership(l.peer) != authority.Stranger
 		got.Records, got.Versions = len(records)-len(s.absent(records)), len(s.entries(versions))
-		got.LeftOut = len(versions) - got.Versions
+		if got.LeftOut = len(versions) - got.Versions; got.Versions > 0 {
+			s.disputeWhatWasMissed()
+		}
 	}); err != nil || !known {
 		return got, ErrUnknownSender
 	}
 	return got, n.Sync(ctx)
+}
+
+// disputeWhatWasMissed follows a bundle. That brings no receipts, so no judge's verdict is to be waited for
+// on the versions that this device lacked when it removed their author.
+func (s *space) disputeWhatWasMissed() {
+	deadlinesOf := deadlines()
+	for _, sc := range s.scopes {
+		missed := slices.DeleteFunc(slices.Clone(sc.entries), func(e *entry) bool { return !e.missedByRemover(deadlinesOf) })
+		if len(missed) > 0 && sc.dispute(s.n.self, missed) {
+			sc.recountAndTell(sc.inTime())
+		}
+	}
 }
 
 func (n *Node) withSpace(id authority.SpaceID, look func(*space)) error {

@@ -33,11 +33,11 @@ func (l lateListCmd) Run(ctx context.Context, e *env, c *client.Client) error {
 }
 
 func describeLateCut(line func(string, ...any), cut client.LateCut) {
-	effect := "got in, and has ended"
+	effect := "has since lost access, is in force and has ended"
 	if cut.Held {
-		effect = "is held back, and would end"
+		effect = "had lost access, is held back and would end"
 	}
-	line("%s, signed by %s after losing the right to, %s:", short(cut.Record), cut.Names.Of(cut.By), effect)
+	line("%s, signed by %s on a device that %s:", short(cut.Record), cut.Names.Of(cut.By), effect)
 	for _, grant := range cut.Grants {
 		line("  %s", describeGrant(cut.Names, grant))
 	}

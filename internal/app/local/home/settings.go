@@ -35,7 +35,7 @@ type Settings struct {
 	SourceProxy string `json:"source_proxy,omitempty"`
 	// Guarded are the peers that the device which linked this one told it not to call. The first start moves them to the person's list.
 	Guarded []identity.DeviceID `json:"guarded,omitempty"`
-	// Cleared are the hosts outside the directory that a confined device has been told it may call.
+	// Cleared are the hosts that a confined device has been told it may call.
 	Cleared []identity.DeviceID `json:"cleared,omitempty"`
 	// HasPast says that the person may have been on the network before, so that an empty list here proves nothing.
 	HasPast bool `json:"has_past,omitempty"`

@@ -61,12 +61,14 @@ func (s *Service) isGuarded(peer identity.DeviceID) bool {
 	return s.Mesh.Get(ownlist.Key(ownlist.GuardedEntry, peer)) != nil
 }
 
-// toClear returns the unguarded hosts of some spaces that are outside the directory, where no peer could carry a confined device's calls.
+// toClear returns the unguarded hosts of some spaces that a confined device may call openly. Those have seen this person's address
+// already, so that no source's space will be put there, or are outside the directory, where no peer could carry the calls.
 func (s *Service) toClear(spaces []links.Link) (hosts []identity.DeviceID) {
-	directory := s.Mesh.Directory()
+	directory, shown := s.Mesh.Directory(), ownlist.Shown(s.Mesh)
 	for _, link := range spaces {
 		for _, host := range link.Hosts {
-			if !s.isGuarded(host.Key) && !slices.ContainsFunc(directory, func(e mesh.Entry) bool { return e.Key == host.Key && !e.Down }) {
+			listed := slices.ContainsFunc(directory, func(e mesh.Entry) bool { return e.Key == host.Key && !e.Down })
+			if !s.isGuarded(host.Key) && (!listed || slices.Contains(shown, host.Key)) {
 				hosts = append(hosts, host.Key)
 			}
 		}

@@ -42,7 +42,7 @@ func (s *Service) Retire(ctx context.Context, req schema.RetireRequest) (schema.
 	}
 	s.findOldGrants(ctx, req.Recovery)
 	if req.DryRun {
-		s.Life.Poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(s.Node.Spaces(), s.awaitsRecords) })
+		s.Life.Poll(ctx, reviewWait, func() bool { return !slices.ContainsFunc(s.Node.Spaces(), s.isCatchingUp) })
 	}
 	reviewed, err := input.ResolveAll(req.Reviewed, s.Names.Space)
 	if err != nil {
@@ -139,8 +139,11 @@ func (s *Service) retirementOf(target identity.Chain, recoveryFile string) (iden
 	return recovery.Retire(target, self)
 }
 
-func (s *Service) awaitsRecords(space authority.SpaceID) bool {
-	return s.Node.RecordFreshness(space).State.InProgress()
+// isCatchingUp reports whether a space's records are on their way. Without hosts its versions matter too, since this device vouches for those that it has.
+func (s *Service) isCatchingUp(space authority.SpaceID) bool {
+	hostless := false
+	_ = s.Node.Graph(space, func(g *authority.Graph) { hostless = len(g.Hosts()) == 0 }) // One that has yet to come awaits its records.
+	return s.Node.RecordFreshness(space).State.InProgress() || hostless && s.Node.SpaceFreshness(space).State.InProgress()
 }
 
 func (s *Service) hasCurrentRecords(space authority.SpaceID) bool {

@@ -1,5 +1,5 @@
 // @ts-check
-// An admin's review of removals that were made by someone who had been removed.
+// An admin's review of removals that were made on a device which has lost access.
 import { call } from './api.js';
 import { changeDialog } from './confirmation.js';
 import { h, named } from './dom.js';
@@ -30,10 +30,10 @@ export function lateCutCard({ space, record, held, by, grants, also = [], names 
     submit: () => call('late/review', { space, record, accept: true }),
   });
   return h('section.card.review',
-    h('', h('h2', named(personName(names, by)), held ? ' tried to change who has access, from a device that had lost access' : ' removed others, from a device that had lost access'),
+    h('', h('h2', named(personName(names, by)), held ? ' tried to change who has access, from a device that had lost access' : ' removed others, from a device that has since lost access'),
       held
         ? h('p', 'It has had no effect in ', at, ', and may have been done in spite. It would end:')
-        : h('p', 'It took effect in ', at, ', and may have been done in spite. Nothing has been deleted. Restoring gives back, in your name:'),
+        : h('p', 'It took effect in ', at, '. It may be from before the device lost access, or have been done in spite. Nothing has been deleted. Restoring gives back, in your name:'),
       listed()),
     h('.actions', also.length === 0 && button('Agree to it', accept), primary(held ? 'Ignore it' : 'Restore their access', reject)));
 }
