@@ -9,11 +9,11 @@ import (
 func (s *Store) wasteful(seg *segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var held int64
-	for _, e := range seg.slots {
-		held += e.size()
+	held := sizeOf(seg.slots)
+	if seg.paged {
+		held = seg.dir.size - sizeOf(seg.struck)
 	}
-	return held == 0 || seg.end-held >= max(held, s.segmentSize/compactShare)
+	return held <= 0 || seg.end-held >= max(held, s.segmentSize/compactShare)
 }
 
 // compact replaces seg with its next generation, which has only the entries

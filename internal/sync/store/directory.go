@@ -13,7 +13,7 @@ import (
 type directory struct {
 	pages []page
 	last  Ref
-	// size is that of the entries, and end where the last one ends in the segment.
+	// size is that of the entries, and end where the last one ends in the segment. That one may have been erased since.
 	size, end int64
 }
 
@@ -107,21 +107,26 @@ func (x *indexFile) add(e slot, meta []byte) {
 	x.last, x.size, x.end = e.ref, x.size+e.size(), e.end()
 }
 
-// encode finishes the pages, and returns the directory and its bytes.
-func (x *indexFile) encode(mark salt) (*directory, []byte) {
+// finish ends each page with its checksum, and returns the directory.
+func (x *indexFile) finish() *directory {
 	dir := x.directory
-	b := binary.LittleEndian.AppendUint32(slices.Clone(mark[:]), uint32(len(dir.pages)))
-	for _, n := range [...]uint64{uint64(dir.last), uint64(dir.size), uint64(dir.end)} {
-		b = binary.LittleEndian.AppendUint64(b, n)
-	}
 	var end uint32
 	for i := range dir.pages {
-		p := &dir.pages[i]
 		x.contents[i] = appendSum(x.contents[i])
 		end += uint32(len(x.contents[i]))
-		p.end = end
-		b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, uint64(p.first)), p.count)
-		b = binary.LittleEndian.AppendUint32(b, uint32(len(x.contents[i])))
+		dir.pages[i].end = end
 	}
-	return &dir, appendSum(b)
+	return &dir
+}
+
+func (d *directory) encode(mark salt) []byte {
+	b := binary.LittleEndian.AppendUint32(append(make([]byte, 0, directorySize(len(d.pages))), mark[:]...), uint32(len(d.pages)))
+	for _, n := range [...]uint64{uint64(d.last), uint64(d.size), uint64(d.end)} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	for i, p := range d.pages {
+		b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, uint64(p.first)), p.count)
+		b = binary.LittleEndian.AppendUint32(b, uint32(d.extent(i).size))
+	}
+	return appendSum(b)
 }

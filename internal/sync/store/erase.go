@@ -11,7 +11,7 @@ import (
 //  1. The entries are made durable, so that their Refs are never used again.
 //  2. They are dropped from memory, and reads stop finding them.
 //  3. The intent to erase them is synced to the control file.
-//  4. Each segment has their bytes zeroed, or is compacted if mostly waste.
+//  4. Each segment has their bytes zeroed, in the log and in the index, or is compacted if mostly waste.
 //
 // Refs that are not held are ignored. Append, Flush, Sync and Read carry on
 // meanwhile. After an error the entries may be unreadable yet return at the next
@@ -46,34 +46,47 @@ func (s *Store) Erase(refs []Ref) error {
 // their Refs.
 func (s *Store) drop(runs []run) ([]Ref, error) {
 	touched := s.touchedBy(runs)
-	for _, seg := range touched {
-		if err := s.load(seg); err != nil {
+	indexed := make([][]slot, len(touched))
+	for i, seg := range touched {
+		var err error
+		if indexed[i], err = s.indexedWithin(seg, runs); err != nil {
 			return nil, err
 		}
 	}
 	s.readMu.Lock()
 	defer s.readMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	var dropped []Ref
-	for _, seg := range touched {
-		s.mu.Lock()
-		kept := make([]slot, 0, len(seg.slots))
-		for _, e := range seg.slots {
-			for len(runs) > 0 && runs[0].last < e.ref {
-				runs = runs[1:]
+	for i, seg := range touched {
+		gone := indexed[i]
+		if seg.paged {
+			seg.struck = gone
+			for _, e := range gone {
+				s.recent.forget(seg.dir, seg.dir.find(e.ref))
 			}
-			if len(runs) == 0 || e.ref < runs[0].first {
-				kept = append(kept, e)
-				continue
-			}
+		} else {
+			seg.slots, gone = partition(seg.slots, runs)
+		}
+		for _, e := range gone {
 			dropped = append(dropped, e.ref)
 			seg.markStale(e)
 			s.entries--
 			s.size -= e.size()
 		}
-		seg.slots = kept
-		s.mu.Unlock()
 	}
 	return dropped, nil
+}
+
+// partition copies the slots that are outside runs, and those within.
+func partition(slots []slot, runs []run) (outside, within []slot) {
+	outside = make([]slot, 0, cap(slots)) // With less room, the next append would copy them all again.
+	for _, r := range runs {
+		from, _ := findSlot(slots, r.first)
+		to, _ := findSlot(slots, r.last+1)
+		outside, within, slots = append(outside, slots[:from]...), append(within, slots[from:to]...), slots[to:]
+	}
+	return append(outside, slots...), within
 }
 
 func (seg *segment) markStale(e slot) {
@@ -191,16 +204,19 @@ func (s *Store) recount(seg *segment) error {
 	if err := s.load(seg); err != nil {
 		return err
 	}
-	s.entries, s.size = s.entries+uint64(len(seg.slots))-counted.entries(), s.size-counted.size
-	for _, e := range seg.slots {
-		s.size += e.size()
-	}
+	s.entries, s.size = s.entries+uint64(len(seg.slots))-counted.entries(), s.size+sizeOf(seg.slots)-counted.size
 	return nil
 }
 
 // purge gets a segment's stale bytes off the disk. Zeroing them needs no free
 // space, so it is also the way out when a compaction fails.
 func (s *Store) purge(seg *segment) error {
+	if !s.wasteful(seg) && s.amendIndex(seg) == nil {
+		return s.zeroStale(seg)
+	}
+	if err := s.load(seg); err != nil {
+		return err
+	}
 	if s.wasteful(seg) && s.compact(seg) == nil {
 		return nil
 	}
@@ -216,6 +232,14 @@ func (s *Store) purge(seg *segment) error {
 			return err
 		}
 	}
+	if err := s.zeroStale(seg); err != nil {
+		return err
+	}
+	s.saveIndex(seg, content)
+	return nil
+}
+
+func (s *Store) zeroStale(seg *segment) error {
 	err := s.with(s.fs.Open, seg.logName, func(f File) error {
 		for _, x := range seg.stale {
 			if err := f.Zero(x.off, x.size); err != nil {
@@ -228,6 +252,6 @@ func (s *Store) purge(seg *segment) error {
 		return err
 	}
 	seg.stale = nil
-	s.saveIndex(seg, content)
+	s.forgetStruck(seg)
 	return nil
 }

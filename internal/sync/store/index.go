@@ -1,15 +1,17 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 )
 
 // index is a page of a sealed segment's index file: some entries' places and metas. The file spares a start the
-// reading of the segment, and memory its slots. It is only a cache: it is never synced, and is made again if it is
-// missing or damaged.
+// reading of the segment, and memory its slots. It is only a cache: it is synced only by an erasure, and is made
+// again if it is missing or damaged. Zeros fill the room of erased entries, so that the other pages stay where they are.
 //
 //	file  = directory page...
-//	page  = entry... checksum
+//	page  = entry... checksum zero...
 //	entry = ref(8) offset(4) meta-size(4) body-size(4) meta
 type index []byte
 
@@ -46,6 +48,21 @@ func (x index) each(visit visitor) error {
 	return nil
 }
 
+// parsePage returns the entries of a page that should have so many, and whether it is sound.
+func parsePage(page []byte, count uint32) (index, bool) {
+	var end int64
+	for range count {
+		if end+indexHeadSize > int64(len(page)) {
+			return nil, false
+		}
+		end += indexHeadSize + int64(binary.LittleEndian.Uint32(page[end+12:]))
+	}
+	if end += crc32.Size; end > int64(len(page)) || len(bytes.TrimLeft(page[end:], "\x00")) > 0 {
+		return nil, false
+	}
+	return trimSum(page[:end])
+}
+
 func readAll(f File, into []byte) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil || size == 0 {
@@ -74,14 +91,14 @@ func (s *Store) saveIndex(seg *segment, file *indexFile) {
 	if file == nil {
 		return
 	}
-	dir, head := file.encode(seg.salt)
+	dir := file.finish()
 	err := s.with(s.fs.Create, seg.name(indexExt), func(f File) error {
 		for i, page := range file.contents {
 			if _, err := f.WriteAt(page, dir.extent(i).off); err != nil {
 				return err
 			}
 		}
-		_, err := f.WriteAt(head, 0) // Last, so that a file which could not be finished counts for nothing.
+		_, err := f.WriteAt(dir.encode(seg.salt), 0) // Last, so that a file which could not be finished counts for nothing.
 		return err
 	})
 	if err == nil {

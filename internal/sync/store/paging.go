@@ -8,7 +8,7 @@ import (
 )
 
 // A segment with an index keeps no slots in memory, so an old log costs little of it. They are
-// loaded while the segment is being erased from, or if its index turns out to be damaged.
+// loaded while the segment is compacted, or if its index turns out to be damaged.
 
 var errBadIndex = errors.New("a segment's index is damaged")
 
@@ -33,6 +33,14 @@ func (r *recentPages) get(dir *directory, page int) []slot {
 	return nil
 }
 
+func (r *recentPages) forget(dir *directory, page int) {
+	for i, p := range r.list {
+		if p.dir == dir && p.page == page {
+			r.list[i] = recentPage{}
+		}
+	}
+}
+
 func (r *recentPages) put(p recentPage) {
 	if len(r.list) < keptPages {
 		r.list = append(r.list, p)
@@ -49,7 +57,7 @@ func (s *Store) slotsAround(seg *segment, ref Ref) ([]slot, error) {
 		i = dir.find(ref)
 		slots = s.recent.get(dir, i)
 	}
-	known := !seg.paged || slots != nil
+	known, struck := !seg.paged || slots != nil, seg.struck
 	s.mu.Unlock()
 	if known {
 		return slots, nil
@@ -57,7 +65,9 @@ func (s *Store) slotsAround(seg *segment, ref Ref) ([]slot, error) {
 	slots = make([]slot, 0, dir.pages[i].count)
 	err := s.withIndex(seg, func(f File) error {
 		return readPage(f, dir, i, new([]byte), func(e slot, _ []byte) error {
-			slots = append(slots, e)
+			if !hasSlot(struck, e.ref) {
+				slots = append(slots, e)
+			}
 			return nil
 		})
 	})
@@ -91,11 +101,11 @@ func readPage(f File, dir *directory, i int, buf *[]byte, visit visitor) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	content, sound := trimSum(*buf)
-	if err != nil || !sound || len(content) < indexHeadSize { // Zeros have a checksum of zero.
+	content, sound := parsePage(*buf, dir.pages[i].count)
+	if err != nil || !sound {
 		return errBadIndex
 	}
-	return index(content).each(visit)
+	return content.each(visit)
 }
 
 // eachIndexed visits the entries in seg's index, but for the pages that are to be skipped whole.
@@ -133,9 +143,15 @@ func (s *Store) load(seg *segment) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil && seg.paged {
-		seg.slots, seg.paged = slots, false
+		seg.unpage(slots)
 	}
 	return err
+}
+
+// unpage gives a paged segment the slots that were found on the disk. It needs mu.
+func (seg *segment) unpage(found []slot) {
+	seg.slots = slices.Clip(slices.DeleteFunc(found, func(e slot) bool { return hasSlot(seg.struck, e.ref) }))
+	seg.paged, seg.struck = false, nil
 }
 
 // loadWithout gives up an index that is damaged, and finds seg's slots in the segment itself.
@@ -159,9 +175,9 @@ func (s *Store) loadWithout(seg *segment, dir *directory) error {
 		return nil
 	}
 	if seg.paged {
-		seg.slots = slices.Clip(found.slots)
+		seg.unpage(found.slots)
 	}
-	seg.dir, seg.paged, s.unindexed = nil, false, append(s.unindexed, seg)
+	seg.dir, s.unindexed = nil, append(s.unindexed, seg)
 	return nil
 }
 

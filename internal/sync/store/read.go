@@ -164,14 +164,14 @@ func (s *Store) ReplayBut(skip Skip, visit func(ref Ref, meta []byte) error) err
 // walk visits the entries that seg holds, by its index as far as that is sound. It needs tidyMu.
 func (s *Store) walk(sc *scanner, seg *segment, skip Skip, visit visitor) error {
 	s.mu.Lock()
-	held, dir, paged := seg.slots, seg.dir, seg.paged
+	held, dir, paged, struck := seg.slots, seg.dir, seg.paged, seg.struck
 	s.mu.Unlock()
 	var next Ref
 	filter := func(e slot, meta []byte) error {
 		for len(held) > 0 && held[0].ref < e.ref {
 			held = held[1:]
 		}
-		if e.ref < next || !paged && (len(held) == 0 || held[0] != e) || skip != nil && skip(e.ref, e.ref) {
+		if e.ref < next || hasSlot(struck, e.ref) || !paged && (len(held) == 0 || held[0] != e) || skip != nil && skip(e.ref, e.ref) {
 			return nil
 		}
 		next = e.ref + 1

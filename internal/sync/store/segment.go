@@ -54,6 +54,7 @@ type segment struct {
 	slots   []slot     // the entries held, in order, unless it is paged
 	dir     *directory // of its index file, if it has one
 	paged   bool       // its slots are read from the index file when they are needed
+	struck  []slot     // dropped while it is paged, and perhaps still in its files
 	end     int64      // where the next append goes
 	written int64      // what is before this has left the buffer
 	sealed  bool       // takes no more appends
@@ -104,6 +105,18 @@ func (seg *segment) gaps() []extent {
 
 func findSlot(slots []slot, ref Ref) (int, bool) {
 	return slices.BinarySearchFunc(slots, ref, func(e slot, ref Ref) int { return cmp.Compare(e.ref, ref) })
+}
+
+func sizeOf(slots []slot) (size int64) {
+	for _, e := range slots {
+		size += e.size()
+	}
+	return size
+}
+
+func hasSlot(slots []slot, ref Ref) bool {
+	_, found := findSlot(slots, ref)
+	return found
 }
 
 // segmentOf returns the only segment that can hold ref, or nil. It needs mu.
