@@ -20,7 +20,9 @@ func wideNewsroom(t *testing.T) (*world, newsroom, []*peer) {
 	}
 	n.staff(staff...)
 	n.addAbsent(600)
-	w.run(5 * time.Second)
+	w.run(2 * time.Second)
+	n.owner.restart() // Or it would seal first for those that it has just let in.
+	w.run(8 * time.Second)
 	return w, n, staff
 }
 
@@ -111,7 +113,7 @@ func TestARemoverWhoGoesOfflineHoldsUpNoSave(t *testing.T) {
 			for _, wr := range writes {
 				w.within(time.Second, "everyone can read it", wr.reaches(staff...))
 			}
-			if epochs, _ := count(); epochs > 4 {
+			if epochs, _ := count(); epochs > 3 {
 				t.Errorf("one removal made %d keys", epochs)
 			}
 		})

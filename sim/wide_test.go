@@ -73,7 +73,7 @@ func TestAWriterWaitsForAKeyAsLongAsItsEnvelopesMayTake(t *testing.T) {
 	if w.run(900 * time.Millisecond); !n.ada.vault.KeyIsComing(scope) {
 		t.Error("she would make a second key while the first is being sent")
 	}
-	if w.run(850 * time.Millisecond); n.ada.vault.KeyIsComing(scope) {
+	if w.run(650 * time.Millisecond); n.ada.vault.KeyIsComing(scope) {
 		t.Error("she is still waiting")
 	}
 	if *runs == 0 {

@@ -19,7 +19,9 @@ const (
 	// nextKeyPatience is how long after a revocation a writer waits for the next epoch, looking every nextKeyPoll.
 	nextKeyPatience = 250 * time.Millisecond
 	nextKeyPoll     = 5 * time.Millisecond
-	// Once that is here it waits as long again, and envelopeTakes for each reader, which allows for an uplink of 3 Mbit/s.
+	// keyTurns is the time over which writers give up waiting.
+	keyTurns = 500 * time.Millisecond
+	// Once the epoch is here, one waits as long again, and envelopeTakes for each reader, which allows for an uplink of 3 Mbit/s.
 	// Further epochs double that up to maxDoublings times. Nobody waits beyond longestKeyWait after the revocation.
 	envelopeTakes  = 500 * time.Microsecond
 	maxDoublings   = 4

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -45,8 +46,12 @@ func (s *scope) keyIsComing() bool {
 	if epochs > 0 {
 		since, wait = latest, (wait+time.Duration(readers)*envelopeTakes)<<min(epochs-1, maxDoublings)
 	}
-	wait += wait * time.Duration(s.v.me[0]) / 256 * 3 / 4
-	return now.Sub(since) < wait+s.v.node.Slack()
+	return now.Sub(since) < wait+s.v.turnToMakeKey()+s.v.node.Slack()
+}
+
+// turnToMakeKey is this device's share of keyTurns. Few have an early turn and most a late one, so however many are waiting, the first is nearly alone.
+func (v *Vault) turnToMakeKey() time.Duration {
+	return time.Duration(float64(keyTurns) * math.Log(1+float64(v.me[0])) / math.Log(256))
 }
 
 // awaitedEpochs counts those that a write could use if their envelopes came, and says when the last of them came.

@@ -38,7 +38,7 @@ func TestAWriterWaitsBrieflyForTheKeyThatFollowsACut(t *testing.T) {
 		start := time.Now()
 		time.Sleep(nextKeyPatience / 4)
 		writer.put(r.root, "third", "text")
-		if took := time.Since(start); took > 2*nextKeyPatience {
+		if took := time.Since(start); took > nextKeyPatience+keyTurns+nextKeyPoll {
 			t.Errorf("it waited %v", took)
 		}
 		if r.settle(); r.host.count(r.root, item.Epoch) != 3 {
