@@ -176,8 +176,11 @@ func (s *space) keep(m *protocol.Item, from *channel) (*entry, error) {
 	e.early = event.Early
 	awaited := s.asking.stored(e, from)
 	s.blobs.kept(e, m, from, lent, awaited.Hinted && m.Flags != fedRepair || m.Flags&protocol.Live != 0)
-	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host { // A new write is as urgent whichever way it came.
+	if awaited.Hinted && !awaited.Overdue && s.host && from != nil && from.host || s.routes.branch.hastens(m, from) { // A new write is as urgent whichever way it came.
 		m = &protocol.Item{Flags: protocol.Live, Item: it, Payload: m.Payload}
+	}
+	if !s.host && goesByFeed(m) {
+		s.routes.branch.noteLive(s, sizeOf(m))
 	}
 	if !e.stub {
 		s.spread(e, m, from)

@@ -106,6 +106,9 @@ func (p channelProgress) claims(current bool) (st protocol.Standing) {
 	if c.lag.reasons&lagRecords != 0 {
 		st |= protocol.RecordsLate
 	}
+	if s.routes.branch.turnsAway(c) {
+		st |= protocol.Narrow
+	}
 	return st | c.neighbourClaims()
 }
 

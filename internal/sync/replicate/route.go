@@ -45,9 +45,12 @@ type routes struct {
 	// guests are peers that a Fetch is waiting on.
 	guests []identity.DeviceID
 	// members caches the live devices that are not hosts, in the order that everyone ranks them.
-	members     []identity.DeviceID
-	lingerUntil time.Time
-	rollCall    rollCall
+	members []identity.DeviceID
+	// amongColleagues is set while it has turned to them.
+	amongColleagues bool
+	branch          branch
+	lingerUntil     time.Time
+	rollCall        rollCall
 	// wrote is set once this node has written a version since it started.
 	wrote bool
 }
@@ -123,7 +126,7 @@ func (rt *routes) choose() {
 		if s.membership == authority.Former && s.n.now.Before(rt.lingerUntil) {
 			rt.chooseAt(rt.lingerUntil)
 		}
-		if !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community {
+		if rt.amongColleagues = !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community; rt.amongColleagues {
 			rt.toMembers()
 			s.evidence.callRemovers()
 		}
@@ -380,23 +383,28 @@ func later(a, b time.Time) time.Time {
 
 // toMembers keeps each scope in step with the first few of its holders that
 // answer. Everyone goes down the same list, so those who can reach each other meet.
-// The scope's writers come first, since a reader's receipt may not save a write.
+// The scope's writers come first, since a reader's receipt may not save a write. In a busy space, only those who find no parent in the tree do so.
 func (rt *routes) toMembers() {
 	s := rt.space
 	if rt.members == nil {
+		rt.branch.order = nil
 		rt.members = rt.ranked(slices.DeleteFunc(slices.Clone(s.graph.Members()), func(d identity.DeviceID) bool {
 			return d == s.n.self || gate.IsHost(s.graph, d)
 		}))
 	}
 	members := s.asking.neighbours.announcedFirst(s, rt.members)
+	inTree, need := rt.branch.climb(s), directPeers
+	if rt.branch.needed(s) {
+		need = 1
+	}
 	for _, sc := range s.scopes {
-		if !sc.held && sc.handOver == nil {
+		if !sc.held && sc.handOver == nil || slices.Contains(inTree, sc) {
 			continue
 		}
 		var count [up + 1]int
 		for _, writers := range [...]bool{true, false} {
 			for _, member := range members {
-				if count[up] >= directPeers || count[hopeful] >= directDials || count[down] >= directReach {
+				if count[up] >= need || count[hopeful] >= directDials || count[down] >= directReach {
 					break
 				}
 				if writers == (s.graph.DeviceLevel(member, sc.id) >= authority.Write) && s.holds(member, sc) {
