@@ -51,7 +51,7 @@ func (s *scope) keyIsComing() bool {
 
 // turnToMakeKey is this device's share of keyTurns. Few have an early turn and most a late one, so however many are waiting, the first is nearly alone.
 func (v *Vault) turnToMakeKey() time.Duration {
-	return time.Duration(float64(keyTurns) * math.Log(1+float64(v.me[0])) / math.Log(256))
+	return time.Duration(float64(keyTurns) * math.Log(1+float64(v.me[16])) / math.Log(256)) // Envelopes go in the order of the first byte.
 }
 
 // awaitedEpochs counts those that a write could use if their envelopes came, and says when the last of them came.
