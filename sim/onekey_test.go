@@ -29,6 +29,7 @@ func wideNewsroom(t *testing.T) (*world, newsroom, []*peer) {
 // writeOnceKeyed writes as a real peer does, which waits for a key that is coming.
 func (n newsroom) writeOnceKeyed(by *peer, done *[]*write) {
 	if by.vault.KeyIsComing(vault.Scope{Space: n.id, ID: n.root}) {
+		by.settle()
 		n.w.after(5*time.Millisecond, func() { n.writeOnceKeyed(by, done) })
 	} else {
 		*done = append(*done, n.write(by, n.root, by.name))
@@ -81,7 +82,7 @@ func TestAKeyThatIsSlowInComingIsSealedOnceForEachReader(t *testing.T) {
 	}
 }
 
-func TestWritersMakeFewKeysWhileTheRemoversIsLate(t *testing.T) {
+func TestWritersMakeNoKeyWhileTheRemoversIsLate(t *testing.T) {
 	w, n, staff := wideNewsroom(t)
 	n.owner.uplink.rate = mbit(0.5)
 	count := w.keysSince()
@@ -90,9 +91,9 @@ func TestWritersMakeFewKeysWhileTheRemoversIsLate(t *testing.T) {
 	for i, p := range staff {
 		w.after(time.Duration(2+i)*70*time.Millisecond, func() { n.writeOnceKeyed(p, &writes) })
 	}
-	w.within(3*time.Second, "all are saved", allSaved(&writes, len(staff)))
-	if epochs, _ := count(); epochs > 3 {
-		t.Errorf("one removal made %d keys", epochs)
+	w.within(1800*time.Millisecond, "all are saved", allSaved(&writes, len(staff)))
+	if epochs, repeats := count(); epochs > 1 || repeats > 2*len(staff) {
+		t.Errorf("one removal made %d keys, and %d envelopes were sealed again", epochs, repeats)
 	}
 }
 

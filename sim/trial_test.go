@@ -214,6 +214,7 @@ func (tr *trial) edit(author *trialDevice, doc int, chunks []vault.Chunk) *timed
 	var try func()
 	try = func() {
 		if author.vault.KeyIsComing(tr.scopeOf(doc)) {
+			author.settle()
 			tr.w.after(5*time.Millisecond, try)
 		} else if err := tr.commit(e.write, doc, chunks); errors.Is(err, replicate.ErrHistoryToCome) {
 			tr.w.after(50*time.Millisecond, try)

@@ -42,11 +42,15 @@ func (s *scope) keyIsComing() bool {
 	if readers <= maxPromptReaders || s.cleanTip(nil, false) != nil {
 		return false
 	}
+	slack := s.v.node.Slack()
 	since, wait := *revokedAt, nextKeyPatience
 	if epochs > 0 {
+		if s.v.node.HurryKeys(s.Space, s.ID) < nextKeyPatience+slack { // A colleague may be sealing it.
+			return true
+		}
 		since, wait = latest, (wait+time.Duration(readers)*envelopeTakes)<<min(epochs-1, maxDoublings)
 	}
-	return now.Sub(since) < wait+s.v.turnToMakeKey()+s.v.node.Slack()
+	return now.Sub(since) < wait+s.v.turnToMakeKey()+slack
 }
 
 // turnToMakeKey is this device's share of keyTurns. Few have an early turn and most a late one, so however many are waiting, the first is nearly alone.

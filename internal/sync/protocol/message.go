@@ -263,10 +263,16 @@ type Receipt struct {
 type WantKeys struct {
 	Scope  authority.ScopeID
 	Device identity.DeviceID
-	// Again means that an earlier question did not help, and Useless that the stored envelopes may not.
+	// Again means that an earlier question did not help. Useless means that the stored envelopes may not, or in a first question, those that are coming.
 	Again, Useless bool
 	Epochs         []item.ID
 }
+
+// Urgent reports whether a write is waiting for the key.
+func (m *WantKeys) Urgent() bool { return m.Useless && !m.Again }
+
+// Desperate reports whether the envelopes that exist have not helped.
+func (m *WantKeys) Desperate() bool { return m.Useless && m.Again }
 
 // Fetch asks for one blob. A zero Resource means any that the asker may hold.
 type Fetch struct {

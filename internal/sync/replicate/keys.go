@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harborline/internal/authority"
 	"harborline/internal/identity"
@@ -13,12 +14,14 @@ import (
 
 // Devices do not reconcile envelopes. Each gets its own with the epoch, or as it
 // is made, and asks for any that it still lacks. A host answers from its store,
-// and once no envelope is on its way, has one reader make another.
+// and has one reader make another once none is on its way, or if a write is waiting.
 
 // wantedKeys are the epochs of a scope that this device cannot open.
 type wantedKeys struct {
 	epochs []item.ID
 	retry  backoff
+	// urgedAt is when a waiting write first hurried them, or zero, and urgeAt is when it may again.
+	urgedAt, urgeAt time.Time
 }
 
 // NeedKeys sets the epochs of a scope whose keys are asked of other peers, again
@@ -36,9 +39,28 @@ func (n *Node) NeedKeys(space authority.SpaceID, scope authority.ScopeID, epochs
 	case len(epochs) == 0:
 		*k = wantedKeys{}
 	case !slices.Equal(k.epochs, epochs):
-		k.epochs = slices.Clone(epochs)
+		k.epochs, k.urgedAt, k.urgeAt = slices.Clone(epochs), time.Time{}, time.Time{}
 		k.retry.start(s, keyPatience)
 	}
+}
+
+// HurryKeys says that a write is waiting for one of those. A colleague then seals it without waiting for its maker, which costs far less than another key would.
+// It returns for how long they have been hurried.
+func (n *Node) HurryKeys(space authority.SpaceID, scope authority.ScopeID) (hurried time.Duration) {
+	n.lock()
+	defer n.unlock()
+	s := n.spaces[space]
+	if s == nil || s.byScope[scope] == nil {
+		return 0
+	}
+	k := &s.byScope[scope].keys
+	k.urgedAt = earlier(k.urgedAt, n.now)
+	if hurried = n.now.Sub(k.urgedAt); len(k.epochs) > 0 && !n.now.Before(k.urgeAt) {
+		if k.urgeAt = n.now.Add(2*keyPatience + hurried + n.slack()); k.retry.wait > 0 {
+			k.retry.start(s, 0)
+		}
+	}
+	return hurried
 }
 
 func (sc *scope) tickKeys() {
@@ -50,7 +72,7 @@ func (sc *scope) tickKeys() {
 	m := &protocol.WantKeys{Scope: sc.id, Device: s.n.self, Again: k.retry.wait > 0, Epochs: k.epochs}
 	// An envelope that is only late must not be made again: in a crowd, that would make all of them later.
 	m.Useless = k.retry.wait == maxRetry || m.Again && slices.ContainsFunc(s.entries(k.epochs), func(e *entry) bool { return len(s.envelopes[address{e, s.n.self}]) > 0 })
-	m.Useless = m.Useless && !s.progress().swamped()
+	m.Useless = m.Useless && !s.progress().swamped() || !k.urgedAt.IsZero() && !m.Again
 	k.retry.again(s)
 	for _, c := range s.channels {
 		// A standby may have an envelope that the primary lacks, so it is asked if the first try failed.
@@ -82,7 +104,7 @@ func (k *keyRequests) onWantKeys(m *protocol.WantKeys) {
 		}
 		envelopes := s.envelopes[address{epoch, m.Device}]
 		stored = append(append(stored, envelopes[max(0, len(envelopes)-4):]...), s.entrusted(epoch, m.Device)...)
-		if len(envelopes) == 0 || m.Useless {
+		if len(envelopes) == 0 || m.Desperate() {
 			unanswered = append(unanswered, epoch.id)
 		}
 	}
@@ -150,7 +172,7 @@ func (sc *scope) haveSealed(m *protocol.WantKeys, from *channel) {
 		return
 	}
 	for _, c := range s.channels {
-		if c.host && c.takesQuestion(sc, m) && (!hasKey || m.Useless || c.progress().promised(sc)) {
+		if c.host && c.takesQuestion(sc, m) && (!hasKey || m.Desperate() || c.progress().promised(sc)) {
 			c.send(storedLane, m)
 		}
 	}
@@ -168,8 +190,9 @@ func (sc *scope) sealerFor(m *protocol.WantKeys) (reader *channel, hasKey bool) 
 		if c.host || c.mode != protocol.Full || !c.takesQuestion(sc, m) {
 			continue
 		}
-		if m.Useless || len(s.envelopes[address{epoch, c.link.peer}]) > 0 || s.graph.IsOwner(c.link.peer) {
-			return c, !m.Useless
+		busy := m.Urgent() && epoch != nil && epoch.signer.device == c.link.peer // It is sealing for everyone.
+		if m.Desperate() || !busy && (len(s.envelopes[address{epoch, c.link.peer}]) > 0 || s.graph.IsOwner(c.link.peer)) {
+			return c, !m.Desperate()
 		}
 		reader = cmp.Or(reader, c)
 	}
