@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -30,8 +31,10 @@ type branch struct {
 	// order has this device and the other members. Those who hold the most scopes come first, so that one link can serve a group and the scopes around it.
 	order []identity.DeviceID
 	// parents has one for each scope at most.
-	parents  []identity.DeviceID
-	hastened *rate.Limiter
+	parents []identity.DeviceID
+	// choosyUntil is set while it lacks a parent. Until then it waits for the best one, and afterwards it takes any peer.
+	choosyUntil time.Time
+	hastened    *rate.Limiter
 }
 
 // noteLive follows a live version's arrival on a device.
@@ -68,7 +71,19 @@ func (b *branch) climb(s *space) (served []*scope) {
 		}
 	}
 	slices.SortStableFunc(served, func(x, y *scope) int { return len(earlier[x]) - len(earlier[y]) })
-	return slices.DeleteFunc(served, func(sc *scope) bool { return !b.findParent(s, earlier[sc], was) })
+	until, lacking := cmp.Or(b.choosyUntil, s.n.now.Add(grace/2+s.n.slack())), false
+	choosy := s.n.now.Before(until)
+	served = slices.DeleteFunc(served, func(sc *scope) bool {
+		found, waiting := b.findParent(s, earlier[sc], was, choosy)
+		lacking = lacking || !found
+		return !found && (!waiting || !choosy)
+	})
+	if b.choosyUntil = (time.Time{}); lacking {
+		if b.choosyUntil = until; choosy {
+			s.routes.chooseAt(until)
+		}
+	}
+	return served
 }
 
 func (b *branch) sort(s *space) {
@@ -104,11 +119,11 @@ func (b *branch) before(sc *scope) (list []identity.DeviceID) {
 	return nil
 }
 
-// findParent keeps the parent that it has, or takes the first with room. Until there is one, a full one will do. It reports whether any is up or hopeful.
-func (b *branch) findParent(s *space, earlier, was []identity.DeviceID) bool {
+// findParent keeps the parent that it has, or takes the first with room. Until there is one, a full one will do. It also reports whether a call is under way.
+func (b *branch) findParent(s *space, earlier, was []identity.DeviceID, choosy bool) (found, calling bool) {
 	rt := &s.routes
 	if slices.ContainsFunc(b.parents, func(peer identity.DeviceID) bool { return slices.Contains(earlier, peer) }) {
-		return true
+		return true, false
 	}
 	candidates := slices.DeleteFunc(slices.Clone(was), func(peer identity.DeviceID) bool { return !slices.Contains(earlier, peer) })
 	for _, place := range colleagues.Parents(len(earlier), b.limit.Children()) {
@@ -132,7 +147,7 @@ func (b *branch) findParent(s *space, earlier, was []identity.DeviceID) bool {
 			roomy = c
 		}
 	}
-	if waiting > 0 { // A better one may yet answer, and each move costs a comparison.
+	if waiting > 0 && choosy { // A better one may yet answer, and each move costs a comparison.
 		if roomy = nil; full != nil && full.mode != protocol.Full {
 			full = nil
 		}
@@ -142,7 +157,7 @@ func (b *branch) findParent(s *space, earlier, was []identity.DeviceID) bool {
 		parent.setMode(protocol.Full)
 		b.parents = append(b.parents, parent.link.peer)
 	}
-	return parent != nil || waiting > 0
+	return parent != nil, waiting > 0
 }
 
 // feedsColleague reports whether this device pushes every write to another on a channel.

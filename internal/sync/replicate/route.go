@@ -129,6 +129,8 @@ func (rt *routes) choose() {
 		if rt.amongColleagues = !rt.toHosts() && s.graph != nil && !s.n.cfg.HostsOnly && !s.n.cfg.Community; rt.amongColleagues {
 			rt.toMembers()
 			s.evidence.callRemovers()
+		} else {
+			rt.branch.parents, rt.branch.choosyUntil = nil, time.Time{}
 		}
 		rt.toCarrier()
 		rt.toConfirmedHosts()
