@@ -170,7 +170,7 @@ func (rt *routes) reach(peer identity.DeviceID, mode protocol.Mode, ceiling time
 		case c.link.peer != peer:
 		case c.opener:
 			ours = c
-		case mode == protocol.Full && c.link.well() && (c.mode == mode || s.host && c.host): // A host raises its mode once it has the roster.
+		case mode == protocol.Full && (c.mode == mode && c.link.well() || s.host && c.host): // A host raises its mode once it has the roster. One that is only late is not called again.
 			theirs = c
 		}
 	}
