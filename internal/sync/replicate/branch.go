@@ -66,7 +66,7 @@ func (b *branch) climb(s *space) (served []*scope) {
 	}
 	earlier := map[*scope][]identity.DeviceID{}
 	for _, sc := range s.scopes {
-		if sc.held {
+		if sc.held && (sc.id != s.id.Public() || s.graph.DeviceLevel(s.n.self, sc.id) < authority.Write) { // Only another publisher's receipt saves a public write.
 			served, earlier[sc] = append(served, sc), b.before(sc)
 		}
 	}
