@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,8 +18,12 @@ func TestOverloadedHostsSupplyEachOtherBeforeTheirReaders(t *testing.T) {
 		w.after(time.Duration(i)*8*time.Millisecond, func() { n.writeSized(readers[i%4], fmt.Sprint("story", i%10), size) })
 	}
 	w.run(writes * 8 * time.Millisecond)
-	need := time.Duration(2 * writes * size / mbit(20) * float64(time.Second)) // One host sends both copies.
-	w.within(need*3/2, "the hosts have every write", storedBy(n.writes[len(n.writes)-writes:], n.hosts...))
+	taken := slices.DeleteFunc(slices.Clone(n.writes[len(n.writes)-writes:]), func(wr *write) bool { return !wr.isSaved() }) // The brake holds the rest.
+	if len(taken) < writes/5 {
+		t.Fatalf("the hosts took only %d writes", len(taken))
+	}
+	need := time.Duration(2 * float64(len(taken)) * size / mbit(20) * float64(time.Second)) // One host sends both copies.
+	w.within(need*3/2, "the hosts have every write that one has taken", storedBy(taken, n.hosts...))
 }
 
 func TestAReadersCatchUpInOneSpaceDoesNotHoldUpAnothersWrite(t *testing.T) {

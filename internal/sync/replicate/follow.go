@@ -298,7 +298,7 @@ func (fl *follower) queue(f *fed) (bytes int) {
 // half sent, and all of that is lost if the reader changes its source.
 func (fl *follower) tooLateForPieces(f *fed) bool {
 	c := fl.channel
-	return c.space.overloaded || c.lag.reasons&lagQueued != 0 || c.link.n.now.Sub(f.queuedAt) >= freshness.LagAfter
+	return c.space.brake.On() || c.lag.reasons&lagQueued != 0 || c.link.n.now.Sub(f.queuedAt) >= freshness.LagAfter
 }
 
 // listLarge sends ahead, without their blobs, the large versions that are queued. Small ones that pass them may build on them.

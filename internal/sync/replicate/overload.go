@@ -2,65 +2,102 @@ package replicate
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"harborline/internal/identity"
+	"harborline/internal/sync/brake"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/protocol"
 )
 
-// A host that is given a space's writes faster than it can pass them on says so. Each writer then keeps
-// its new versions on its own disk, and sends only one now and then, until the host has caught up.
+// A host that is given a space's writes faster than it and its carriers can pass them on says so, to the writers that package brake names.
+// Each then keeps its new versions on its own disk, and sends only one now and then, until the host has caught up.
 
 var errOverloaded = errors.New("the space's host is overloaded, so writes wait on this device and are sent as it catches up")
 
 // inspectOverload judges by the readers that wait for the uplink, or that cannot keep up. One with a slow link of its own costs the others nothing.
 func (s *space) inspectOverload(capacity float64) {
-	n := s.n
 	bytes := 0
 	for _, c := range s.channels {
 		if c.link.writer.path.Waiting() {
 			bytes += c.queue.liveBytes()
 		}
 	}
-	if s.overloaded || capacity > 0 && float64(bytes) >= capacity*tickEvery.Seconds() { // It will still be behind at the next look.
-		s.lateUntil = n.now.Add(tickEvery + lateLasts)
+	var strain brake.Strain
+	if s.host {
+		strain = s.readersStrain()
 	}
-	limit := overloadedAt
-	if s.overloaded {
-		limit = relievedAt
+	if capacity > 0 {
+		strain.Queue = time.Duration(float64(bytes) / capacity * float64(time.Second))
 	}
-	if overloaded := capacity > 0 && float64(bytes) >= capacity*limit.Seconds() || s.outrunsReaders(); overloaded != s.overloaded {
-		s.overloaded = overloaded
+	if s.brake.Judge(strain) {
 		s.wakeChannels()
+	}
+	if s.brake.On() { // Its writers have more, and will fill the uplink again.
+		s.lateUntil = s.n.now.Add(lateAfterBrake)
+	} else if strain.Queue >= tickEvery { // It will still be behind at the next look.
+		s.lateUntil = later(s.lateUntil, s.n.now.Add(tickEvery+lateLasts))
 	}
 }
 
-// outrunsReaders reports whether most of a host's readers are far behind, by its feed or by their own word. A few people cannot bring that about.
-func (s *space) outrunsReaders() bool {
-	readers, behind := 0, 0
+// readersStrain counts the readers that are far behind, by the feed, by their own word or by that of their carriers.
+func (s *space) readersStrain() (strain brake.Strain) {
+	var queued map[identity.DeviceID]bool
+	for _, c := range s.channels {
+		if c.feed.taken.copies > 0 && c.theirs&protocol.Overloaded != 0 && c.link.well() {
+			put(&queued, c.link.peer, true)
+		}
+	}
 	var people map[identity.PersonID]bool
 	for _, c := range s.channels {
 		if !c.feed.isReader() {
 			continue
 		}
-		if readers++; !c.follower.behind() && (!c.link.liveness.delayed || s.n.now.Sub(c.link.liveness.echoAt) >= freshness.LagAfter) {
+		strain.Readers++
+		trails := c.follower.behind() || c.link.liveness.delayed && s.n.now.Sub(c.link.liveness.echoAt) < freshness.LagAfter
+		if !trails && !queued[c.feed.feeding.using] {
 			continue
 		}
-		if chain, known := s.graph.ChainOf(c.link.peer); known {
-			put(&people, chain.Person(), true)
-			behind++
+		if person, known := s.graph.PersonOf(c.link.peer); known {
+			put(&people, person, true)
+			if strain.Behind++; trails {
+				strain.Trailing++
+			}
 		}
 	}
-	return len(people) >= manyBehind && 2*behind > readers
+	strain.People, strain.Carriers = len(people), len(queued)
+	return strain
+}
+
+// noteWriter follows a live version's arrival on a host.
+func (s *space) noteWriter(m *protocol.Item) {
+	if !s.brake.Add(s.n.now, m.Item.Author, sizeOf(m)) {
+		return
+	}
+	for _, c := range s.channels {
+		if c.link.peer == m.Item.Author {
+			c.wake()
+		}
+	}
+}
+
+// saysOverloaded reports whether the other end is a writer that this host holds back, or a host for which this peer carries more than it can send.
+func (c *channel) saysOverloaded() bool {
+	s := c.space
+	if c.host {
+		return c.feed.given != nil && s.brake.Queued()
+	}
+	return s.host && s.brake.Holds(c.link.peer)
 }
 
 // pushBack holds a writer's versions back from a host that is overloaded.
 type pushBack struct {
 	channel *channel
-	// until is when the next version may go.
-	until time.Time
+	pace    brake.Pace
+	// wasAsked is the answer of asked at the last look.
+	wasAsked bool
+	// lookAt is when a version that is waiting may go, or zero.
+	lookAt time.Time
 }
 
 // asked reports whether the other end has asked this device to hold its writes.
@@ -71,25 +108,35 @@ func (p *pushBack) asked() bool {
 
 // mayBeHeld reports whether an item belongs in largeLane, where it can wait without holding up keys and notes.
 func (p *pushBack) mayBeHeld(o *outgoing) bool {
-	return o.entry != nil && o.entry.kind.Carried() && p.asked()
+	return o.entry != nil && o.entry.kind.Carried() && (p.asked() || p.pace.Slow())
 }
 
-// holds reports whether the version at the head of largeLane must wait for its host.
+// holds reports whether the version at the head of largeLane must wait for its host, and if so books a look.
 func (p *pushBack) holds(o *outgoing) bool {
-	return p.mayBeHeld(o) && p.channel.link.writer.offsetOf(largeLane, o) == 0 && p.channel.link.n.now.Before(p.until)
+	c := p.channel
+	if asked := p.asked(); asked != p.wasAsked {
+		if p.wasAsked = asked; !asked {
+			p.pace.Release(c.link.n.now)
+		}
+	}
+	if !p.mayBeHeld(o) || c.link.writer.offsetOf(largeLane, o) > 0 || !c.link.n.now.Before(p.pace.Next()) {
+		return false
+	}
+	p.lookAt = p.pace.Next()
+	c.space.wakeAt(p.lookAt)
+	return true
 }
 
 // noteRelease follows the sending of a version. A large one stands for several small ones.
 func (p *pushBack) noteRelease(o *outgoing) {
-	if p.mayBeHeld(o) {
-		p.until = p.channel.link.n.now.Add(heldWriteEvery * time.Duration(1+o.size()/markedWriteBytes/2))
+	if c := p.channel; p.mayBeHeld(o) {
+		p.pace.Sent(c.link.n.now, p.asked(), 1+o.size()/markedWriteBytes/2, len(c.queue.lanes[largeLane]) > 1)
 	}
 }
 
-// inspect looks again at a channel whose writes are held.
-func (p *pushBack) inspect() {
-	c := p.channel
-	if !c.queue.laden && slices.ContainsFunc(c.queue.lanes[largeLane], p.mayBeHeld) {
-		c.wake()
+func (p *pushBack) tick() {
+	if p.channel.space.due(p.lookAt) {
+		p.lookAt = time.Time{}
+		p.channel.wake()
 	}
 }

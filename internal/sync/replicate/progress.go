@@ -97,7 +97,7 @@ func (p channelProgress) agreement(sc *scope) freshness.Progress {
 // claims returns what delivery adds to the standing that the other end is told.
 func (p channelProgress) claims(current bool) (st protocol.Standing) {
 	c, s := p.c, p.c.space
-	if s.overloaded && !c.host || s.asking.trailing && c == s.routes.primary {
+	if c.saysOverloaded() || s.asking.trailing && c == s.routes.primary {
 		st |= protocol.Overloaded
 	}
 	if c.lag.reasons != 0 && c.mode == protocol.Full && (current || s.host == c.host) {

@@ -8,6 +8,7 @@ import (
 	"harborline/internal/authority"
 	"harborline/internal/base/agenda"
 	"harborline/internal/identity"
+	"harborline/internal/sync/brake"
 	"harborline/internal/sync/freshness"
 	"harborline/internal/sync/gate"
 	"harborline/internal/sync/item"
@@ -48,8 +49,7 @@ type space struct {
 	flow uplink.Flow
 	// lateUntil is when its small writes go first again, after some have waited too long for the uplink.
 	lateUntil time.Time
-	// overloaded is set while this host asks the writers to hold back.
-	overloaded bool
+	brake     brake.Brake
 	// next is when tick must run.
 	next *agenda.Slot[*space]
 	// stirred is set while it is among the node's stirred spaces.
@@ -235,6 +235,7 @@ func (s *space) tick() {
 		c.hints.tick()
 		c.publicNews.tick()
 		c.follower.tick()
+		c.pushBack.tick()
 	}
 	s.tickAges()
 	s.steering.tick()

@@ -51,11 +51,17 @@ func (st *steering) lookIn(d time.Duration) { st.at = earlier(st.at, st.space.wa
 func (st *steering) noteLive(m *protocol.Item) {
 	s := st.space
 	now := s.n.now
+	if s.host {
+		s.noteWriter(m)
+	}
 	if st.traffic.Add(now, sizeOf(m)); now.Sub(st.sampledAt) < sampleEvery {
 		return
 	}
 	st.sampledAt = now
 	st.reportLoad()
+	if s.n.uplink.Full() || len(st.carrying) > 0 { // A second is too long to leave a flood unchecked.
+		s.inspectOverload(s.n.uplink.Load(now).Capacity)
+	}
 	if s.host && st.tree.Outgrown(st.traffic.Traffic(now), st.own()) {
 		st.lookIn(0)
 	}

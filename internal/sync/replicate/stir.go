@@ -19,14 +19,13 @@ func (n *Node) inspectSpaces() {
 	capacity, spaces := n.uplink.Load(n.now).Capacity, n.stirred
 	n.stirred = nil
 	for _, s := range spaces {
-		if s.host {
+		if s.host || s.relaying {
 			s.inspectOverload(capacity)
 		}
 		for _, c := range s.channels {
 			c.lag.inspect()
-			c.pushBack.inspect()
 		}
-		if s.stirred = false; s.overloaded || slices.ContainsFunc(s.channels, (*channel).owesAnything) {
+		if s.stirred = false; s.brake.On() || slices.ContainsFunc(s.channels, (*channel).owesAnything) {
 			s.stir()
 		}
 	}

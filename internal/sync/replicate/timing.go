@@ -68,6 +68,8 @@ const (
 const (
 	// lateLasts is how long one late write makes all its space's count as late.
 	lateLasts = 100 * time.Millisecond
+	// lateAfterBrake is how long they do after its writers were held back.
+	lateAfterBrake = 5 * time.Second
 	// minHedge is the least wait for a receipt before a second peer is asked.
 	minHedge = 100 * time.Millisecond
 	// hintDelay gathers hints, and hintPatience is how long a hinted item may
@@ -153,15 +155,6 @@ const (
 const (
 	// planGap is the least time between two choices of what to hold.
 	planGap = 250 * time.Millisecond
-)
-
-// Overload.
-const (
-	// A host is overloaded from when a space's live writes would take overloadedAt to leave its uplink, until they would take relievedAt.
-	overloadedAt = 4 * time.Second
-	relievedAt   = 2 * time.Second
-	// heldWriteEvery is how often a writer sends a small version all the same, so that someone who is typing is still saved.
-	heldWriteEvery = 2 * time.Second
 )
 
 // Carriers and their readers.
