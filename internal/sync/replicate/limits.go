@@ -50,8 +50,6 @@ const (
 	noteBytesPerVersion = 128
 	// Past fewParked items, what they need is left to the comparison that is under way.
 	fewParked = 32
-	// manyBehind is the fewest people whose falling behind makes a host hold its writers back.
-	manyBehind = 8
 	// maxExpected bounds the items that a host may have promised, and those that parked ones are remembered to have lacked.
 	maxExpected = 8192
 	// maxSeeds bounds the peers that a link or notice may name.
