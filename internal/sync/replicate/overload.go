@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -93,9 +94,14 @@ func (c *channel) saysOverloaded() bool {
 // pushBack holds a writer's versions back from a host that is overloaded.
 type pushBack struct {
 	channel *channel
-	pace    brake.Pace
-	// wasAsked is the answer of asked at the last look.
-	wasAsked bool
+	// hold is nil until a version has been sent under the brake.
+	hold *writerHold
+}
+
+type writerHold struct {
+	pace brake.Pace
+	// asked is the answer of pushBack.asked at the last look.
+	asked bool
 	// lookAt is when a version that is waiting may go, or zero.
 	lookAt time.Time
 }
@@ -108,35 +114,39 @@ func (p *pushBack) asked() bool {
 
 // mayBeHeld reports whether an item belongs in largeLane, where it can wait without holding up keys and notes.
 func (p *pushBack) mayBeHeld(o *outgoing) bool {
-	return o.entry != nil && o.entry.kind.Carried() && (p.asked() || p.pace.Slow())
+	return o.entry != nil && o.entry.kind.Carried() && (p.asked() || p.hold != nil && p.hold.pace.Slow())
 }
 
 // holds reports whether the version at the head of largeLane must wait for its host, and if so books a look.
 func (p *pushBack) holds(o *outgoing) bool {
-	c := p.channel
-	if asked := p.asked(); asked != p.wasAsked {
-		if p.wasAsked = asked; !asked {
-			p.pace.Release(c.link.n.now)
-		}
-	}
-	if !p.mayBeHeld(o) || c.link.writer.offsetOf(largeLane, o) > 0 || !c.link.n.now.Before(p.pace.Next()) {
+	c, h := p.channel, p.hold
+	if h == nil {
 		return false
 	}
-	p.lookAt = p.pace.Next()
-	c.space.wakeAt(p.lookAt)
+	if asked := p.asked(); asked != h.asked {
+		if h.asked = asked; !asked {
+			h.pace.Release(c.link.n.now)
+		}
+	}
+	if !p.mayBeHeld(o) || c.link.writer.offsetOf(largeLane, o) > 0 || !c.link.n.now.Before(h.pace.Next()) {
+		return false
+	}
+	h.lookAt = h.pace.Next()
+	c.space.wakeAt(h.lookAt)
 	return true
 }
 
 // noteRelease follows the sending of a version. A large one stands for several small ones.
 func (p *pushBack) noteRelease(o *outgoing) {
 	if c := p.channel; p.mayBeHeld(o) {
-		p.pace.Sent(c.link.n.now, p.asked(), 1+o.size()/markedWriteBytes/2, len(c.queue.lanes[largeLane]) > 1)
+		p.hold = cmp.Or(p.hold, &writerHold{asked: true})
+		p.hold.pace.Sent(c.link.n.now, p.asked(), 1+o.size()/markedWriteBytes/2, len(c.queue.lanes[largeLane]) > 1)
 	}
 }
 
 func (p *pushBack) tick() {
-	if p.channel.space.due(p.lookAt) {
-		p.lookAt = time.Time{}
+	if h := p.hold; h != nil && p.channel.space.due(h.lookAt) {
+		h.lookAt = time.Time{}
 		p.channel.wake()
 	}
 }
