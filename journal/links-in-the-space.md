@@ -16,6 +16,7 @@ clocks of two devices. And it took any file of the right size for the copy of an
 - **Any device that reads the original and writes the copy acts.** The maker goes at once, and the others after 2 to 4 s.
 - **The device keeps only an intent.** A row is stored before the copy is written, and becomes a link once the copy is there. The rows of 0.7.0 take the same way.
 - **Between two identities there is no link.** The row stays, and the process looks into its other identities in memory when something was missed.
+- **A version says how far its author's clock was from the hosts',** if that is over 2 s. Only this rule reads it. It takes two hosts that agree, or the only one.
 
 ## Options that lost
 
@@ -26,10 +27,13 @@ None of these was built. They lost on a counterexample.
 | Match a word between its two old neighbours, anywhere in the copy | "Why the harbour was shut" is blanked along with "The harbour was dredged" |
 | Write the link before the copy, naming it by its path | A note outlasts an erasure, and the path may be a source's name |
 | Mark the original | Its readers learn that it went somewhere closed |
+| Date every version by the hosts' clock | Retention erases by that date, so one wrong host could destroy history |
+| Keep a device's clock error in a note | After a clock is set back, a date fits both the old error and the new |
 | Erase the copy's history along with the blanking | That destroys on the word of a date. Its admins are told instead |
 
 ## Wrong guesses
 
+- We first required most of the hosts to call a clock wrong. That passed with one host, and did nothing in a real run with three: a device compares clocks only with its primary. It now asks its standby too, and only if the primary disagrees with it.
 - We took the date of a version that carries an edit to a moved story for that edit's. A merge keeps its parent's date, so a later edit passed for an earlier one. The date counts only if it differs from the parent's.
 - For a story that is listed in two places, we first stopped carrying redactions if any base was another text. After an erasure the nearest base often is, so nothing was carried.
 

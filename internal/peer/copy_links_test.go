@@ -308,22 +308,36 @@ func TestTheCopiesThatAnEarlierReleaseNotedGetLinks(t *testing.T) {
 }
 
 func TestAFileOfTheSameSizeIsNotTakenForTheCopyOfAnErasedText(t *testing.T) {
-	const photo, other, face, blurred, view = "news:photo.bin", "news:other.bin", "\x00A face.", "\x00Blurred.", "\x00A view."
+	const photo, copied, other = "news:photo.bin", "harbour:photo.bin", "news:other.bin"
+	const face, view = "\x00A face.", "\x00A view."
 	n := newColleagues(t)
+	admitSource(t, n.ana, "harbour")
 	base := n.ana.Write(photo, face, client.Saved).Version
 	n.ben.AwaitText(photo, face)
 	whileOffline(n.ben, func() {
-		n.ben.Write(photo, blurred+"1", client.Local)
-		n.ben.Write(photo, blurred, client.Local)
+		n.ben.Write(photo, "\x00Half blurred.", client.Local)
+		n.ben.Write(photo, "\x00Blurred.", client.Local)
 	})
-	row := rowOf070(t, n.ana, photo, len(face))
+	n.anaCopies(photo, copied)
 	n.ana.Write(other, view, client.Replicated)
-	n.ben.Start()
-	n.ana.AwaitText(photo, blurred)
-	must(n.ana.Erase(t.Context(), eraseOf(photo, base)))(t)
-	restartWithRow(t, n.ana, photo, row)
-	awaitWordOfACut(n.ana)
-	n.ana.Write("news:later.md", "Later.", client.Replicated)
-	n.cat.AwaitText("news:later.md", "Later.")
-	n.cat.AwaitText(other, view)
+	n.ana.Stop()
+	n.cat.Stop()
+	n.ben.Start().AwaitText(other, view)
+	n.ben.Write("news:later.md", "Later.", client.Replicated)
+	n.ben.Stop()
+	whileOffline(n.ana, func() {
+		n.ana.Write(photo, "\x00Another.", client.Local)
+		erasure := eraseOf(photo, base)
+		erasure.Timeout = client.Duration(time.Millisecond)
+		_, _ = n.ana.Erase(t.Context(), erasure) // No host confirms it yet.
+	})
+	n.ana.Start()
+	isGone := func(doc string) bool {
+		return client.CodeOf(errorOf(n.ana.Stat(t.Context(), testnet.Doc(doc)))) == client.CodeNotFound
+	}
+	until(t, "the alias to start", func() bool { return !isGone("harbour:tip") })
+	until(t, "a file to be held", func() bool { return isGone(copied) || isGone(other) })
+	if isGone(other) {
+		t.Error("a file that was no copy has been held")
+	}
 }

@@ -47,6 +47,9 @@ func (p *Peer) observeNode(e replicate.Event) {
 	case replicate.StateChanged:
 		p.watchers.Publish(events.Happening{Kind: schema.EventState, Scope: scope, Resource: e.Resource, Version: e.Version})
 	case replicate.BecameCurrent:
+		if p.role != mesh.RoleCommunity {
+			p.life.Go(func(ctx context.Context) { p.hostClock.Check(ctx, e.Space) })
+		}
 		if card := p.Self.Stored.Get(); card != nil && len(card.Retirements) > 0 {
 			p.upkeep.Mark(e.Space)
 			p.pokeAliases() // A key that replaces a retired one waits for current records.

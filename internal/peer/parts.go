@@ -23,6 +23,7 @@ import (
 	"harborline/internal/app/lookup/awaitsync"
 	"harborline/internal/app/lookup/catalog"
 	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/lookup/hostclock"
 	"harborline/internal/app/lookup/locate"
 	"harborline/internal/app/lookup/naming"
 	"harborline/internal/app/merging/copyredact"
@@ -74,6 +75,7 @@ type parts struct {
 	finder      *locate.Finder
 	Progress    *awaitsave.Tracker
 	disclosure  *disclosure.Checker
+	hostClock   hostclock.Clock
 	lateCuts    *copyredact.Watcher
 	Door        *door.Door
 	Publishing  *publishing.Service
@@ -271,7 +273,7 @@ func (p *Peer) wireParts(kept tables) {
 	}
 	p.lateCuts.Table, p.lateCuts.Catalog, p.lateCuts.Settler, p.lateCuts.Life = kept.sent, p.catalog, p.Documents.Settler(), p.life
 	p.lateCuts.Moves, p.lateCuts.TakeDown, p.lateCuts.Others = p.Documents.Moves(), p.Publishing.TakeDownForCut, p.otherWatchers
-	p.lateCuts.Now = func(authority.SpaceID) (time.Time, time.Duration) { return time.Now(), 0 }
+	p.lateCuts.Now = p.hostClock.Now
 	*p.Door = door.Door{
 		Node: p.node, Vault: p.vault, Finder: p.finder, Settler: p.Documents.Settler(), Guard: p.disclosure.Guard, Guests: p.Guests,
 		Hear: door.Hosts{Waiter: p.Arrival}.Hear, LateCuts: p.lateCuts,

@@ -82,6 +82,8 @@ type Config struct {
 	ArchiveBatch int
 	// TypingSlack lets a test on a slow machine have edits count as made together for this much longer.
 	TypingSlack time.Duration
+	// ClockError lets a test have versions and links dated by a clock that is so far ahead.
+	ClockError time.Duration
 	// NoSettling lets a test have a writer send its work and be gone before it merges anything unasked.
 	NoSettling bool
 	// GuestPauseSlack lets a test lengthen the pause in typing that a share waits for.

@@ -18,6 +18,7 @@ import (
 	"harborline/internal/app/local/self"
 	"harborline/internal/app/local/upkeep"
 	"harborline/internal/app/lookup/events"
+	"harborline/internal/app/lookup/hostclock"
 	"harborline/internal/app/merging/resolve"
 	"harborline/internal/app/merging/typing"
 	"harborline/internal/app/status/operator"
@@ -135,6 +136,7 @@ func (p *Peer) open() error {
 		Device: p.device, Home: p.home, Role: p.role, Stored: kept.card,
 		IsAlias: p.cover.everyday != nil, Forgetful: visit.Device != nil, Fleeting: visit.Device != nil && visit.First, OnDemand: p.config.OnDemand,
 	}
+	p.hostClock = hostclock.Clock{Table: kept.leads, Own: p.ownClock, Failed: func(err error) { p.life.LogFailure("storing how far the clock is off", err) }}
 	if err := p.openStore(); err != nil {
 		return err
 	}
@@ -250,9 +252,11 @@ func (p *Peer) openStore() (err error) {
 	if p.Self.Forgetful {
 		exportDir = ""
 	}
+	p.hostClock.Node = p.node
 	p.vault = vault.New(vault.Config{
 		Device: p.device, Node: p.node, Observe: p.observeVault, ExportDir: exportDir, Exporting: p.noteUnsent, Log: p.log,
 		ExportKey: p.everyday().home.Key(), RemarkWords: comments.Words, HideFileTimes: p.role == mesh.RoleSource || p.Self.IsAlias,
+		Now: p.ownClock, Lead: p.hostClock.Lead,
 		Harm: func(of vault.Doc, head, other item.ID) (vault.Harm, error) {
 			return p.settler().Harm(p.life.Ctx, of, head, other)
 		},
@@ -264,6 +268,8 @@ func (p *Peer) openStore() (err error) {
 	p.settling = p.newSettleWatcher()
 	return nil
 }
+
+func (p *Peer) ownClock() time.Time { return time.Now().Add(p.config.ClockError) }
 
 // sideDisk is for the files that are kept beside the store. They end with the process if that does.
 func (p *Peer) sideDisk() store.FS {

@@ -1,10 +1,13 @@
 package peer
 
 import (
+	"time"
+
 	"harborline/internal/app/local/contacts"
 	"harborline/internal/app/local/home"
 	"harborline/internal/app/local/links"
 	"harborline/internal/app/local/self"
+	"harborline/internal/app/lookup/hostclock"
 	"harborline/internal/app/merging/copyredact"
 	"harborline/internal/app/merging/moves"
 	"harborline/internal/app/people/invitations"
@@ -27,6 +30,7 @@ type tables struct {
 	invitations home.Table[invitations.ID, invitations.Invitation]
 	unreleased  home.Table[item.ResourceID, publishing.Unreleased]
 	sent        copyredact.Table
+	leads       hostclock.Table
 }
 
 func loadTables(h *home.Home) (t tables, err error) {
@@ -43,6 +47,9 @@ func loadTables(h *home.Home) (t tables, err error) {
 		return t, err
 	}
 	if t.sent, err = home.LoadTable[item.ResourceID, []copyredact.Sent](h, "sent.json"); err != nil {
+		return t, err
+	}
+	if t.leads, err = home.LoadTable[authority.SpaceID, time.Duration](h, "clocks.json"); err != nil {
 		return t, err
 	}
 	if t.card, err = self.LoadCard(h); err != nil {

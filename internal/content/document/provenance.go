@@ -41,6 +41,8 @@ type Provenance struct {
 	Action Action
 	// Written is when the version was made.
 	Written time.Time
+	// Lead is how far the clock of the space's hosts was ahead of its author's, if one was plainly wrong. With [Mirrored], that is the other side's author.
+	Lead time.Duration
 	// Since is when the document took its path, in Unix nanoseconds, or zero if that is not known.
 	Since int64
 	// Successor, with [MovedAway], is the document's new resource.
@@ -117,12 +119,20 @@ func parseShown(r *flat.Reader) Shown {
 // movedHereFrom is how [MovedHere] is stored if it has an origin.
 const movedHereFrom = MovedHere | 0x80
 
+// withLead is set in a stored action that [Provenance.Lead] follows.
+const withLead Action = 0x40
+
 func (p *Provenance) append(b []byte) []byte {
 	action := p.Action
 	if action == MovedHere && p.Origin != (item.ResourceID{}) {
 		action = movedHereFrom
 	}
-	b = binary.BigEndian.AppendUint64(append(b, byte(action)), uint64(p.Written.UnixNano()))
+	if p.Lead == 0 && action&withLead == 0 {
+		b = append(b, byte(action))
+	} else {
+		b = binary.BigEndian.AppendUint64(append(b, byte(action|withLead)), uint64(p.Lead))
+	}
+	b = binary.BigEndian.AppendUint64(b, uint64(p.Written.UnixNano()))
 	b = binary.BigEndian.AppendUint64(b, uint64(p.Since))
 	switch action {
 	case MovedAway:
@@ -135,7 +145,12 @@ func (p *Provenance) append(b []byte) []byte {
 }
 
 func parseProvenance(r *flat.Reader) (p Provenance) {
-	p.Action, p.Written, p.Since = Action(r.Uint8()), time.Unix(0, int64(r.Uint64())), int64(r.Uint64())
+	if p.Action = Action(r.Uint8()); p.Action&withLead != 0 {
+		if p.Lead = time.Duration(r.Uint64()); p.Lead != 0 {
+			p.Action &^= withLead
+		}
+	}
+	p.Written, p.Since = time.Unix(0, int64(r.Uint64())), int64(r.Uint64())
 	switch p.Action {
 	case MovedAway:
 		p.Successor = r.Key()

@@ -79,8 +79,10 @@ type Config struct {
 	HideFileTimes bool
 	// NeverWait is for a caller that drives the clock itself, and so does any waiting for [Vault.KeyIsComing].
 	NeverWait bool
-	Now       func() time.Time
-	Log       *slog.Logger
+	// Lead, if set, returns the [document.Provenance.Lead] of a version that is written now.
+	Lead func(authority.SpaceID) time.Duration
+	Now  func() time.Time
+	Log  *slog.Logger
 }
 
 // Vault is one device's documents and keys.

@@ -30,6 +30,8 @@ type Entry struct {
 	// Time is the file's own date, and Written is when the version was made.
 	Time, Written time.Time
 	Action        document.Action
+	// Lead is [document.Provenance.Lead]. A listing leaves it out.
+	Lead time.Duration
 	// Since orders the documents that have one path: the least keeps the name, and then the least Resource.
 	Since int64
 	// Successor is the resource that a document became when it moved away.
@@ -81,7 +83,7 @@ func (ver *version) entry() Entry {
 		Scope: Scope{ver.item.Space, ver.item.Scope}, Resource: ver.item.Resource, Version: ver.item.ID,
 		Parents: ver.item.Parents, Author: ver.item.Author,
 		Path: ver.Path, Size: ver.Size(), Mode: ver.Mode, Time: ver.Time, Deleted: ver.Deleted,
-		Written: ver.Written, Action: ver.Action, Since: ver.Since, Successor: ver.Successor, Serial: ver.serial,
+		Written: ver.Written, Lead: ver.Lead, Action: ver.Action, Since: ver.Since, Successor: ver.Successor, Serial: ver.serial,
 		Marks: ver.Marks, Shows: ver.Shows, Asks: ver.asks(),
 	}
 }

@@ -40,6 +40,8 @@ type Write struct {
 	Again bool
 	// Check, if set, can refuse the write once its content has been read. This device makes no other write to the document meanwhile.
 	Check func() error
+	// Lead, with [document.Mirrored], is that of the version which is passed on.
+	Lead time.Duration
 	// Mode defaults to the parent's, and Time to now.
 	Mode   fs.FileMode
 	Time   time.Time
@@ -333,6 +335,9 @@ func (e *edit) describe(w Write) (err error) {
 		e.meta.Time = now
 	}
 	e.meta.Provenance = document.Provenance{Action: w.Action, Origin: w.Origin, Written: now, Since: now.UnixNano(), Edits: slices.Clone(w.Edits)}
+	if e.meta.Lead = w.Lead; w.Action != document.Mirrored && e.s.v.config.Lead != nil {
+		e.meta.Lead = e.s.v.config.Lead(e.s.Space)
+	}
 	if err := e.carryAsks(w); err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func (w *Watcher) Crossed(ctx context.Context, docs []vault.Doc) bool {
 			switch {
 			case err != nil || outcome.CrossedWithin(tellFor):
 				return true
-			case !known || outcome.Crossed != 0 || time.Since(t.At) > watchFor || slices.Contains(w.Catalog.Vault.Trail(t.Original).Docs, docs[i]):
+			case !known || outcome.Crossed != 0 || w.isOld(t) || slices.Contains(w.Catalog.Vault.Trail(t.Original).Docs, docs[i]):
 			case w.wasCrossed(ctx, t):
 				return true
 			case !slices.Contains(docs, t.Original):
@@ -88,7 +88,7 @@ func (w *Watcher) wasCrossed(ctx context.Context, t text) bool {
 
 // isLater reports whether a version was plainly made after a text went. An edit that has waited is dated when it was taken in, so it may be of any age.
 func isLater(version vault.Entry, t text) bool {
-	return version.Action != document.Accepted && await.Earliest(version.Time, version.Written).After(t.At.Add(clockSlack))
+	return version.Action != document.Accepted && await.Earliest(version.Time, version.Written).Add(version.Lead).After(t.At.Add(clockSlack))
 }
 
 func (w *Watcher) takesOut(ctx context.Context, t text, doc vault.Doc, r replicate.Revision) bool {
@@ -99,7 +99,7 @@ func (w *Watcher) takesOut(ctx context.Context, t text, doc vault.Doc, r replica
 		return false
 	case version.Action == document.MovedAway: // Out of sight, anything may have been taken out.
 		_, inSight := w.Catalog.Vault.Successor(version)
-		return !inSight && version.Written.Before(t.At)
+		return !inSight && version.Written.Add(version.Lead).Before(t.At)
 	}
 	in := revival.Scope{In: doc.Scope, Vault: w.Catalog.Vault, Node: w.Catalog.Node}
 	return r.AfterGap || in.TakesOut(ctx, version, vault.Entry{Scope: t.Original.Scope, Resource: t.Original.Resource, Version: t.Version})

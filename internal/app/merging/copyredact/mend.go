@@ -16,7 +16,7 @@ import (
 // lookAt gives all that was made of a text what the text has missed, if some news may bear on that.
 func (w *Watcher) lookAt(ctx context.Context, key copylink.Key, news []arrival) error {
 	t, known := w.text(key)
-	if !known || time.Since(t.At) > watchFor {
+	if !known || w.isOld(t) {
 		return nil
 	}
 	trail := w.follow(t, t.Original)
@@ -38,7 +38,7 @@ func (w *Watcher) mayBearOn(t text, a arrival) bool {
 	}
 	version, err := w.Catalog.Vault.Stat(a.Scope, a.Resource, a.version)
 	if a.Doc == t.copied() { // It may have come after its link.
-		return err != nil || len(version.Parents) == 0 || version.Author == t.By && !version.Written.After(t.At.Add(writtenWithin))
+		return err != nil || len(version.Parents) == 0 || version.Author == t.By && !version.Written.Add(version.Lead).After(t.At.Add(writtenWithin))
 	}
 	return err != nil || version.Deleted || version.Action == document.Declined || a.version == t.Version || !isLater(version, t)
 }

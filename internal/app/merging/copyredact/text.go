@@ -97,6 +97,11 @@ func (w *Watcher) levelOf(device identity.DeviceID, in vault.Scope) (level autho
 	return level
 }
 
+func (w *Watcher) isOld(t text) bool {
+	now, _ := w.Now(t.Original.Scope.Space)
+	return now.Sub(t.At) > watchFor
+}
+
 func (w *Watcher) mayWrite(in vault.Scope) bool {
 	level, _ := w.Catalog.LevelIn(in) // on failure it is none
 	return level >= authority.Write

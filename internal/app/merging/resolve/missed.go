@@ -242,26 +242,26 @@ func (j *joiner) addMissed(m *Missed) error {
 // crosses reports whether an edit that had not been seen was made before a text was taken. Both are dated by the hosts' clock.
 func (j *joiner) crosses(edit *draft, t Taken) bool {
 	passedOn := edit.Action == document.Mirrored
-	if learned, noted := t.Learned[edit.Author]; noted && learned.Before(t.At) && !passedOn {
-		t.At = learned
+	if learned, noted := t.Learned[edit.Author]; noted && learned.Add(edit.Lead).Before(t.At) && !passedOn {
+		t.At = learned.Add(edit.Lead)
 	}
 	switch {
 	case t.Twin:
 		return true
 	case edit.Action == document.Accepted && j.hasDateOfAnEdit(edit):
-		return edit.Time.Before(t.At)
+		return edit.Time.Add(edit.Lead).Before(t.At)
 	case edit.Action == document.Accepted: // It is carried here from a document that this one was made of. Further along the trail, that is the original.
 		return len(edit.Parents) == 1 && j.resource == t.Original.Resource && !j.onlyLaterEditsFollow(t)
 	case edit.Author == t.By && !passedOn:
 		return false
-	case edit.Written.Before(t.At) && !passedOn:
+	case edit.Written.Add(edit.Lead).Before(t.At) && !passedOn:
 		return true
 	}
 	// A guest's save, or a file's, is older than its version. A date from before its parent's is not that of an edit.
-	saved := edit.Time
+	saved := edit.Time.Add(edit.Lead)
 	return saved.Before(t.At) && slices.ContainsFunc(edit.Parents, func(id item.ID) bool {
 		parent, err := j.load(id)
-		return err != nil || parent.Time.Before(saved)
+		return err != nil || parent.Time.Add(parent.Lead).Before(saved)
 	})
 }
 

@@ -242,7 +242,7 @@ func (r *round) writeOn(parents []item.ID, v vault.Revision) error {
 	if err != nil {
 		return err
 	}
-	w := vault.Write{Resource: r.Resource, Parents: parents, Unbased: len(parents) == 0, Time: v.Time, Action: document.Mirrored}
+	w := vault.Write{Resource: r.Resource, Parents: parents, Unbased: len(parents) == 0, Time: v.Time, Lead: content.Entry.Lead, Action: document.Mirrored}
 	w.Edits = typing.Passed(r.settler(), vault.Doc{Scope: r.group, Resource: r.copyID()}, v.Version, v.Parents)
 	made, err := r.Vault.Put(r.ctx, r.team, w, content)
 	if err == nil {
