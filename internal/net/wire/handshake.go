@@ -21,7 +21,7 @@ type Protocol string
 
 const (
 	// Sync carries the records and content of spaces.
-	Sync Protocol = "harborline-sync/7"
+	Sync Protocol = "harborline-sync/8"
 	// Mesh carries the directory, mailboxes and splices.
 	Mesh Protocol = "harborline-mesh/2"
 
