@@ -116,7 +116,7 @@ func fill(input []byte, r io.Reader) (_ []byte, last bool, _ error) {
 		if len(input) == cap(input) {
 			input = slices.Grow(input, min(3*len(input), window-len(input)))
 		}
-		n, err := r.Read(input[len(input):cap(input)])
+		n, err := r.Read(input[len(input):min(cap(input), window)])
 		input = input[:len(input)+n]
 		if errors.Is(err, io.EOF) {
 			return input, true, nil
