@@ -45,7 +45,10 @@ func hostKeys(t *testing.T, p *testnet.Peer, space string) (keys []string) {
 func rawID(t *testing.T, id string) string { return string(must(hex.DecodeString(id))(t)) }
 
 func TestNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testNobodySeesTheEverydayKeyWithASourcesSpace)
+}
+
+func testNobodySeesTheEverydayKeyWithASourcesSpace(t *testing.T) {
 	meetTwoSources(t, 19, false) // the largest network in which a space has three hosts
 }
 
@@ -122,7 +125,10 @@ func meetTwoSources(t *testing.T, peers int, wantTold bool) {
 }
 
 func TestASourcesSpaceKeepsOffANewsroomsOwnPeer(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesSpaceKeepsOffANewsroomsOwnPeer)
+}
+
+func testASourcesSpaceKeepsOffANewsroomsOwnPeer(t *testing.T) {
 	hosts := testnet.Community(t, 3)
 	own := hosts[0]
 	sam := testnet.Device(t, "sam", own)
@@ -216,7 +222,10 @@ func TestASourcesSpaceWorksAsAnyOther(t *testing.T) {
 }
 
 func TestASourceNeverReplacesAFile(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourceNeverReplacesAFile)
+}
+
+func testASourceNeverReplacesAFile(t *testing.T) {
 	rita := testnet.Device(t, "rita", testnet.Community(t, 1)...)
 	source, _ := admitSource(t, rita, "tips")
 	source.Write("tips:scan.txt", "first", client.Saved)
@@ -233,7 +242,10 @@ func TestASourceNeverReplacesAFile(t *testing.T) {
 }
 
 func TestOnlyAnUnusedSourceLinkCanBeReplaced(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testOnlyAnUnusedSourceLinkCanBeReplaced)
+}
+
+func testOnlyAnUnusedSourceLinkCanBeReplaced(t *testing.T) {
 	ctx, rita := t.Context(), testnet.Device(t, "rita", testnet.Community(t, 1)...)
 	lost := must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips"}))(t)
 	_, err := rita.InviteSource(ctx, client.SourceRequest{Name: "tips"})

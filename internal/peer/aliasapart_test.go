@@ -45,10 +45,8 @@ func warnsOf(words string) func(client.Status) bool {
 }
 
 func TestTheNeedForAProxyTravelsWithAnAlias(t *testing.T) {
-	t.Parallel()
 	for _, how := range []string{"recovered", "linked"} {
-		t.Run(how, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, how, func(t *testing.T) {
 			ctx, key, hosts, far := t.Context(), identity.NewRecovery(), testnet.Community(t, 1), testnet.Community(t, 1)[0]
 			laptop, next := deviceOf(t, key, hosts), testnet.New(t, peer.InitOptions{Name: "Sam", Recovery: key}, hosts...)
 			if how == "linked" {
@@ -93,7 +91,10 @@ func TestTheNeedForAProxyTravelsWithAnAlias(t *testing.T) {
 
 // A colleague who knows nothing of the source picks its host for a space of theirs.
 func TestTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace)
+}
+
+func testTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace(t *testing.T) {
 	hosts, far := testnet.Community(t, 2), testnet.Community(t, 1)[0]
 	rita, editor := testnet.New(t, peer.InitOptions{Name: "Rita"}, hosts...), testnet.Device(t, "Ed", hosts...)
 	var shown atomic.Bool
@@ -125,7 +126,10 @@ func TestTheEverydayKeyNeverCallsASourcesHostThatHostsAnotherSpace(t *testing.T)
 
 // The source's host is the only community peer left, and so keeps her mail.
 func TestTheEverydayKeyNeverCallsASourcesHostThatBecomesAHomePeer(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheEverydayKeyNeverCallsASourcesHostThatBecomesAHomePeer)
+}
+
+func testTheEverydayKeyNeverCallsASourcesHostThatBecomesAHomePeer(t *testing.T) {
 	near, far := testnet.Community(t, 1)[0], testnet.Community(t, 1)[0]
 	rita := testnet.Device(t, "Rita", near)
 	must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true, Hosts: []string{far.Self.Card}}))(t)
@@ -142,7 +146,10 @@ func TestTheEverydayKeyNeverCallsASourcesHostThatBecomesAHomePeer(t *testing.T) 
 }
 
 func TestTheEverydayKeyPassesOverASourcesHosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheEverydayKeyPassesOverASourcesHosts)
+}
+
+func testTheEverydayKeyPassesOverASourcesHosts(t *testing.T) {
 	hosts := testnet.Community(t, 4)
 	rita := testnet.Device(t, "Rita", hosts...)
 	rita.AwaitStatus("the directory", func(s client.Status) bool { return s.Directory == len(hosts) })
@@ -173,7 +180,10 @@ func TestTheEverydayKeyPassesOverASourcesHosts(t *testing.T) {
 }
 
 func TestASourcesLinkNamesNoHostWhileThereAreOtherPeers(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesLinkNamesNoHostWhileThereAreOtherPeers)
+}
+
+func testASourcesLinkNamesNoHostWhileThereAreOtherPeers(t *testing.T) {
 	rita := testnet.Device(t, "Rita", testnet.Community(t, 6)...)
 	link := must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t).Link
 	hosts := hostKeys(t, rita, "tips")

@@ -34,7 +34,10 @@ func aliasHomes(t *testing.T, p *testnet.Peer) int {
 }
 
 func TestDeletingASourcesSpaceClosesItsAliasOnEveryDevice(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testDeletingASourcesSpaceClosesItsAliasOnEveryDevice)
+}
+
+func testDeletingASourcesSpaceClosesItsAliasOnEveryDevice(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	rita := testnet.New(t, peer.InitOptions{Name: "rita"}, hosts...)
 	rita.Config.ReviewEvery = 50 * time.Millisecond
@@ -60,7 +63,10 @@ func TestDeletingASourcesSpaceClosesItsAliasOnEveryDevice(t *testing.T) {
 }
 
 func TestASourceMovesFromTheEverydayKeyToAnAlias(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourceMovesFromTheEverydayKeyToAnAlias)
+}
+
+func testASourceMovesFromTheEverydayKeyToAnAlias(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 1)
 	rita := testnet.Device(t, "rita", hosts...)
 	newSpace(t, rita, "paper", hosts...)

@@ -126,7 +126,10 @@ func TestTheGuardOfASourcesHostHoldsOnEveryRoute(t *testing.T) {
 }
 
 func TestAnAliasNeverCallsALaterHostThatKnowsTheEverydayKey(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnAliasNeverCallsALaterHostThatKnowsTheEverydayKey)
+}
+
+func testAnAliasNeverCallsALaterHostThatKnowsTheEverydayKey(t *testing.T) {
 	s, newsroom := newFarSource(t), testnet.Community(t, 1)[0]
 	newSpace(t, s.rita, "paper", newsroom)
 	s.invite(t)
@@ -142,7 +145,10 @@ func TestAnAliasNeverCallsALaterHostThatKnowsTheEverydayKey(t *testing.T) {
 }
 
 func TestAReporterIsToldOfAHostThatKnewHerBeforeTheUpgrade(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAReporterIsToldOfAHostThatKnewHerBeforeTheUpgrade)
+}
+
+func testAReporterIsToldOfAHostThatKnewHerBeforeTheUpgrade(t *testing.T) {
 	s := newFarSource(t)
 	must(s.rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t)
 	if status := must(s.rita.Status(t.Context()))(t); warnsOf("everyday key")(status) {

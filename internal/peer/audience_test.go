@@ -194,7 +194,10 @@ func TestPublishingCleansByDefault(t *testing.T) {
 }
 
 func TestWhateverASourceWritesIsCleanedOrHeld(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testWhateverASourceWritesIsCleanedOrHeld)
+}
+
+func testWhateverASourceWritesIsCleanedOrHeld(t *testing.T) {
 	ctx, memo := t.Context(), signedMemo(t)
 	source := testnet.New(t, peer.InitOptions{Source: true})
 	source.Config.Listen = ""

@@ -15,7 +15,10 @@ import (
 )
 
 func TestAPeerStartsThoughSectorsCannotBeRead(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAPeerStartsThoughSectorsCannotBeRead)
+}
+
+func testAPeerStartsThoughSectorsCannotBeRead(t *testing.T) {
 	host := testnet.Community(t, 1)[0]
 	rita, disk := testnet.New(t, peer.InitOptions{Name: "rita"}, host), &crashfs.BadSectors{FS: store.OS}
 	rita.Config.FS = disk

@@ -10,7 +10,10 @@ import (
 )
 
 func TestASourcesLargeFileIsPaddedCoarselyWhereverItGoes(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesLargeFileIsPaddedCoarselyWhereverItGoes)
+}
+
+func testASourcesLargeFileIsPaddedCoarselyWhereverItGoes(t *testing.T) {
 	ctx, rita := t.Context(), testnet.Device(t, "rita", testnet.Community(t, 1)...)
 	source, _ := admitSource(t, rita, "tips")
 	file := make([]byte, 1_100_000)

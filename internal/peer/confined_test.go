@@ -11,7 +11,10 @@ import (
 )
 
 func TestAConfinedDeviceLearnsOfNothingButItsSpaces(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAConfinedDeviceLearnsOfNothingButItsSpaces)
+}
+
+func testAConfinedDeviceLearnsOfNothingButItsSpaces(t *testing.T) {
 	host, ctx := testnet.Community(t, 1)[0], t.Context()
 	laptop, colleague := testnet.Device(t, "reporter", host), testnet.Device(t, "colleague", host)
 	for _, name := range []string{"paper", "payroll"} {
@@ -70,7 +73,10 @@ func wantKeptFromPhones(t *testing.T, what string, err error) {
 }
 
 func TestAnIdentityThatBeganOnAPhoneGetsNoAliasOnAnyDevice(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAnIdentityThatBeganOnAPhoneGetsNoAliasOnAnyDevice)
+}
+
+func testAnIdentityThatBeganOnAPhoneGetsNoAliasOnAnyDevice(t *testing.T) {
 	host, ctx := testnet.Community(t, 1)[0], t.Context()
 	phone := beganOnAPhone(t, host)
 	newSpace(t, phone.Peer, "paper", host)
@@ -87,7 +93,10 @@ func TestAnIdentityThatBeganOnAPhoneGetsNoAliasOnAnyDevice(t *testing.T) {
 }
 
 func TestASourcesSpaceIsNotEntrustedToSomeoneWhoBeganOnAPhone(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesSpaceIsNotEntrustedToSomeoneWhoBeganOnAPhone)
+}
+
+func testASourcesSpaceIsNotEntrustedToSomeoneWhoBeganOnAPhone(t *testing.T) {
 	host, ctx := testnet.Community(t, 1)[0], t.Context()
 	rita, ann, pia := newDecider(t, "Rita", host), newDecider(t, "Ann", host), beganOnAPhone(t, host)
 	must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
@@ -99,7 +108,10 @@ func TestASourcesSpaceIsNotEntrustedToSomeoneWhoBeganOnAPhone(t *testing.T) {
 }
 
 func TestASourcesSpaceFromBeforeAliasesIsKeptFromPhones(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesSpaceFromBeforeAliasesIsKeptFromPhones)
+}
+
+func testASourcesSpaceFromBeforeAliasesIsKeptFromPhones(t *testing.T) {
 	host, ctx := testnet.Community(t, 1)[0], t.Context()
 	rita, pia := newDecider(t, "Rita", host), beganOnAPhone(t, host)
 	must(rita.Running.Spaces.CreateWith(ctx, client.SpaceRequest{Name: "old"}, peer.AnyHosts))(t)

@@ -324,7 +324,10 @@ func testAnAnswerOfAccessSaysWhenItIsOld(t *testing.T) {
 }
 
 func TestAReporterAbandonsTheHostOfASourcesSpace(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAReporterAbandonsTheHostOfASourcesSpace)
+}
+
+func testAReporterAbandonsTheHostOfASourcesSpace(t *testing.T) {
 	ctx, hosts, key := t.Context(), testnet.Community(t, 2), identity.NewRecovery()
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana", Recovery: key}, hosts[0]).Start()
 	ana.AwaitStatus("to attach", func(s client.Status) bool { return s.Attached })

@@ -90,7 +90,10 @@ func TestAnOfflineRetirementIsSignedOnceNoHostsAreFound(t *testing.T) {
 }
 
 func TestUnseenHostsCanBeGivenUpOffline(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testUnseenHostsCanBeGivenUpOffline)
+}
+
+func testUnseenHostsCanBeGivenUpOffline(t *testing.T) {
 	d := newHostlessDesk(t)
 	d.desktop.Stop()
 	d.retireOffline("desk")

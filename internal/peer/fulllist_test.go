@@ -19,7 +19,10 @@ func fillList(p *testnet.Peer, kind string) {
 }
 
 func TestAFullListKeepsSpacesAndSources(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAFullListKeepsSpacesAndSources)
+}
+
+func testAFullListKeepsSpacesAndSources(t *testing.T) {
 	ctx, key, hosts := t.Context(), identity.NewRecovery(), testnet.Community(t, 1)
 	laptop, editor := deviceOf(t, key, hosts), testnet.Device(t, "editor", hosts...)
 	fillList(laptop, ownlist.ContactEntry)

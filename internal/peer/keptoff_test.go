@@ -20,7 +20,10 @@ func keepOffItself(t *testing.T, p *testnet.Peer, space string) {
 }
 
 func TestTheStatusNamesNothingOfASpaceThatIsKeptOff(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheStatusNamesNothingOfASpaceThatIsKeptOff)
+}
+
+func testTheStatusNamesNothingOfASpaceThatIsKeptOff(t *testing.T) {
 	hosts := testnet.Community(t, 3)
 	sam, colleague := testnet.Device(t, "Sam", hosts...), testnet.Device(t, "Zoltan", hosts...)
 	newSpace(t, sam, "probe")

@@ -21,7 +21,10 @@ func wantNothingAwaited(t *testing.T, next, lost *testnet.Peer, key *identity.Re
 }
 
 func TestTheSuccessorsOfALostSpacesHostsEndTheWaitForIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheSuccessorsOfALostSpacesHostsEndTheWaitForIt)
+}
+
+func testTheSuccessorsOfALostSpacesHostsEndTheWaitForIt(t *testing.T) {
 	ctx, key, peers := t.Context(), identity.NewRecovery(), testnet.Community(t, 3)
 	editor, lost := testnet.Device(t, "Ed", peers...), deviceOf(t, key, peers)
 	newSpace(t, editor, "paper", peers[0])
@@ -36,7 +39,10 @@ func TestTheSuccessorsOfALostSpacesHostsEndTheWaitForIt(t *testing.T) {
 }
 
 func TestASpaceWithNoHostsLeftIsAwaitedUntilThePersonGivesItUp(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASpaceWithNoHostsLeftIsAwaitedUntilThePersonGivesItUp)
+}
+
+func testASpaceWithNoHostsLeftIsAwaitedUntilThePersonGivesItUp(t *testing.T) {
 	ctx, key, homes, gone := t.Context(), identity.NewRecovery(), testnet.Community(t, 1), testnet.Community(t, 1)[0]
 	lost := deviceOf(t, key, homes)
 	spaces := []string{

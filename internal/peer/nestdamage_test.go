@@ -36,7 +36,6 @@ func damageNest(t *testing.T, harm func(nest *home.Nest, table, inner string) er
 }
 
 func TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile(t *testing.T) {
-	t.Parallel()
 	for name, harm := range map[string]func(nest *home.Nest, table, inner string) error{
 		"settings zeroed": zeroInner(home.SettingsFile),
 		"card zeroed":     zeroInner(home.CardFile),
@@ -46,8 +45,7 @@ func TestUnsentWorkOfAnAliasOutlastsTheLossOfASmallFile(t *testing.T) {
 		"key lost":        func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.DeviceFile)) },
 		"settings lost":   func(n *home.Nest, _, inner string) error { return n.Remove(filepath.Join(inner, home.SettingsFile)) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		testnet.RunVirtual(t, name, func(t *testing.T) {
 			rita, host := damageNest(t, harm)
 			host.Start()
 			rita.Start().AwaitText("tips:note", "only here")
@@ -62,7 +60,10 @@ func zeroInner(name string) func(*home.Nest, string, string) error {
 }
 
 func TestAReporterIsToldOfALinkThatTheDiskHasDamagedAndCanReplaceIt(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAReporterIsToldOfALinkThatTheDiskHasDamagedAndCanReplaceIt)
+}
+
+func testAReporterIsToldOfALinkThatTheDiskHasDamagedAndCanReplaceIt(t *testing.T) {
 	rita, host := damageNest(t, zeroInner("invitations.json"))
 	host.Start()
 	told := warnsOf("an unused link may have ended")
@@ -96,7 +97,10 @@ func TestAnAliasThatNothingListsAnyMoreIsNotDestroyed(t *testing.T) {
 }
 
 func TestTheGuardAsksOnceTheFileOfTheAliasesHasBeenMovedAway(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTheGuardAsksOnceTheFileOfTheAliasesHasBeenMovedAway)
+}
+
+func testTheGuardAsksOnceTheFileOfTheAliasesHasBeenMovedAway(t *testing.T) {
 	rita, host := damageNest(t, func(*home.Nest, string, string) error { return nil })
 	must(0, os.Rename(filepath.Join(rita.Config.Home, home.AliasesDir), filepath.Join(t.TempDir(), "kept")))(t)
 	newSpace(t, rita.Start(), "paper")

@@ -222,7 +222,10 @@ func testASpaceWithoutHostsIsHandedOverWithItsDocuments(t *testing.T) {
 }
 
 func TestTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen)
+}
+
+func testTrusteesPassASourcesSpaceOnAndNobodysKeyIsSeen(t *testing.T) {
 	ctx, hosts := t.Context(), testnet.Community(t, 3)
 	rita, ann, bob, heir := newDecider(t, "Rita", hosts...), newDecider(t, "Ann", hosts...), newDecider(t, "Bob", hosts...), newDecider(t, "Hana", hosts...)
 	source, _ := admitSource(t, rita.Peer, "tips")

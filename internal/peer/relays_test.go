@@ -36,7 +36,10 @@ func relaysOf(t *testing.T, p *testnet.Peer, name string) []string {
 }
 
 func TestALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand)
+}
+
+func testALargeSpaceGetsAPoolOfRelaysUnlessItIsASourcesOrPlacedByHand(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 9)
 	ana := testnet.New(t, peer.InitOptions{Name: "Ana"}, peers[0])
 	ana.Config.ReviewEvery = 50 * time.Millisecond

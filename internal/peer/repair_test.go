@@ -173,7 +173,10 @@ func testAHostThatAnOwnerRemovesIsNotReplacedUntilTheyAsk(t *testing.T) {
 }
 
 func TestASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid)
+}
+
+func testASourcesSpaceLetsItsHostsChooseOnlyPeersThatItsOwnerDid(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 10, time.Hour)
 	ana := testnet.Device(t, "Ana", peers...)
 	everyday := newSpace(t, ana, "desk")

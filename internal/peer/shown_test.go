@@ -40,7 +40,10 @@ func TestAPeerThatIsAskedForALostSpaceIsNotShownWhoAsks(t *testing.T) {
 }
 
 func TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAReporterIsToldIfASourcesHostHasSeenHerEverydayKey)
+}
+
+func testAReporterIsToldIfASourcesHostHasSeenHerEverydayKey(t *testing.T) {
 	rita := testnet.Device(t, "Rita", testnet.Community(t, 1)...) // It is her home peer, and hosts nothing of hers.
 	if !must(rita.InviteSource(t.Context(), client.SourceRequest{Name: "tips", Confirmed: true}))(t).SharedHosts {
 		t.Error("she is not told")
@@ -48,7 +51,10 @@ func TestAReporterIsToldIfASourcesHostHasSeenHerEverydayKey(t *testing.T) {
 }
 
 func TestAReporterIsAskedIfASourcesHostMayBeSentHerEverydayKey(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testAReporterIsAskedIfASourcesHostMayBeSentHerEverydayKey)
+}
+
+func testAReporterIsAskedIfASourcesHostMayBeSentHerEverydayKey(t *testing.T) {
 	ctx, peers := t.Context(), testnet.Community(t, 9)
 	rita := testnet.Device(t, "Rita", peers[0])
 	rita.AwaitStatus("the directory", func(s client.Status) bool { return s.Directory == len(peers) })

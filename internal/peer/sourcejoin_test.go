@@ -36,7 +36,10 @@ func visit(t *testing.T, patience time.Duration) (reporter, source *testnet.Peer
 }
 
 func TestASourceThatHasStoppedWaitingDoesNotUseUpTheLink(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourceThatHasStoppedWaitingDoesNotUseUpTheLink)
+}
+
+func testASourceThatHasStoppedWaitingDoesNotUseUpTheLink(t *testing.T) {
 	reporter, source := visit(t, time.Nanosecond)
 	testnet.Eventually(t, "the reporter to answer", func() error {
 		for _, i := range source.Running.Invitations.Table.Get() {
@@ -53,7 +56,10 @@ func TestASourceThatHasStoppedWaitingDoesNotUseUpTheLink(t *testing.T) {
 
 // Whoever could set an alias's hosts against the public ranking would see which peers it avoids.
 func TestASourcesLinkNamesNeitherItsSpaceNorItsHosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesLinkNamesNeitherItsSpaceNorItsHosts)
+}
+
+func testASourcesLinkNamesNeitherItsSpaceNorItsHosts(t *testing.T) {
 	const peers = 16 // At least six are strangers to the reporter, so all the hosts are seeds by chance in one link of five at most.
 	reporter := testnet.Device(t, "Rita", testnet.Community(t, peers)...)
 	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"} {
@@ -79,7 +85,10 @@ func seedKeys(t *testing.T, link string) (keys []string) {
 
 // In a small network the same three peers are often the farthest from the newsroom, as hosts and as seeds.
 func TestASourcesLinkNamesAPeerThatOutlastsItsHosts(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourcesLinkNamesAPeerThatOutlastsItsHosts)
+}
+
+func testASourcesLinkNamesAPeerThatOutlastsItsHosts(t *testing.T) {
 	reporter := testnet.Device(t, "Rita", testnet.Community(t, 7)...)
 	newSpace(t, reporter, "paper")
 	newsroom := hostKeys(t, reporter, "paper")

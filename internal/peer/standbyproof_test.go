@@ -8,7 +8,10 @@ import (
 )
 
 func TestALoneHostDoesNotWaitForTheTrusteesStandby(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testALoneHostDoesNotWaitForTheTrusteesStandby)
+}
+
+func testALoneHostDoesNotWaitForTheTrusteesStandby(t *testing.T) {
 	host := testnet.Community(t, 1)[0]
 	rita, lawyer := newDecider(t, "Rita", host), newDecider(t, "Ann", host)
 	source, _ := admitSource(t, rita.Peer, "tips")

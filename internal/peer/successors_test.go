@@ -130,7 +130,10 @@ func testAHostThatReturnsAfterAllTheOthersWereReplacedCanBeDrained(t *testing.T)
 }
 
 func TestNoIdentityAsksTheHostsOfAnotherOfTheSamePerson(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testNoIdentityAsksTheHostsOfAnotherOfTheSamePerson)
+}
+
+func testNoIdentityAsksTheHostsOfAnotherOfTheSamePerson(t *testing.T) {
 	hosts := testnet.Community(t, 9)
 	rita := testnet.Device(t, "Rita", hosts[0])
 	rita.AwaitStatus("to know every community peer", func(s client.Status) bool { return s.Directory == len(hosts) })

@@ -43,7 +43,10 @@ func testAnOwnerRecoversASpaceWhoseHostsHaveAllChangedWithNobodyOnline(t *testin
 }
 
 func TestASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged(t *testing.T) {
-	t.Parallel()
+	testnet.Virtual(t, testASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged)
+}
+
+func testASourceWithNoRecordsFindsItsSpaceAfterEveryHostHasChanged(t *testing.T) {
 	ctx, peers := t.Context(), eagerCommunity(t, 7, 200*time.Millisecond)
 	rita := testnet.Device(t, "Rita", peers...)
 	invited := must(rita.InviteSource(ctx, client.SourceRequest{Name: "tips", Confirmed: true}))(t)
