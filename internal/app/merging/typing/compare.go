@@ -32,6 +32,17 @@ func (s *Story) compare(base, a, b *version) confined.Verdict {
 
 func (s *Story) clash(a, b *version) bool { return s.compare(s.latestShared(a, b), a, b).Clash }
 
+// moves reports whether a side has moved a passage since it parted from another. It leaves versions that cannot be read to [Story.clash].
+func (s *Story) moves(side, other *version) bool {
+	base := s.latestShared(side, other)
+	if base == nil {
+		return false
+	}
+	before, errBefore := s.textOf(base)
+	now, errNow := s.textOf(side)
+	return errBefore == nil && errNow == nil && confined.Moves(context.Background(), s.Current.Path, before, now)
+}
+
 // strays reports whether two versions were typed apart, at places where one's words could land in the other's paragraph.
 // Of several bases, each lacks some keys that both have, which would look like typing at one point.
 func (s *Story) strays(a, b *version) bool {

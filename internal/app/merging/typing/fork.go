@@ -165,6 +165,8 @@ func (s *Story) heads() []*version {
 //  4. But not if that would make a conflict of 1 or 2, while the revision itself clashes with nothing.
 //  5. Someone who restores a version while others type is together with them. Settling would let the next keystroke undo it.
 //  6. Whatever was typed apart is settled if combining it could put words in another paragraph, or bring cut ones back.
+//  7. To editors a move is a deletion and an insertion. A typist's own tab carries their latest keys along. But a move
+//     is settled if it crosses typing that was done apart, which would be left behind, or another move, which could double a passage.
 func (s *Story) judge(heads []*version) verdict {
 	if len(heads) == 1 {
 		return join
@@ -172,7 +174,7 @@ func (s *Story) judge(heads []*version) verdict {
 		return toSettle
 	}
 	heads = slices.DeleteFunc(slices.Clone(heads), func(v *version) bool { return v.entry.Deleted })
-	var unseen, overlap bool
+	var unseen, overlap, movesCross bool
 	for _, head := range heads {
 		for _, other := range heads {
 			revision, notable, err := s.lastNotable(head, other)
@@ -181,12 +183,13 @@ func (s *Story) judge(heads []*version) verdict {
 			}
 			unseen = unseen || revision != nil
 			overlap = overlap || notable != nil && s.clash(notable, other)
+			movesCross = movesCross || cmp.Or(revision, notable) != nil && s.moves(head, other) && (s.mayBeApart(head, other) || s.moves(other, head))
 		}
 	}
 	switch {
 	case unseen && !anyPair(heads, s.clash): // 3, 4
 		return toSettle
-	case anyPair(heads, s.strays), anyPair(heads, s.revives): // 6
+	case anyPair(heads, s.strays), anyPair(heads, s.revives), movesCross: // 6, 7
 		return toSettle
 	case overlap: // 2
 		return joinAndTell

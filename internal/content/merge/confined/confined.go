@@ -78,6 +78,7 @@ var (
 	diffJob   job[[]merge.Edit]
 	choiceJob job[[]merge.Choice]
 	cutJob    job[[]byte]
+	movesJob  job[bool]
 	replayJob job[merged]
 )
 
@@ -93,6 +94,7 @@ func init() {
 		}
 		return nil
 	})
+	movesJob = newJob("moves", func(in texts) bool { return merge.Moves(in.Name, in.Base, in.A) })
 	diffJob = newJob("diff", func(in texts) []merge.Edit { return merge.Diff(string(in.A), string(in.B)) })
 	choiceJob = newJob("choices", func(in texts) []merge.Choice { return merge.Choices(in.Name, in.Base, in.A, in.Kept, in.B, in.Now) })
 	replayJob = newJob("replay", func(in texts) merged {

@@ -140,6 +140,6 @@ func TestAReloadAtTheRecoveryCodeKeepsTheInvitation(t *testing.T) {
 	b.set("name", "Newcomer")
 	b.click("Continue")
 	b.see("Your recovery code")
-	b.do(chromedp.Navigate(must(evaluate[string](b, `() => location.origin + '/?again'`))(t))) // On a reload, Chromium sometimes fills in the form itself.
+	b.do(chromedp.Reload())
 	b.seeIn("[name=way_in]", invitation)
 }
