@@ -172,6 +172,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [Faults that load runs showed](faults-under-load.md) | Wrongly current answers in a simulated burst went from 7 of 40 seeds to 0 of 60 |
 | [A second model of the rules, and fresh seeds](second-model.md) | It showed that one host with three devices could appoint another. Fresh seeds found seven more faults |
 | [What a seed costs, and what rare seeds found](seeds.md) | A seed takes 3.9 s, against 8.0 |
+| [Tests that a busy machine cannot fail, and costs that CI counts](ci.md) | A test of whole peers takes 0.3 s in virtual time, and a rise of 5% in a count fails CI |
 | [Benchmarks of delivery in the simulation](delivery-benchmarks.md) | A slow start, burst, heal or flood of grants replays exactly, in under a minute on one core |
 | [Records and keys travel once](records-once.md) | 30,000 grants reach everyone in 8 s, where they took 60 |
 | [Counting every disk of a run on many machines](stock.md) | Sketches of under a byte a version; members are questioned at once |
