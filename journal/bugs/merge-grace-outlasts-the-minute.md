@@ -10,4 +10,4 @@ A shorter wait for all was not built: on a slow link it would turn exact merges 
 
 **Test.** `TestThinnedSavesThatWaitForAMergeGoInTimeToConverge`, both cases of which fail without the fix, and `TestThinnedSavesGoOnceTheWorkOnThemIsMerged`.
 
-**Left.** A device that gets the order over 15 s after a heal, and cannot merge, still holds the saves past the minute.
+**Since then** a peer [settles its own work](../own-work-first.md) as soon as it has caught up, and lets the saves go whether or not it could merge. The 45 s are only a bound. `TestAThinnedBaseIsKeptNoLongerThanItTakesToSettleTheWorkOnIt` checks that.

@@ -26,6 +26,11 @@ import (
 // Import writes many files as bulk traffic, then waits for them all. A file
 // that equals its document's current version adds nothing, and one is left out if its name cannot be a path, or it may undo something and the user has not agreed to that.
 func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
+	return s.ImportCopies(ctx, scope, nil, files, opts)
+}
+
+// ImportCopies is Import for files of which those at some paths are known to be none of the scope's erased documents.
+func (s *Service) ImportCopies(ctx context.Context, scope string, unerased map[string]bool, files iter.Seq2[schema.File, error], opts schema.WriteOptions) (schema.Imported, error) {
 	wait, err := awaitsave.NewWait(opts)
 	if err != nil {
 		return schema.Imported{}, err
@@ -43,6 +48,7 @@ func (s *Service) Import(ctx context.Context, scope string, files iter.Seq2[sche
 		return schema.Imported{}, err
 	}
 	judge := s.newImportJudge(in, opts.BringBack)
+	judge.unerased = unerased
 	var (
 		mu       sync.Mutex
 		versions []item.ID

@@ -24,6 +24,8 @@ type importJudge struct {
 	past  func() *revival.Past
 	// answered is set if the user has said to bring them back.
 	answered bool
+	// unerased are the paths of the files that are known to be no erased document.
+	unerased map[string]bool
 	// written has the versions that this import has made.
 	written sync.Map
 }
@@ -46,15 +48,20 @@ func (s *Service) HandleNode(e replicate.Event) {
 func (j *importJudge) ask(ctx context.Context, path string, file *revival.File, over item.ResourceID) (*revival.Question, error) {
 	if j.answered {
 		return nil, nil
-	} else if over != (item.ResourceID{}) {
+	}
+	if over != (item.ResourceID{}) {
 		now, err := j.Vault.Stat(j.scope.In, over, item.ID{})
 		if _, follows := j.written.Load(now.Version); err != nil || follows || j.scope.Equals(file, over, now.Version) {
 			return nil, err
 		} else if q := j.scope.AskUnrelated(ctx, file, now, j.Device.ID()); q != nil {
 			return q, nil
 		}
-	} else if q := j.past().AskUnknown(path, file.Size); q != nil {
-		return q, nil
+	} else {
+		past := *j.past()
+		past.Erased = past.Erased && !j.unerased[path]
+		if q := past.AskUnknown(path, file.Size); q != nil {
+			return q, nil
+		}
 	}
 	for _, resource := range j.past().Had[path] {
 		if resource == over {

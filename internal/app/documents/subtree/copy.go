@@ -67,7 +67,7 @@ func (s Service) Copy(ctx context.Context, from schema.Selection, to schema.Doc,
 	}
 	var all schema.Disclosure
 	opts.Base, opts.Consent = "", schema.Consent{Confirmed: true, KeepMetadata: true} // Each has just passed the guard.
-	out, err = c.target.Documents.Import(ctx, c.target.scope.ID.String(), func(yield func(schema.File, error) bool) {
+	out, err = c.target.Documents.ImportCopies(ctx, c.target.scope.ID.String(), c.unerased(originals), func(yield func(schema.File, error) bool) {
 		for _, o := range originals {
 			if _, made := c.made[o.to]; made {
 				continue
