@@ -16,7 +16,7 @@ Reading it against the key scheme showed five leaks. Each tightened it. All were
 | A version with the words was not erased | The typist's own version always has them, and is not erased | Nothing stands if the base, or a version between it and either side, was erased |
 | The merge carries the question | A second merge takes its key from its first parent, which may be an edit that the newcomer reads | The key follows the parent that carries the question |
 | Suggestions follow the rule | Erasing the version with the name removes the evidence, and the suggestion then fits with no question | A suggestion that would ask is recorded as unfit before the erasure |
-| Any merge may stand | In a guest's copy the result goes to the team as the guest's save, without the question. After a move, other people read | Those merges hold the passage out |
+| Any merge may stand | In a guest's copy the result goes to the team as the guest's save, without the question. After a move, other people read | Only the team's document asks. After a move, only versions at the new place count |
 
 One part is looser. Someone who is let in with history is not kept from the merge, since the same words are in the history that they were given.
 One is stricter than it need be. A grant with history can draw a horizon too, and a passage that crosses it is then held out.
@@ -47,4 +47,4 @@ Each side is compared with the base in three steps: paragraphs that moved, sente
 ## What it does not do
 
 While a question is open, a newcomer without history has no text of the story at all, and a guest gets no later one.
-An edit that follows a move, or is made again after an erasure, never asks. Its passage is held out.
+An edit that its own device makes again, after an erasure or a move to fewer readers, never asks. Its passage is held out.

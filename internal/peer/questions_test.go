@@ -211,3 +211,81 @@ func TestAPassageThatWasHeldOutOutlastsTheLimitOnHistory(t *testing.T) {
 	})
 	wantText(t, c.ana, held, handleTyped)
 }
+
+func TestAnEditThatFollowsAMoveMergesByTheSameRule(t *testing.T) {
+	const moved = "news/desk:tip.md"
+	for name, texts := range map[string][2]string{"she took the word out": {handleClean, handleTyped}, "he did": {handleTyped, handleClean}} {
+		t.Run(name, func(t *testing.T) {
+			c := newColleagues(t)
+			c.withDesk()
+			c.ana.Share(c.cat, "news/desk", client.Write)
+			c.ana.Write(handleDoc, handleNamed, client.Saved)
+			c.ben.AwaitText(handleDoc, handleNamed)
+			c.ben.Config.NoSettling = true
+			c.apart(func() {
+				must(c.ana.Move(t.Context(), testnet.Doc(handleDoc), testnet.Doc(moved), confirmed))(t)
+				c.ana.Write(moved, texts[0], client.Saved)
+			}, func() { c.ben.Write(handleDoc, texts[1], client.Local) })
+			c.ana.AwaitText(moved, handleMerged)
+			c.awaitPaths(c.ana, "news/desk", "plan.md", "tip.md")
+			if q := c.awaitQuestion(c.ana, moved); !q.Holds || !slices.Equal(q.Words, []string{"kim"}) {
+				t.Errorf("the question is %+v", q)
+			}
+		})
+	}
+}
+
+func TestAcceptingAnEditThatClashesBlanksNoWordElsewhere(t *testing.T) {
+	c, ctx := newColleagues(t), t.Context()
+	c.ana.Write(handleDoc, handleNamed, client.Saved)
+	c.ben.AwaitText(handleDoc, handleNamed)
+	var edit client.Written
+	c.apart(func() {
+		c.ana.Write(handleDoc, handleTyped, client.Saved)
+		must(c.ana.Remove(ctx, testnet.Doc(handleDoc), client.WriteOptions{}))(t)
+	}, func() { edit = c.ben.Write(handleDoc, strings.Replace(handleClean, "met", "rose", 1), client.Local) })
+	c.awaitReview(c.cat, 1)
+	if made := must(c.cat.Accept(ctx, client.Doc{Scope: "news", Resource: edit.Resource}, edit.Version, agreed))(t); made.ConflictCopy == "" {
+		t.Error("his wording has no copy")
+	}
+	wantText(t, c.cat, handleDoc, handleMerged)
+	c.awaitQuestion(c.cat, handleDoc)
+}
+
+func TestAGuestsSentenceStaysThoughTheTeamTookOutOneOfItsWords(t *testing.T) {
+	t.Parallel()
+	s := shareStory(t, client.Write)
+	s.editor.Write(storyDoc, handleNamed, client.Saved)
+	s.gus.AwaitText(s.copy, handleNamed)
+	whileOffline(s.gus, func() { s.gus.Write(s.copy, handleTyped, client.Local) })
+	s.editor.Write(storyDoc, handleClean, client.Saved)
+	s.editor.AwaitText(s.copy, handleClean)
+	s.gus.Start()
+	s.reporter.AwaitText(storyDoc, handleMerged)
+	open := must(s.reporter.Questions(t.Context(), testnet.Doc(storyDoc)))(t)
+	if len(open) != 1 || !open[0].Holds {
+		t.Fatalf("the questions are %+v", open)
+	}
+	must(s.reporter.Answer(t.Context(), client.AnswerRequest{Doc: testnet.Doc(storyDoc), Questions: []string{open[0].ID}}))(t)
+	s.gus.AwaitText(s.copy, handleMerged)
+}
+
+// Ana moves the story without the word, while Ben's edit is merged with that text at the old place.
+func TestAQuestionIsNotLostWhenItsMergeFollowsAMove(t *testing.T) {
+	const moved = "news/desk:tip.md"
+	c, ctx := newColleagues(t), t.Context()
+	c.withDesk()
+	c.ana.Share(c.cat, "news/desk", client.Write)
+	base := c.ana.Write(handleDoc, handleNamed, client.Saved).Version
+	c.ana.Write(handleDoc, handleClean, client.Saved)
+	c.ben.AwaitText(handleDoc, handleClean)
+	c.ben.Config.NoSettling = true
+	c.apart(func() { must(c.ana.Move(ctx, testnet.Doc(handleDoc), testnet.Doc(moved), confirmed))(t) }, func() {
+		must(c.ben.Put(ctx, testnet.Doc(handleDoc), strings.NewReader(handleTyped), client.WriteOptions{Base: base, Fork: true, Wait: client.Local}))(t)
+		must(c.ben.Settle(ctx, testnet.Doc(handleDoc), local))(t)
+		c.awaitQuestion(c.ben, handleDoc)
+	})
+	waiting := c.awaitReview(c.ana, 1)[0]
+	must(c.ana.Accept(ctx, client.Doc{Scope: waiting.Scope, Resource: waiting.Resource}, waiting.Version, agreed))(t)
+	wantText(t, c.ana, moved, handleHeld)
+}

@@ -87,11 +87,12 @@ func sharesSentence(x, y *alteration) bool {
 	seen := map[string]*alteration{}
 	for _, a := range []*alteration{x, y} {
 		start := a.now.start
+		begins := func(place int) bool { return a.by.between[place] || a.by.tokens[place-1] == "." }
 		for place := start + 1; place <= a.now.end; place++ {
-			if !a.by.between[place] {
+			if !begins(place) {
 				continue
 			}
-			if a.by.between[start] && place-start >= minShared && a.by.from[start] == absent {
+			if begins(start) && place-start >= minShared && a.by.from[start] == absent {
 				sentence := strings.Join(a.by.tokens[start:place], " ")
 				if seen[sentence] == x && a == y {
 					return true

@@ -162,6 +162,13 @@ func (c Cuts) find(tokens []string) (found []int) {
 	return found
 }
 
+// Ask adds some words for [Cuts.Returned] alone.
+func (c Cuts) Ask(words []string) {
+	for _, text := range words {
+		c[word{text: strings.ToLower(text)}.markAs(toAsk)] = true
+	}
+}
+
 // Returned returns the words of a text that were cut. Unlike [Cuts.In] it spares none for being short.
 func (c Cuts) Returned(text string) (found []Span) {
 	if len(c) == 0 {

@@ -46,6 +46,7 @@ func TestEditsThatDoNotTouchMergeByPlace(t *testing.T) {
 		"beside a similar paragraph": {"The port paid for the ramp.|Two.|Three.", "Two.|Three.|The port paid for the old ramp.", "The port paid for the ramp.|New words.|Two.|Three.", "New words.|Two.|Three.|The port paid for the old ramp."},
 		"items of a list":            {"- milk\n- eggs|End.", "- milk\n- tea\n- eggs|End.", "- milk\n- eggs\n  - brown|End.", "- milk\n- tea\n- eggs\n  - brown|End."},
 		"typing that was seen":       {"One.", "One. The mayor", "One. The mayor left.", "One. The mayor left."},
+		"sentences that begin alike": {"Mr. Lund left. Mr. Berg came.", "Mr. Berg came.", "Mr. Lund left. It rained. Mr. Berg came.", "It rained. Mr. Berg came."},
 		"Chinese":                    {"市长昨天收了两万元。工人罢工。", "法官昨天收了两万元。工人罢工。", "市长昨天收了两万元。他否认。工人复工。", "法官昨天收了两万元。他否认。工人复工。"},
 		"Thai":                       {"นายกรับเงินสามล้าน", "ตำรวจรับเงินสามล้าน", "นายกรับเงินห้าล้าน", "ตำรวจรับเงินห้าล้าน"},
 		"French quotes":              {"« Il pleut. » Fin.", "« Il neige. » Fin.", "« Il pleut. » Elle rit. Fin.", "« Il neige. » Elle rit. Fin."},

@@ -46,7 +46,7 @@ func tokenize(text string) *tokenized {
 			l.between[i], l.between[i+1], stopped = true, true, false
 			continue
 		}
-		stopped = isStop(firstRune(token)) || stopped && l.closes(i)
+		stopped = (isStop(firstRune(token)) || token == "…") && !l.endsLabel(i) || stopped && l.closes(i)
 		switch next := l.tokens[i+1]; {
 		case stopped && !l.closes(i+1):
 			l.between[i+1] = l.spaceAfter(i) != "" || !isASCII(token) && !unicode.IsDigit(firstRune(next))
@@ -55,6 +55,11 @@ func tokenize(text string) *tokenized {
 		}
 	}
 	return l
+}
+
+// endsLabel reports whether a stop follows a sentence's first word, and that is as short as "Mr" or "12". Two sentences that begin so would seem to share one.
+func (l *tokenized) endsLabel(i int) bool {
+	return i > 0 && l.tokens[i] == "." && l.between[i-1] && utf8.RuneCountInString(l.tokens[i-1]) <= maxSlightOpening
 }
 
 func firstRune(token string) rune {

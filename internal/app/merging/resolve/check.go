@@ -38,6 +38,9 @@ func (j *joiner) takeAs(how manner, joined, base, next *draft, partly bool) (boo
 		return j.takeWhole(joined, base, next)
 	}
 	clean := out.lost == [2]bool{} && !out.undoes
+	if how == accepting {
+		next.heldOut = out.heldOut
+	}
 	if clean || partly {
 		*joined = result
 	}

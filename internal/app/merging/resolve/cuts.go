@@ -195,6 +195,8 @@ func (j *joiner) clash(joined, base, next *draft) (whole *draft, replaced bool, 
 func (j *joiner) blank(winner, base, loser *draft) error {
 	if base.Deleted {
 		return j.blankWithoutBase(winner, loser)
+	} else if winner.clearOf == loser.Version {
+		return nil
 	}
 	texts, err := j.texts(base, loser, winner)
 	if err != nil {

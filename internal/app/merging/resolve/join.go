@@ -32,6 +32,8 @@ type draft struct {
 	standsFor []item.ID
 	// asked is what the merges that made it have to ask.
 	asked asked
+	// clearOf is the version with which it was last merged, if it has nothing which that took out but what it asks about.
+	clearOf item.ID
 	// heldOut are the words for which a merge has left a passage of it out.
 	heldOut []string
 }

@@ -70,6 +70,10 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 			return nil, err
 		}
 	}
+	if joined.Resource != next.Resource { // No question is carried on from another document, so it is asked anew.
+		open, _ := j.heldWords(j.ctx, next.Entry)
+		p.cuts[0].Ask(open)
+	}
 	if ok, err := p.run(); !ok {
 		return nil, err
 	}
@@ -115,6 +119,9 @@ func (j *joiner) mergeProse(joined, base, next *draft, how manner) (*proseOutcom
 	}
 	if joined.asked = asked; !asked.isEmpty() {
 		joined.setText(p.Text)
+	}
+	if joined.clearOf = next.Version; len(p.Spared) > 0 || !stands && len(p.back) > 0 {
+		joined.clearOf = item.ID{}
 	}
 	return &proseOutcome{p.Lost, !stands && len(p.back) > 0, heldOut}, nil
 }

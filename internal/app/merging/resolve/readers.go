@@ -15,10 +15,16 @@ import (
 
 // readersKnow reports whether it can be shown, for each of some words, that all who read the document could read a version with it.
 // It returns those versions. Nothing can be shown if a person has erased a version that one of two sides builds on,
-// since that may have been to be rid of the words. Nor can it in a guest's copy, or across a move, where others are the readers.
+// since that may have been to be rid of the words. Nor can it in a guest's copy, whose text goes on to the team.
 func (j *joiner) readersKnow(words []string, base *draft, sides [2]*draft) (known []item.ID, may bool, _ error) {
-	if j.resource == vault.GuestCopyOf(j.scope) || sides[0].Resource != j.resource || sides[1].Resource != j.resource || j.buildsOnErased(base, sides) {
+	if sides[0].Resource == vault.GuestCopyOf(sides[0].Scope) || j.buildsOnErased(base, sides) {
 		return nil, false, nil
+	}
+	if sides[0].Resource != j.resource { // The story has moved, and only its versions at the new place show what is known there.
+		j, base, sides = j.joiner(j.ctx, sides[0].Scope, sides[0].Resource), noBase(), [2]*draft{{Entry: sides[0].Entry}, {standsFor: []item.ID{}}}
+		if j.buildsOnErased(base, sides) {
+			return nil, false, nil
+		}
 	}
 	shared, errShared := j.sharedVersions()
 	ours, errOurs := j.ownVersions(sides[0], sides[1])

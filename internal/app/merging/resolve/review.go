@@ -153,7 +153,7 @@ func (j *joiner) carryThen(moved vault.Entry, edit *draft, asked bool, then func
 		return out, err
 	}
 	current := &draft{Entry: there, standsFor: []item.ID{moved.Version}}
-	joined, loser, err := j.withEdit(current, base, edit)
+	joined, loser, err := j.withEditAs(accepting, current, base, edit)
 	if err != nil {
 		return out, err
 	}
@@ -219,8 +219,12 @@ func (j *joiner) update(there vault.Entry, d *draft) (vault.Entry, error) {
 // withEdit returns what a moved document comes to with an edit from its old place, and the side that has lost if they clash.
 // The current wording stays, unless only the edit's brings no words back.
 func (j *joiner) withEdit(current, base, edit *draft) (joined, loser *draft, _ error) {
+	return j.withEditAs(taking, current, base, edit)
+}
+
+func (j *joiner) withEditAs(how manner, current, base, edit *draft) (joined, loser *draft, _ error) {
 	joined = new(*current)
-	if kept, err := j.takeContent(joined, base, edit, true); kept || err != nil {
+	if kept, err := j.takeAs(how, joined, base, edit, true); kept || err != nil {
 		return joined, nil, err
 	} else if !current.Deleted && j.overrules(edit.tips(), current.tips()) { // What was moved has been erased.
 		kept := *edit
@@ -232,7 +236,7 @@ func (j *joiner) withEdit(current, base, edit *draft) (joined, loser *draft, _ e
 	}
 	if undone, _, err := j.bringsBack(joined, base, edit); err != nil {
 		return nil, nil, err
-	} else if undone == 0 {
+	} else if undone == 0 || joined.clearOf == edit.Version {
 		if filled, err := j.fillBlanks(current, base, edit); filled != nil || err != nil {
 			return filled, nil, err
 		}
@@ -298,6 +302,7 @@ func (j *joiner) hasUnseenText(moved, deletion vault.Entry) bool {
 func (j *joiner) copyOnto(parent vault.Entry, d *draft, action document.Action) (vault.Entry, error) {
 	w := vault.Write{Resource: parent.Resource, Parents: []item.ID{parent.Version}, Mode: d.Mode, Action: action}
 	if d.merged {
+		w.Ask = d.asked.in(d.text)
 		return j.Vault.Put(j.ctx, parent.Scope, w, bytes.NewReader(d.text))
 	}
 	content, err := j.Vault.Open(d.Scope, d.Resource, d.Version)
