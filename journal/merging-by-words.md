@@ -8,7 +8,7 @@ In pairs of small edits made apart, 90.2% came out as wanted, 3.0% got `[...]` a
 ## The rule, and the attempt to refute it
 
 The rule is in [merging.md](../docs/reference/merging.md): merge by place, ask about words that are back, and hold a passage out if a present reader never had its words.
-Reading it against the key scheme showed five leaks. Each tightened it. All were found by reasoning, before any code.
+Reading it against the key scheme showed six leaks. Each tightened it. All were found by reasoning, two of them only while it was being built.
 
 | As first stated | The leak | Now |
 |---|---|---|
@@ -16,6 +16,7 @@ Reading it against the key scheme showed five leaks. Each tightened it. All were
 | A version with the words was not erased | The typist's own version always has them, and is not erased | Nothing stands if the base, or a version between it and either side, was erased |
 | The merge carries the question | A second merge takes its key from its first parent, which may be an edit that the newcomer reads | The key follows the parent that carries the question |
 | Suggestions follow the rule | Erasing the version with the name removes the evidence, and the suggestion then fits with no question | A suggestion that would ask is recorded as unfit before the erasure |
+| Later versions carry the question | An edit that follows a move becomes a version of another document, which does not | Its words are asked about anew there, or held out |
 | Any merge may stand | In a guest's copy the result goes to the team as the guest's save, without the question. After a move, other people read | Only the team's document asks. After a move, only versions at the new place count |
 
 One part is looser. Someone who is let in with history is not kept from the merge, since the same words are in the history that they were given.
@@ -43,6 +44,11 @@ Each side is compared with the base in three steps: paragraphs that moved, sente
 | A base joined from two versions, with the finer merge | It had a word twice, each head seemed to delete one, and the word vanished. Such a merge is now refused |
 | `[...]` for each deleted word that a clash keeps | Two changes to neighbouring words would get a placeholder. Only a word written like a name gets one, and the rest are asked about |
 | Letting editors combine whatever now merges | Two acceptances of one suggestion were typed twice. Editors still go by paragraphs when they decide what to combine |
+
+## The result
+
+On ten fresh seeds of 200 pairs each, through the real program, all 2,000 came out as wanted, with no placeholder, lost sentence or conflict copy.
+That is one English story and five kinds of edit. `TestSmallEditsInAnyScriptComeOutAsAnEditorWouldHaveThem` plays those kinds on made-up text in six scripts.
 
 ## What it does not do
 

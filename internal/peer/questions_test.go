@@ -103,11 +103,17 @@ func TestAMergeWithWordsThatWereTakenOutStandsAndReachesNobodyNewUntilAnswered(t
 func TestAQuestionOutlastsAMergeWithAnEditThatHadNotSeenIt(t *testing.T) {
 	c, ctx := newColleagues(t), t.Context()
 	dan := testnet.Device(t, "Dan", c.host)
-	var clean string
-	c.crossHandle(func() { clean = c.stat(c.ana, handleDoc).Version })
-	c.ana.AwaitText(handleDoc, handleMerged)
-	c.letInWithoutHistory(dan, draft)
-	must(c.ana.Put(ctx, testnet.Doc(handleDoc), strings.NewReader("# Tip\n\n"+handleClean), client.WriteOptions{Base: clean, Fork: true}))(t)
+	base := c.ana.Write(handleDoc, handleNamed, client.Saved).Version
+	c.ana.Write(handleDoc, handleClean, client.Saved)
+	c.ben.AwaitText(handleDoc, handleClean)
+	c.apart(func() {
+		c.letInWithoutHistory(dan, draft)
+		c.ana.Write(handleDoc, "# Tip\n\n"+handleClean, client.Saved)
+		dan.AwaitText(handleDoc, "# Tip\n\n"+handleClean)
+	}, func() {
+		must(c.ben.Put(ctx, testnet.Doc(handleDoc), strings.NewReader(handleTyped), client.WriteOptions{Base: base, Fork: true, Wait: client.Local}))(t)
+		must(c.ben.Settle(ctx, testnet.Doc(handleDoc), local))(t)
+	})
 	c.ana.AwaitText(handleDoc, "# Tip\n\n"+handleMerged)
 	c.awaitQuestion(c.ana, handleDoc)
 	c.wantClosedTo(dan, handleDoc)
