@@ -1,6 +1,7 @@
 package copylink
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"time"
@@ -33,8 +34,25 @@ func (o Outcome) CrossedWithin(d time.Duration) bool {
 	return o.Crossed != 0 && time.Since(time.Unix(o.Crossed, 0)).Abs() <= d
 }
 
-// IsOutcomeTopic reports whether a note holds one.
-func IsOutcomeTopic(about string) bool { return strings.HasPrefix(about, outcomeTopic) }
+// OutcomeOf returns the link whose outcome a note holds, if it holds one.
+func OutcomeOf(about string) (Key, bool) {
+	id, is := strings.CutPrefix(about, outcomeTopic)
+	raw, err := hex.DecodeString(id)
+	if !is || err != nil || len(raw) != len(Key{}) {
+		return Key{}, false
+	}
+	return Key(raw), true
+}
+
+// WithOutcome returns the links of a scope that have one.
+func WithOutcome(v *vault.Vault, in vault.Scope) (keys []Key) {
+	for _, about := range v.Topics(in, outcomeTopic) {
+		if key, is := OutcomeOf(about); is {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
 
 func (n Noted) outcomeTopic() string { return fmt.Sprintf("%s%x", outcomeTopic, n.Key()) }
 

@@ -109,7 +109,7 @@ func (w *Watcher) takesOut(ctx context.Context, t text, doc vault.Doc, r replica
 // and for the admins where it is, who can erase it. It is listed with the original's space, if this device reads the original.
 func (w *Watcher) Problems(space authority.SpaceID) (lines []string) {
 	_ = w.refresh() // They are named once they can be read.
-	for key, e := range w.index.all() {
+	for key, e := range w.index.withOutcome() {
 		if e.row == nil && (e.link.Kind == copylink.Moved || e.link.In.Space != space && !e.link.Afar) {
 			continue
 		}

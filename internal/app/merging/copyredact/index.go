@@ -2,9 +2,9 @@ package copyredact
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"harborline/internal/app/merging/copylink"
 	"harborline/internal/content/vault"
@@ -28,8 +28,9 @@ type index struct {
 	byResource map[item.ResourceID][]copylink.Key
 	// outdated has the topics that are yet to be read. An empty one stands for all of a scope.
 	outdated map[page]bool
-	// awaited counts the rows whose copy is expected in each scope.
-	awaited map[vault.Scope]int
+	// awaited has until when a copy is expected in each scope, and outcomes the entries that have one.
+	awaited  map[vault.Scope]time.Time
+	outcomes map[copylink.Key]bool
 }
 
 type page struct {
@@ -38,7 +39,10 @@ type page struct {
 }
 
 func newIndex() index {
-	return index{entries: map[copylink.Key]entry{}, byResource: map[item.ResourceID][]copylink.Key{}, outdated: map[page]bool{}, awaited: map[vault.Scope]int{}}
+	return index{
+		entries: map[copylink.Key]entry{}, byResource: map[item.ResourceID][]copylink.Key{},
+		outdated: map[page]bool{}, awaited: map[vault.Scope]time.Time{}, outcomes: map[copylink.Key]bool{},
+	}
 }
 
 func (x *index) outdate(in vault.Scope, topic string) {
@@ -67,7 +71,7 @@ func (x *index) put(key copylink.Key, e entry, about ...item.ResourceID) bool {
 	defer x.mu.Unlock()
 	_, had := x.entries[key]
 	if x.entries[key] = e; !had && e.row != nil {
-		x.awaited[e.row.To]++
+		x.awaited[e.row.To] = time.Now().Add(writtenWithin)
 	}
 	return !had
 }
@@ -75,9 +79,6 @@ func (x *index) put(key copylink.Key, e entry, about ...item.ResourceID) bool {
 func (x *index) drop(key copylink.Key, about ...item.ResourceID) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if row := x.entries[key].row; row != nil {
-		x.awaited[row.To]--
-	}
 	delete(x.entries, key)
 	for _, resource := range about {
 		if x.byResource[resource] = slices.DeleteFunc(x.byResource[resource], func(k copylink.Key) bool { return k == key }); len(x.byResource[resource]) == 0 {
@@ -111,16 +112,30 @@ func (x *index) get(key copylink.Key) (e entry, found bool) {
 	return e, found
 }
 
-func (x *index) all() map[copylink.Key]entry {
+func (x *index) noteOutcomes(keys ...copylink.Key) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return maps.Clone(x.entries)
+	for _, key := range keys {
+		x.outcomes[key] = true
+	}
+}
+
+func (x *index) withOutcome() map[copylink.Key]entry {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	entries := map[copylink.Key]entry{}
+	for key := range x.outcomes {
+		if e, found := x.entries[key]; found {
+			entries[key] = e
+		}
+	}
+	return entries
 }
 
 func (x *index) awaitsCopyIn(in vault.Scope) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.awaited[in] > 0
+	return time.Now().Before(x.awaited[in])
 }
 
 // refresh reads the links that have come, and has the new ones looked at. A scope that cannot be read for now stays outdated.
@@ -143,6 +158,9 @@ func (w *Watcher) refresh() (failed error) {
 			failed = errors.Join(failed, err)
 			x.outdate(p.in, "")
 		}
+		if p.topic == "" {
+			x.noteOutcomes(copylink.WithOutcome(w.Catalog.Vault, p.in)...)
+		}
 		for _, link := range links {
 			if key := link.Key(); x.put(key, entry{link: link}, link.Original, link.Copy) {
 				w.review(arrival{}, key)
@@ -154,6 +172,9 @@ func (w *Watcher) refresh() (failed error) {
 
 func (w *Watcher) indexRows(rows ...Sent) {
 	for _, row := range rows {
+		if row.outcome() != (copylink.Outcome{}) {
+			w.index.noteOutcomes(row.key())
+		}
 		if w.index.put(row.key(), entry{row: &row}, row.Original.Resource) {
 			w.review(arrival{}, row.key())
 		}

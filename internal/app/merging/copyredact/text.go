@@ -137,6 +137,7 @@ func (w *Watcher) outcome(e entry) (copylink.Outcome, error) {
 
 func (w *Watcher) record(t text, news copylink.Outcome) error {
 	if t.row == nil {
+		w.index.noteOutcomes(t.key)
 		return t.link.Record(w.Catalog.Vault, news)
 	}
 	w.linking.Lock()

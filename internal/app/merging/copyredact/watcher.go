@@ -76,6 +76,8 @@ func (w *Watcher) Handle(e vault.Event) {
 		if e.Topic == "" || copylink.IsTopic(e.Topic) {
 			w.index.outdate(e.Scope, e.Topic)
 			w.wake.Ring()
+		} else if key, is := copylink.OutcomeOf(e.Topic); is {
+			w.index.noteOutcomes(key)
 		} else if doc, is := leftovers.Subject(e.Topic); is {
 			w.review(arrival{}, w.index.concerning(doc)...)
 		}
