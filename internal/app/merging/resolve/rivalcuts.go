@@ -40,7 +40,7 @@ func (w *Watcher) keepRivalsCut(ctx context.Context, about subject, state watche
 	copies := map[item.ResourceID]vault.Entry{}
 	for became, end := range ends {
 		met = w.watchCopies(about, became)
-		if to, found := w.Vault.MovedTo(end); found && w.mayComeFrom(to, about.resource) {
+		if to, found := w.Vault.MovedTo(end); found && (w.mayComeFrom(to, about.resource) || w.wasDragged(to, end)) {
 			w.watchCopies(about, w.Vault.Trail(to).Resources()...)
 			if there, found := w.successor(ctx, end); found && !there.Deleted {
 				copies[became] = there
@@ -76,6 +76,12 @@ func (w *Watcher) watchCopies(original subject, copies ...item.ResourceID) time.
 		w.rivalsMet[original] = time.Now()
 	}
 	return w.rivalsMet[original]
+}
+
+// wasDragged reports whether a copy came by a synced folder, and so names no origin, on the device that ended its original.
+func (s Settler) wasDragged(copied vault.Doc, end vault.Entry) bool {
+	first, err := s.Vault.Stat(copied.Scope, copied.Resource, s.oldest(copied))
+	return err == nil && first.Action == document.MovedHere && first.Author == end.Author && s.mayComeFrom(copied, item.ResourceID{})
 }
 
 // mayComeFrom reports whether a copy names an original as its origin, or has lost the version that would. Any writer can name any document as a copy.
