@@ -18,10 +18,15 @@ import (
 	"harborline/internal/peer"
 	"harborline/internal/ui/api"
 	"harborline/tools/crashfs"
+	"harborline/tools/slow"
 )
 
 // Patience bounds every wait. It is generous, because tests never assert on speed.
 const Patience = slowness * 30 * time.Second
+
+// RealTimeIsSlow makes `go test -short` leave out each test that makes a peer in real time.
+// A package with hundreds of those sets it in TestMain.
+var RealTimeIsSlow bool
 
 // Peer is one peer of a test. It is stopped when the test ends.
 type Peer struct {
@@ -42,6 +47,9 @@ type Peer struct {
 // New makes a peer that knows of some community peers, and does not start it. The first of them admits a new community peer.
 func New(t testing.TB, opts peer.InitOptions, bootstrap ...*Peer) *Peer {
 	t.Helper()
+	if RealTimeIsSlow && inMemory.Load() == nil {
+		slow.Test(t)
+	}
 	dir := filepath.Join(t.TempDir(), "home")
 	opts.NoSync = true
 	made, err := peer.Init(dir, opts)
