@@ -64,7 +64,11 @@ func TestADisputedTextIsNotReadUntilAWriterChooses(t *testing.T) {
 		author.reads(doc, "Jo said so")
 		colleague.reads(doc, "Jo said so")
 	}
+	// The owner removes the author while they are apart. With no host, nobody can then show when her edits were saved.
+	stop(author, colleague)
+	owner.run("revoke", author.Person, "desk", "--yes", "--no-wait")
 	stop(owner)
+	start(author, colleague)
 	declined := author.put("desk:kept.md", "a clerk said so", client.Saved)
 	cut := author.put("desk:story.md", "a clerk said so", client.Saved)
 	author.put("desk:new.md", "an interview", client.Saved)
@@ -80,10 +84,8 @@ func TestADisputedTextIsNotReadUntilAWriterChooses(t *testing.T) {
 		return errors.Join(hasFile(synced, "story.md", "a clerk said so"), hasFile(synced, "new.md", "an interview"))
 	}
 	eventually(t, hasHerWork)
-	stop(author, colleague)
+	stop(author)
 	start(owner)
-	owner.run("revoke", author.Person, "desk", "--yes", "--no-wait")
-	start(colleague)
 	eventually(t, func() error {
 		if list := owner.run("set-aside", "list"); strings.Count(list, "disputed") != 3 {
 			return errors.New(list)

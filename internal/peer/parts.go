@@ -75,7 +75,7 @@ type parts struct {
 	finder      *locate.Finder
 	Progress    *awaitsave.Tracker
 	disclosure  *disclosure.Checker
-	hostClock   hostclock.Clock
+	hostClock   *hostclock.Clock
 	lateCuts    *copyredact.Watcher
 	Door        *door.Door
 	Publishing  *publishing.Service

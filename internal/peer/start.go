@@ -136,7 +136,7 @@ func (p *Peer) open() error {
 		Device: p.device, Home: p.home, Role: p.role, Stored: kept.card,
 		IsAlias: p.cover.everyday != nil, Forgetful: visit.Device != nil, Fleeting: visit.Device != nil && visit.First, OnDemand: p.config.OnDemand,
 	}
-	p.hostClock = hostclock.Clock{Table: kept.leads, Own: p.ownClock, Failed: func(err error) { p.life.LogFailure("storing how far the clock is off", err) }}
+	p.hostClock = &hostclock.Clock{Table: kept.leads, Own: p.ownClock, Failed: func(err error) { p.life.LogFailure("storing how far the clock is off", err) }}
 	if err := p.openStore(); err != nil {
 		return err
 	}
