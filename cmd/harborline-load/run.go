@@ -50,9 +50,13 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return usageError{err}
 	}
 	summary, err := machine.Run(ctx, options)
-	if err != nil {
+	if summary.Format == 0 { // Nothing was begun.
 		return err
 	}
+	return errors.Join(err, c.report(summary))
+}
+
+func (c *runCommand) report(summary report.Summary) error {
 	if c.Summary != "" {
 		packed, err := summary.Encode()
 		if err != nil {

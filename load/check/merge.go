@@ -52,6 +52,10 @@ func Merge(summaries []Summary) Report {
 	case len(summaries) == 0:
 	case len(machines) != len(summaries) || len(machines) != summaries[0].Machines:
 		found.gap(fmt.Errorf("%d summaries from %d of %d machines", len(summaries), len(machines), summaries[0].Machines), IDs()...)
+	case slices.ContainsFunc(summaries, func(s Summary) bool { return s.Unchecked }):
+		for _, id := range IDs() {
+			found.of(id).Gaps++
+		}
 	default: // With a summary missing, what its hosts hold would seem lost.
 		all, misses := newInventory(summaries), missesOf(summaries)
 		if len(summaries) > 1 {

@@ -13,6 +13,8 @@ const digestShift = 24
 type Summary struct {
 	Machine  int `json:"machine"`
 	Machines int `json:"machines"`
+	// Unchecked is set if its run ended before it was judged.
+	Unchecked bool `json:"unchecked,omitempty"`
 	// Checks is what the machine could decide by itself.
 	Checks    tally         `json:"checks"`
 	Converged time.Duration `json:"converged"`

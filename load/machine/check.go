@@ -22,7 +22,7 @@ func (m *machine) check(ctx context.Context) error {
 		Dir: m.dirs.History(), Machine: m.Index, Machines: len(m.Hosts), Started: m.start, Healed: m.start.Add(m.plan.End),
 		Progress: func(text string) { m.say("%s", text) }, BeforeDrill: m.freeLinks,
 	}
-	control := drillControl{m, m.acquaintances()}
+	control := drillControl{m, m.acquaintances(), m.summary.Outages}
 	for _, id := range slices.DeleteFunc(slices.Clone(m.peers), m.plan.Gone) {
 		c := client.New(m.dirs.Home(id))
 		defer c.Close()
@@ -67,7 +67,7 @@ func (m *machine) check(ctx context.Context) error {
 	m.checkClock(ctx)
 	defer keepUp(ctx, m.clocksOf(below(m.Index, len(m.Hosts))), keepUpEvery)()
 	release := keepUp(ctx, m.clocksOf(needed), keepUpEvery)
-	summary, err := m.finish(ctx, run)
+	summary, err := unlessEnded(ctx, func() (check.Summary, error) { return m.finish(ctx, run) })
 	release()
 	if ctx.Err() != nil {
 		return fmt.Errorf("run the checks: %w", ctx.Err())
@@ -86,6 +86,25 @@ func (m *machine) check(ctx context.Context) error {
 		return err
 	}
 	return m.clock.awaitUnasked(ctx, unneededAfter)
+}
+
+// unlessEnded does not wait for work once ctx has ended. The checker can compute for minutes without looking at it.
+func unlessEnded[T any](ctx context.Context, work func() (T, error)) (T, error) {
+	var (
+		result, none T
+		err          error
+	)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = work()
+	}()
+	select {
+	case <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 }
 
 // finish runs the checker, under a profile if the options ask for that.
@@ -130,7 +149,8 @@ func (m *machine) acquaintances() map[identity.DeviceID]plan.PeerID {
 // drillControl lets the checker cause faults, and answers its questions about the plan.
 type drillControl struct {
 	*machine
-	peers map[identity.DeviceID]plan.PeerID
+	peers   map[identity.DeviceID]plan.PeerID
+	outages []plan.Span
 }
 
 func (c drillControl) linked(a, b identity.DeviceID, from, to time.Time) bool {
@@ -140,7 +160,7 @@ func (c drillControl) linked(a, b identity.DeviceID, from, to time.Time) bool {
 	if span.From < 0 {
 		return false // set-up is not in the plan
 	}
-	return knownFirst && knownSecond && c.plan.Linked(first, second, span) && !slices.ContainsFunc(c.summary.Outages, func(outage plan.Span) bool {
+	return knownFirst && knownSecond && c.plan.Linked(first, second, span) && !slices.ContainsFunc(c.outages, func(outage plan.Span) bool {
 		return span.Overlaps(plan.Span{From: outage.From, To: outage.To + plan.Settle})
 	})
 }

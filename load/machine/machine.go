@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type machine struct {
 
 	mu      sync.Mutex
 	spawned []*process
+	// stopping is set once no more workers may start.
+	stopping bool
 	// short and paused are the times for which a community peer had a space without all its copies, or without a majority.
 	short, paused spells
 	// start is on this machine's monotonic clock, and zero during set-up.
@@ -50,7 +53,8 @@ type machine struct {
 }
 
 // Run does a machine's share of a run. Whatever happens, it leaves no process
-// behind, and no file unless the options ask for that.
+// behind, and no file unless the options ask for that. A run that ends early
+// returns its summary along with the error, unless the options were at fault.
 func Run(ctx context.Context, options Options) (report.Summary, error) {
 	if err := options.Validate(); err != nil {
 		return report.Summary{}, err
@@ -82,7 +86,18 @@ func Run(ctx context.Context, options Options) (report.Summary, error) {
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
+	if err != nil {
+		m.giveUp(err)
+	}
 	return m.summary, errors.Join(err, m.removeDirs(err == nil))
+}
+
+// giveUp says in the summary why the run ended early.
+func (m *machine) giveUp(why error) {
+	cause, _, _ := strings.Cut(why.Error(), "\n")
+	if m.summary.Unfinished = cause; m.summary.Check.Checks == nil {
+		m.summary.Check = check.Summary{Machine: m.Index, Machines: len(m.Hosts), Unchecked: true}
+	}
 }
 
 func (m *machine) run(ctx context.Context, resumed *state) (err error) {
@@ -102,10 +117,19 @@ func (m *machine) run(ctx context.Context, resumed *state) (err error) {
 	defer m.clock.socket.Close()
 
 	err = m.supervise(ctx, resumed)
+	ended := m.now()
 	m.stopWorkers()
-	if err != nil {
+	if ended < 0 {
 		return err
 	}
+	if err != nil && ended < m.plan.End+plan.Settle {
+		m.summary.Outages = append(m.summary.Outages, plan.Span{From: ended, To: plan.Forever})
+		m.note("the figures cover %v of the load's %v; what was under way then counts as late, and rates are averages over the whole", min(ended, m.plan.End).Round(time.Second), m.plan.End)
+	}
+	return errors.Join(err, m.computeFigures())
+}
+
+func (m *machine) computeFigures() (err error) {
 	m.say("computing the figures")
 	if m.summary.Series, m.summary.Trace, err = measure.Analyse(m.plan, m.peers, m.summary.Outages, m.dirs.Records); err != nil {
 		return err

@@ -113,6 +113,9 @@ func (m *machine) spawn(p *pack) (_ *process, err error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.stopping {
+		return nil, errors.New("the run is ending")
+	}
 	if err := proc.cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -231,6 +234,7 @@ func (m *machine) kill(p *pack) error {
 func (m *machine) stopWorkers() {
 	m.mu.Lock()
 	spawned := slices.Clone(m.spawned)
+	m.stopping = true
 	m.mu.Unlock()
 	var all sync.WaitGroup
 	for _, proc := range spawned {

@@ -27,6 +27,9 @@ type Report struct {
 	Checks   map[string]string         `json:"checks"`
 	Evidence map[check.ID]check.Result `json:"check_details"`
 
+	// Unfinished says why machines ended their run early. Such a run does not pass.
+	Unfinished []string `json:"unfinished,omitempty"`
+
 	Saved     Figure  `json:"saved_ms"`
 	Delivered Figure  `json:"delivered_ms"`
 	Phases    []Phase `json:"phases"`
@@ -159,6 +162,9 @@ func Merge(summaries []Summary) (*Report, error) {
 		Short: figureOf(m.series[measure.Short], nil), Paused: figureOf(m.series[measure.Paused], nil),
 		Fsync: figureOf(m.series[measure.Fsync], nil), Lag: figureOf(m.series[measure.Lag], nil),
 	}
+	if slices.ContainsFunc(checks, func(s check.Summary) bool { return s.Unchecked }) {
+		r.Convergence = Figure{}
+	}
 	r.Excused = figureOf(m.series[measure.Excused], nil).Count
 	m.addResources(r)
 	m.addAuthority(r)
@@ -166,8 +172,8 @@ func Merge(summaries []Summary) (*Report, error) {
 	m.addPhases(r)
 	r.OtherSpaces = m.otherSpaces()
 	r.CatchUps, r.Timeline, r.Links = m.catchUps(), m.timeline(), m.linkUse()
-	if first.Control {
-		return r.ofControl(len(summaries) == first.Machines), nil
+	if r.Passed = r.Passed && len(r.Unfinished) == 0; first.Control {
+		return r.ofControl(len(summaries) == first.Machines && len(r.Unfinished) == 0), nil
 	}
 	return r, nil
 }
@@ -178,7 +184,7 @@ func (r *Report) ofControl(complete bool) *Report {
 		Workload: r.Workload, Machines: r.Machines, Control: true, Passed: complete && r.Saved.Late+r.Delivered.Late+len(r.Problems) == 0,
 		Saved: r.Saved, Delivered: r.Delivered, Phases: r.Phases, BeforeEvents: r.BeforeEvents, OtherSpaces: r.OtherSpaces, LargestSpaces: r.LargestSpaces,
 		Rates: r.Rates, Roles: r.Roles, Links: r.Links, Busiest: r.Busiest, Network: r.Network, Fsync: r.Fsync, Lag: r.Lag, SetUp: r.SetUp,
-		Problems: r.Problems, Notes: r.Notes, Timeline: r.Timeline, windows: r.windows,
+		Unfinished: r.Unfinished, Problems: r.Problems, Notes: r.Notes, Timeline: r.Timeline, windows: r.windows,
 	}
 }
 
@@ -293,6 +299,9 @@ func (m *merger) addRemarks(r *Report) {
 		}
 		for _, note := range s.Notes {
 			notes[note]++
+		}
+		if s.Unfinished != "" && len(r.Unfinished) < maxListed {
+			r.Unfinished = append(r.Unfinished, fmt.Sprintf("machine %d ended its run early: %s", s.Machine, printable(s.Unfinished)))
 		}
 	}
 	r.Problems, r.Notes = commonest(problems), commonest(notes)

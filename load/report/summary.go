@@ -49,6 +49,8 @@ type Summary struct {
 	Series  measure.Set              `json:"series"`
 	Trace   measure.Trace            `json:"trace"`
 	Check   check.Summary            `json:"check"`
+	// Unfinished is why the run ended early, if it did.
+	Unfinished string `json:"unfinished,omitempty"`
 	// Problems counts failed operations by cause.
 	Problems map[string]int `json:"problems"`
 	Notes    []string       `json:"notes,omitempty"`

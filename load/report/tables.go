@@ -56,6 +56,8 @@ func (r *Report) Title() string {
 // Verdict sums the checks up.
 func (r *Report) Verdict() string {
 	switch {
+	case len(r.Unfinished) > 0:
+		return failed + ": the run ended early"
 	case r.Control && r.Passed:
 		return "CONTROL: a bare tree of relays delivered every write. These are not Harborline's figures"
 	case r.Control:
@@ -150,6 +152,7 @@ func (r *Report) Remarks() []string {
 	if r.Excused > 0 {
 		lines = append(lines, fmt.Sprintf("Of the writes that were never saved, the workload itself accounts for %d.", r.Excused))
 	}
+	lines = append(lines, r.Unfinished...)
 	lines = append(lines, r.Notes...)
 	lines = append(lines, r.Problems...)
 	for _, id := range check.IDs() {
