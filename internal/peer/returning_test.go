@@ -260,3 +260,45 @@ func TestAThinnedBaseIsKeptNoLongerThanItTakesToSettleTheWorkOnIt(t *testing.T) 
 		})
 	}
 }
+
+func TestOfflineSavesThatEndInADeletionAreMadeAgainToo(t *testing.T) {
+	const moved, his = "news/desk:story.md", sourcedStory + "\nThe second source is Kim Sample.\n"
+	move := func(n *colleagues) {
+		must(n.ana.Move(n.Context(), testnet.Doc("news:story.md"), testnet.Doc(moved), agreed))(n.T)
+	}
+	for name, c := range map[string]struct {
+		others  func(n *colleagues, base string)
+		unread  string
+		reviews int
+	}{
+		"an erasure": {func(n *colleagues, base string) {
+			n.redactAndErase(base, edited(sourcedStory, "Robin Example", "a clerk"))
+		}, "Robin", 1},
+		"a move": {func(n *colleagues, _ string) { move(n) }, "Kim", 0},
+		"a move and an edit": {func(n *colleagues, _ string) {
+			move(n)
+			n.ana.Write(moved, edited(sourcedStory, "mayor", "deputy"), client.Replicated)
+		}, "Kim", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newColleagues(t)
+			n.withDesk()
+			base := n.begin(sourcedStory)
+			n.ben.Stop()
+			c.others(n, base)
+			var save client.Written
+			whileOffline(n.ben, func() {
+				save = n.ben.Write("news:story.md", his, client.Local)
+				must(n.ben.Remove(t.Context(), testnet.Doc("news:story.md"), local))(t)
+			})
+			n.ben.Start()
+			n.awaitPaths(n.ana, "news")
+			n.awaitPaths(n.ana, "news/desk", "plan.md")
+			n.awaitReview(n.ana, c.reviews)
+			n.wantNeverSent([]client.Written{save})
+			if old := strings.Join(n.historyOf(n.cat, client.Doc{Scope: n.story.Scope, Resource: n.story.Resource}), ""); strings.Contains(old, c.unread) {
+				t.Errorf("the history has %q", old)
+			}
+		})
+	}
+}

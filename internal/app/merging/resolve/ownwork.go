@@ -93,10 +93,9 @@ func (s Settler) settleOwn(ctx context.Context, u replicate.Unsettled) error {
 			return err
 		}
 		return s.Follow(ctx, in, u.Resource, func(edit vault.Entry) bool { return edit.Author == s.Device })
-	case shown.Deleted:
 	case len(u.Erased) > 0:
 		return j.remakeAfterErasure(u)
-	case u.Thinned && len(shown.Heads) > 1:
+	case u.Thinned && !shown.Deleted && len(shown.Heads) > 1:
 		return s.joinNow(ctx, in, u.Resource, s.Heads(in, u.Resource), true)
 	}
 	return nil
@@ -223,16 +222,22 @@ type ownRun struct {
 	// unsent are the last of them, which can be dropped. sent is the one before those, or zero.
 	unsent []item.ID
 	sent   item.ID
+	// end is the deletion that follows them, or nil. It is among the unsent.
+	end *draft
 }
 
 func (r *ownRun) last() *draft { return r.saves[len(r.saves)-1] }
 
 func (r *ownRun) isBeingTyped() bool {
-	return len(r.last().Edits) > 0 && time.Since(r.last().Written).Abs() < typingPause
+	return r.end == nil && len(r.last().Edits) > 0 && time.Since(r.last().Written).Abs() < typingPause
+}
+
+func isPlainDeletion(d *draft) bool {
+	return d.Deleted && d.Action == document.Saved && d.Marks.Has(document.Final)
 }
 
 // ownRun returns the row that ends with a version, as far back as its saves pass a test. It returns nil if there is none, or
-// if it has more than whole files: a deletion, or chunks that an application cut, are not this package's to make again.
+// if it has more than whole files and a deletion after them: a restore, or chunks that an application cut, are not this package's to make again.
 func (j *joiner) ownRun(tip item.ID, belongs func(replicate.Revision) bool) (_ *ownRun, err error) {
 	run, plain := &ownRun{}, true
 	j.history.Walk([]item.ID{tip}, nil, func(r replicate.Revision) ancestry.Next {
@@ -240,7 +245,10 @@ func (j *joiner) ownRun(tip item.ID, belongs func(replicate.Revision) bool) (_ *
 			return ancestry.Stop
 		}
 		var d *draft
-		if d, err = j.load(r.ID); err != nil || d.Deleted || !d.Marks.Has(document.Mergeable) {
+		if d, err = j.load(r.ID); err == nil && r.ID == tip && len(r.Parents) == 1 && isPlainDeletion(d) && j.Node.Writes.Withheld(j.scope.Space, r.ID) {
+			run.end, run.unsent = d, []item.ID{tip}
+			return ancestry.Follow
+		} else if err != nil || d.Deleted || !d.Marks.Has(document.Mergeable) {
 			plain = false
 			return ancestry.Stop
 		}
@@ -254,7 +262,7 @@ func (j *joiner) ownRun(tip item.ID, belongs func(replicate.Revision) bool) (_ *
 		}
 		return ancestry.Follow
 	})
-	if !plain || len(run.saves) == 0 {
+	if !plain || len(run.saves) == 0 || run.end != nil && len(run.unsent) == 1 {
 		return nil, err
 	}
 	slices.Reverse(run.saves)

@@ -52,7 +52,7 @@ func (m *remaking) remake(save *draft) (r remade, err error) {
 
 // inPlace writes the saves again where they were, without what has been erased, and merges the last with the present text.
 func (m *remaking) inPlace() error {
-	if m.onto.Action == document.Mirrored && len(m.onto.tips()) == 1 && m.run.sent == (item.ID{}) { // The other side of a share can take in only what builds on a text that it has.
+	if m.onto.Action == document.Mirrored && m.run.end == nil && len(m.onto.tips()) == 1 && m.run.sent == (item.ID{}) { // The other side of a share can take in only what builds on a text that it has.
 		if r, err := m.remake(m.run.last()); err != nil {
 			return err
 		} else if r.loser == nil {
@@ -76,6 +76,13 @@ func (m *remaking) inPlace() error {
 			return err
 		}
 		parents = []item.ID{side.Version}
+	}
+	if m.run.end != nil { // It has seen no more than before, so the present text waits for review.
+		end, err := m.Vault.RemoveSeen(m.ctx, m.scope, m.resource, parents)
+		if err != nil {
+			return err
+		}
+		return m.dropFor(end)
 	}
 	w := vault.Write{Resource: m.resource, Parents: append(slices.Clone(m.onto.tips()), side.Version), Path: m.path(), Mode: m.mode(), Time: side.Time, Action: document.Joined}
 	var err error
@@ -128,8 +135,24 @@ func (m *remaking) onTop() error {
 			return err
 		}
 	}
-	if latest.Version == m.onto.Version && aside.Version != (item.ID{}) {
+	if m.run.end != nil {
+		return m.deleteMoved(latest)
+	} else if latest.Version == m.onto.Version && aside.Version != (item.ID{}) {
 		latest = aside
+	}
+	return m.dropFor(latest)
+}
+
+// deleteMoved repeats a run's deletion at the new place. If the document has a text there that the deletion had not seen, its latest version waits for review.
+func (m *remaking) deleteMoved(latest vault.Entry) error {
+	seenAll, err := m.same(m.onto, m.run.base)
+	if err == nil && seenAll {
+		latest, err = m.Vault.RemoveSeen(m.ctx, latest.Scope, latest.Resource, []item.ID{latest.Version})
+	} else if err == nil && !latest.Deleted {
+		err = m.Vault.HoldForReview(m.ctx, latest)
+	}
+	if err != nil {
+		return err
 	}
 	return m.dropFor(latest)
 }
