@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"harborline/client"
-	"harborline/internal/sync/item"
 )
 
 // wantNameStays is the end of a test of a known issue.
@@ -17,21 +16,6 @@ func wantNameStays(t *testing.T, text string, names ...string) {
 		}
 	}
 	t.Errorf("it reads %q, so this is fixed: make it an ordinary test, and take it out of the known issues in the README", text)
-}
-
-func TestKnownIssueACutIsLostWithABaseThatWasErasedWithNoNote(t *testing.T) {
-	const story = "The tip came from Petrov.\n\nThe files came from robinquill.\n"
-	n := newColleagues(t)
-	base, at := must(item.ParseID(n.begin(story)))(t), located(t, n.ana, "news:story.md")
-	his := n.inTurn(func() {
-		n.ana.Write("news:story.md", strings.Replace(story, "Petrov", "a clerk", 1), client.Replicated)
-		must(n.ana.Running.Documents.Vault.EraseVersions(t.Context(), at.Scope, at.Resource, []item.ID{base}))(t)
-		n.ana.Write("news:later.md", "Later.", client.Replicated)
-	}, func() client.Written {
-		return n.ben.Write("news:story.md", strings.Replace(story, "robinquill", "a pilot", 1), client.Local)
-	})
-	n.awaitVersion(n.ana.Start(), his.Version)
-	wantNameStays(t, n.awaitJoined(n.ana, "news:story.md", "a clerk"), "robinquill")
 }
 
 func TestKnownIssueAFileThatCannotBeBlankedKeepsOneOfTwoCutNames(t *testing.T) {

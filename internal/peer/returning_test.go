@@ -302,3 +302,18 @@ func TestOfflineSavesThatEndInADeletionAreMadeAgainToo(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOfflineRedactionHoldsThoughItsBaseWasErasedWithNoNote(t *testing.T) {
+	const story = "The tip came from Petrov.\n\nThe files came from robinquill.\n"
+	n := newColleagues(t)
+	base, at := must(item.ParseID(n.begin(story)))(t), located(t, n.ana, "news:story.md")
+	n.returning(func() {
+		n.ana.Write("news:story.md", edited(story, "Petrov", "a clerk"), client.Replicated)
+		must(n.ana.Running.Documents.Vault.EraseVersions(t.Context(), at.Scope, at.Resource, []item.ID{base}))(t)
+		n.ana.Write("news:later.md", "Later.", client.Replicated)
+		n.ana.Stop()
+	}, edited(story, "robinquill", "a pilot"))
+	n.ben.AwaitStatus("all to be saved", func(s client.Status) bool { return s.Spaces[0].Unsaved == 0 })
+	n.ben.Stop()
+	n.awaitTexts(n.ana.Start(), "Later.", edited(story, "Petrov", "a clerk", "robinquill", "a pilot"))
+}
