@@ -43,14 +43,14 @@ func (c *colleagues) awaitWithout(p *testnet.Peer, doc string, names ...string) 
 	})
 }
 
-func TestTwoCutsHoldThoughEachErasedTheirBase(t *testing.T) {
+func TestAMergeAsksAboutACutIfEachSideErasedTheBase(t *testing.T) {
 	n := newAdmins(t)
 	base := n.begin(twoSources)
 	n.apart(func() {
 		n.redact(n.ana, withoutPilot, base)
 		n.ana.Write("news:story.md", withoutPilot+"\nMore.\n", client.Replicated) // Hers is then the first head.
 	}, func() { n.redact(n.ben, withoutLedger, base) })
-	n.awaitWithout(n.cat, "news:story.md", "Marlowe", "okonkwo")
+	n.wantAskedWithoutBase(withoutPilot+"\nMore.\n", "okonkwo")
 }
 
 func TestACutFollowsAMoveThoughItsBaseWasErased(t *testing.T) {

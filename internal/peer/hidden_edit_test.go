@@ -40,13 +40,13 @@ func TestErasingTheBaseOfAHiddenPutLeavesItHiddenThroughARestart(t *testing.T) {
 				return
 			}
 
-			// Once his side would be current, hers keeps the name, less the word that he has cut.
+			// Once his side would be current, hers keeps the name, and asks about the word that he has cut.
 			fork(fork(fork(hidden, bensEdit), bensEdit+"More.\n"), bensEdit+"More. Most.\n")
 			until(t, "a conflict copy", func() bool {
 				listed, err := c.cat.List(ctx, "news", client.ListOptions{})
 				return err == nil && len(listed) == 2
 			})
-			c.cat.AwaitText("news:story.md", strings.Replace(anasEdit, "waited", "[...]", 1))
+			c.wantAskedWithoutBase(anasEdit, "waited")
 		})
 	}
 }

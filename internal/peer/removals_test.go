@@ -160,7 +160,7 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 		"rivals, a deletion out of sight":       {"mv closed:story.md, rm", toDesk, nil, nil},
 		"two open moves, a deletion":            {"rm", toDesk + ", " + toLegal, nil, nil},
 		"an edit moved twice, a deletion":       {"rm", "edit, " + toDesk + ", " + toLegal, nil, nil},
-		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: strings.Replace(withoutSource, "rained", "[...]", 1), "news:copy": snowed(withSource)}, nil},
+		"an undeleted edit, an erasure":         {"erase-version", "edit, rm, restore", stories{here: withoutSource, "news:copy": snowed(withSource)}, nil},
 		"an undeletion, a cut and its erasure":  {"cut, erase-version", "rm, restore", stories{here: withoutSource, "news:copy": withSource}, nil},
 		"a moved replacement, a cut":            {"cut", "edit, rm, put, " + toDesk, stories{desk: snowed(withoutSource)}, nil},
 		"a moved replacement, a deletion":       {"rm", "rm, put, " + toDesk, nil, nil},

@@ -174,7 +174,7 @@ func TestAWinnerWhoseNameIsBlankedIsKeptWhole(t *testing.T) {
 }
 
 // Ben's device is gone again before it can merge, and no other has the base.
-func TestACutHoldsThoughNobodyHasItsThinnedBase(t *testing.T) {
+func TestAMergeAsksAboutACutWhoseThinnedBaseNobodyHas(t *testing.T) {
 	n := newColleagues(t)
 	origin := n.begin("One.\n\nNotes:\n")
 	doc, base := client.Doc{Scope: "news", Resource: n.stat(n.ana, "news:story.md").Resource}, origin
@@ -201,9 +201,7 @@ func TestACutHoldsThoughNobodyHasItsThinnedBase(t *testing.T) {
 	})
 	n.awaitVersion(n.ana.Start(), cut.Version)
 	must(n.ana.Settle(t.Context(), doc, local))(t)
-	if now := n.awaitJoined(n.ana, "news:story.md", "Written later"); strings.Contains(now, "Petrov") {
-		t.Errorf("the story reads %q", now)
-	}
+	n.wantAskedWithoutBase(text+"\n\nWritten later.\n", "Petrov")
 	var all string
 	for _, doc := range must(n.ana.List(t.Context(), "news", client.ListOptions{}))(t) {
 		all += string(must(n.ana.ReadAll(t.Context(), testnet.Doc("news:"+doc.Path), ""))(t))
@@ -213,9 +211,19 @@ func TestACutHoldsThoughNobodyHasItsThinnedBase(t *testing.T) {
 	}
 }
 
-// cutAcrossErasure has Ana cut Petrov and erase the version with him, while Ben saves some texts on that. It returns what the story comes to.
-func cutAcrossErasure(t *testing.T, story string, his ...string) string {
-	n := newColleagues(t)
+// wantAskedWithoutBase fails unless the story is joined to a text that no guess has changed, and is held for the sake of a word in it.
+func (c *colleagues) wantAskedWithoutBase(text, word string) {
+	c.Helper()
+	if now := c.awaitJoined(c.ana, "news:story.md"); now != text {
+		c.Errorf("the story reads %q", now)
+	}
+	if asked := c.awaitQuestion(c.ana, "news:story.md"); !asked.Holds || !slices.Contains(asked.Words, word) {
+		c.Errorf("the writers are asked %+v", asked)
+	}
+}
+
+// cutAcrossErasure has Ana cut Petrov and erase the version with him, while Ben saves some texts on that, and his device does not settle them.
+func cutAcrossErasure(t *testing.T, n *colleagues, story string, his ...string) {
 	base := n.begin(story)
 	last := n.inTurn(func() {
 		n.ana.Write("news:story.md", strings.Replace(story, "Petrov", "a clerk", 1), client.Replicated)
@@ -227,10 +235,10 @@ func cutAcrossErasure(t *testing.T, story string, his ...string) string {
 		return last
 	})
 	n.awaitVersion(n.ana.Start(), last.Version)
-	return n.awaitJoined(n.ana, "news:story.md", "a clerk")
+	must(n.ana.Settle(t.Context(), testnet.Doc("news:story.md"), local))(t)
 }
 
-func TestACutHoldsThoughItsBaseWasErased(t *testing.T) {
+func TestAMergeAsksAboutACutWhoseBaseWasErased(t *testing.T) {
 	const handle = "The tip came from Petrov.\n\nThe files came from robinquill.\n"
 	titled := strings.Replace(twoNames, "Quill", "Prof. Quill", 1)
 	for name, texts := range map[string][]string{
@@ -242,14 +250,14 @@ func TestACutHoldsThoughItsBaseWasErased(t *testing.T) {
 		"in a later one":    {handle, handle + lastWords, strings.Replace(handle, "robinquill", "a pilot", 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if now := cutAcrossErasure(t, texts[0], texts[1:]...); !strings.Contains(now, "The files came from [...].") || strings.Contains(now, "uill") {
-				t.Errorf("the story reads %q", now)
-			}
+			n, words := newColleagues(t), strings.Fields(texts[0])
+			cutAcrossErasure(t, n, texts[0], texts[1:]...)
+			n.wantAskedWithoutBase(strings.Replace(texts[0], "Petrov", "a clerk", 1), strings.TrimSuffix(words[len(words)-1], "."))
 		})
 	}
 }
 
-func TestACutHoldsHoweverItsBaseWasErased(t *testing.T) {
+func TestAMergeAsksAboutACutHoweverItsBaseWasErased(t *testing.T) {
 	const plain = "The port paid twice.\n\nThe files came from robinquill.\n"
 	const named, vague, safe = plain + "\nAsk Petrov.\n", plain + "\nAsk the tall clerk.\n", plain + "\nAsk the staff.\n"
 	for name, c := range map[string]struct {
@@ -276,7 +284,8 @@ func TestACutHoldsHoweverItsBaseWasErased(t *testing.T) {
 				return n.ben.Write("news:story.md", strings.Replace(named, "robinquill", "a pilot", 1), client.Local)
 			})
 			n.awaitVersion(n.ana.Start(), his.Version)
-			n.awaitJoined(n.ana, "news:story.md", strings.Replace(c.left, "robinquill", "[...]", 1))
+			must(n.ana.Settle(t.Context(), testnet.Doc("news:story.md"), local))(t)
+			n.wantAskedWithoutBase(c.left, "robinquill")
 		})
 	}
 }

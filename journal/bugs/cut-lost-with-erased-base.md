@@ -15,4 +15,6 @@ The winner now loses what the loser's own saves show to have been cut. What the 
 
 Only the rule of capitals applies if there is no note: after an erasure by release 0.6.0, in a guest's copy, past the latest 64 versions of one request, if the note is over 3,500 bytes, or once the version that it refers to has been thinned.
 
-Tests: `TestACutHoldsThoughItsBaseWasErased`, `TestACutHoldsHoweverItsBaseWasErased`.
+Since then, [the edit's own device settles it](../own-work-first.md), and has the base. If it could not, a join asks the writers and blanks nothing. The note and the rule of capitals remain only for an edit that follows a move or is accepted.
+
+Tests: `TestAnOfflineRedactionHoldsThoughItsBaseWasErasedWithNoNote`, `TestAMergeAsksAboutACutWhoseBaseWasErased`, `TestACutFollowsAMoveThoughItsBaseWasErased`.

@@ -184,9 +184,8 @@ func (j *joiner) clash(joined, base, next *draft) (whole *draft, replaced bool, 
 		ours, loser = theirs, *joined
 	}
 	whole = new(ours.draft)
-	err := j.blankWithoutBase(&ours.draft, &loser)
-	if joined.adopt(&ours.draft); ours.words == 0 || err != nil {
-		return whole, replaced, err
+	if joined.adopt(&ours.draft); ours.words == 0 {
+		return whole, replaced, nil
 	}
 	return whole, replaced, j.blank(joined, base, &loser)
 }

@@ -90,7 +90,7 @@ func (j *joiner) load(version item.ID) (*draft, error) {
 //  1. Each side's change of name or mode is kept. If both changed it, the later save's is.
 //  2. Prose merges as prose.go says. A side that loses a passage is a loser. Other texts merge if [merge.Files] can merge them.
 //  3. Otherwise one wins whole, as [claim.beats] says, or else the later save, and the other is a loser.
-//  4. If their base has been erased or thinned, no texts merge, and the side that removed it wins. A mere rename is still kept.
+//  4. If their base has been erased or thinned, no texts merge, and the side that removed it wins and asks. A mere rename is still kept.
 func (j *joiner) join(versions []item.ID, depth int) (joined *draft, losers []*draft, err error) {
 	live, deletions, err := j.split(versions)
 	if err != nil {
@@ -147,22 +147,26 @@ func (j *joiner) add(joined *draft, taken []*draft, next *draft, depth int) (los
 	} else if out != nil || err != nil {
 		return out.losers(taken, next), err
 	}
-	before := *joined
+	before, unbased := *joined, j.hasLostBase(done, base, next)
 	switch kept, err := j.takeWhole(joined, base, next); {
 	case kept || err != nil:
 		return nil, err
 	case j.overrules(done, []item.ID{next.Version}):
-		whole := *joined
-		if err := j.blankWithoutBase(joined, next); err != nil {
-			return nil, err
+		if unbased {
+			err = j.askWithoutBase(joined, next)
 		}
-		return j.losers([]*draft{next}, taken, &whole, joined, base)
+		return []*draft{next}, err
 	}
 	joined.adopt(&before)
 	whole, replaced, err := j.clash(joined, base, next)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if replaced {
+	case unbased && replaced:
+		return taken, j.askWithoutBase(joined, &before)
+	case unbased:
+		return []*draft{next}, j.askWithoutBase(joined, next)
+	case replaced:
 		return j.losers(taken, []*draft{next}, whole, joined, base)
 	}
 	return j.losers([]*draft{next}, taken, whole, joined, base)
@@ -173,11 +177,6 @@ func (j *joiner) losers(lost, won []*draft, whole, blanked, base *draft) ([]*dra
 	if same, err := j.same(whole, blanked); same || err != nil {
 		return lost, err
 	}
-	if first := j.branch(versionsOf(lost), versionsOf(won)).afterGaps; base.Deleted && len(first) > 0 {
-		if nearest, err := j.load(first[len(first)-1]); err == nil { // Without it there is only one copy more.
-			base = nearest
-		}
-	}
 	var texts []string
 	for _, d := range append([]*draft{whole, blanked, base}, lost...) {
 		text, _, err := j.wording(d)
@@ -186,9 +185,7 @@ func (j *joiner) losers(lost, won []*draft, whole, blanked, base *draft) ([]*dra
 		}
 		texts = append(texts, text)
 	}
-	if err := j.eachRemnant(versionsOf(lost), versionsOf(won), func(words merge.Remnant, text string) { texts = append(texts, words.Text(text)) }); err != nil {
-		return nil, err
-	} else if merge.HidesOwnWords(texts[0], texts[1], texts[2:]...) {
+	if merge.HidesOwnWords(texts[0], texts[1], texts[2:]...) {
 		return slices.Concat(lost, won), nil
 	}
 	return lost, nil

@@ -50,7 +50,38 @@ func (j *joiner) baseWasThinned(a, b []item.ID) bool {
 	})
 }
 
+// hasLostBase reports whether next has no base with some versions because of an erasure or a thinning. A guest's edit never had one here.
+func (j *joiner) hasLostBase(done []item.ID, base, next *draft) bool {
+	if !base.Deleted || next.Marks.Has(document.Unbased) {
+		return false
+	}
+	lost, _ := j.lostBase(done, []item.ID{next.Version})
+	return lost || slices.Contains(j.crossed(), next.Version)
+}
+
+// askWithoutBase is for a clash of those. The loser may have taken out any word of the winner's that it lacks, and nobody can tell.
+// So the winner stays as it is, and asks the writers about those words.
+func (j *joiner) askWithoutBase(winner, loser *draft) error {
+	if !merge.IsProse(winner.Path) {
+		return nil
+	}
+	texts, err := j.texts(winner, loser)
+	if err != nil || !merge.Mergeable(texts[0]) {
+		return unlessUnmergeable(err)
+	}
+	text := string(texts[0])
+	for _, word := range merge.CutsOf(text, string(texts[1]), false).Returned(text) {
+		winner.asked.words = append(winner.asked.words, text[word.Start:word.End])
+	}
+	slices.Sort(winner.asked.words)
+	if winner.asked.words = slices.Compact(winner.asked.words); !winner.asked.isEmpty() {
+		winner.setText(texts[0])
+	}
+	return nil
+}
+
 // blankWithoutBase is [joiner.blank] for two sides whose base is gone, and otherwise does nothing.
+// It is only for an edit that follows a move or is accepted. A join asks instead.
 func (j *joiner) blankWithoutBase(winner, loser *draft) error {
 	cuts, err := j.cutsWithoutBase(winner, loser)
 	if err == nil && len(cuts) > 0 {
