@@ -169,7 +169,7 @@ func TestAnEditThatWasMovedWaitsForReviewIfADeletionHadNotSeenIt(t *testing.T) {
 		n.ben.Write(story, withoutLedger, client.Local)
 		must(n.ben.Remove(t.Context(), testnet.Doc(story), local))(t)
 	})
-	review(t, n.ana, n.awaitHeld(there, withoutPilot), true)
+	review(t, n.ana, n.awaitHeld(there, strings.Replace(withoutPilot, "okonkwo", "a clerk", 1)), true)
 	n.awaitWithout(n.ana, there, "Marlowe", "okonkwo")
 }
 

@@ -201,6 +201,7 @@ func TestAMoverWhoErasesTheOriginalKeepsTheCopy(t *testing.T) {
 
 func TestAnEditThatCrossedAnErasureCanBeRestoredKnowingly(t *testing.T) {
 	c, ctx, doc := newColleagues(t), t.Context(), testnet.Doc("news:story.md")
+	c.ben.Config.NoSettling = true // His device would take the erased words out of it.
 	c.crossOver("erase-version", "edit, rm")
 	for _, v := range must(c.ana.Log(ctx, doc))(t) {
 		if v.Size == int64(len(withSource)) && v.Author == c.ben.Self.Person {

@@ -317,3 +317,29 @@ func TestAnOfflineRedactionHoldsThoughItsBaseWasErasedWithNoNote(t *testing.T) {
 	n.ben.Stop()
 	n.awaitTexts(n.ana.Start(), "Later.", edited(story, "Petrov", "a clerk", "robinquill", "a pilot"))
 }
+
+// Ben's editor was open a moment ago, so his device puts the settling off. It is stopped meanwhile, and starts offline.
+func TestADeviceThatStopsBeforeItHasSettledStillSendsNoErasedWord(t *testing.T) {
+	n := newColleagues(t)
+	base, at := n.begin(sourcedStory), located(t, n.ben, "news:story.md")
+	hers, his := edited(sourcedStory, "Robin Example", "a clerk"), edited(sourcedStory, "mayor", "deputy")
+	n.ben.Stop()
+	n.redactAndErase(base, hers)
+	var save client.Written
+	whileOffline(n.ben, func() {
+		doc := client.Doc{Scope: "news", Resource: n.story.Resource}
+		save = must(n.ben.SaveTyped(t.Context(), client.TypedSave{Doc: doc, Base: []string{base}, Origin: base, Whole: true, Text: his, Update: []byte("keys"), Since: time.Now()}))(t)
+	})
+	n.ben.Start()
+	until(t, "the erasure to reach Ben", func() bool {
+		return len(n.ben.Running.Documents.Node.Eraser.ErasedItems(at.Scope.Space, at.Resource)) > 0
+	})
+	n.awaitVersion(n.ben, n.stat(n.ana, "news:story.md").Version)
+	whileOffline(n.ben, func() {
+		n.ben.AwaitText("news:story.md", edited(hers, "mayor", "deputy"))
+		n.awaitJoined(n.ben, "news:story.md")
+	})
+	n.ben.Start()
+	n.awaitTexts(n.cat, edited(hers, "mayor", "deputy"))
+	n.wantNeverSent([]client.Written{save})
+}

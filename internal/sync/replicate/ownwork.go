@@ -103,6 +103,7 @@ func (w *ownWork) add(d *document) *unsettled {
 		put(&w.docs, d, &unsettled{})
 	}
 	w.docs[d].since = s.wakeIn(0)
+	w.docs[d].withheld = w.docs[d].withheld || !w.inReach // A start can find it so, before anything has been sent.
 	delete(s.n.Writes.settling.due, d)
 	return w.docs[d]
 }
