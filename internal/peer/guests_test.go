@@ -38,6 +38,11 @@ func shareStory(t *testing.T, level client.Level) sharedStory {
 	must(s.gus.Join(t.Context(), shared.Link))(t)
 	s.group, s.copy = shared.Group, shared.Group+":story.md"
 	s.gus.AwaitText(s.copy, "One.\n\nTwo.\n\nThree.\n")
+	space := located(t, s.editor, storyDoc).Scope.Space
+	until(t, "the team to hear that he has joined, and so to keep the texts that he may edit", func() bool {
+		_, known := s.editor.Running.Guests.Catalog.MembersOf(space)[s.gus.Running.Guests.Device.ID()]
+		return known
+	})
 	return s
 }
 

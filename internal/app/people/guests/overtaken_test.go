@@ -2,6 +2,7 @@ package guests_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +52,12 @@ func newHeldShare(t *testing.T) heldShare {
 	s.gus.AwaitText(s.his, bare)
 	s.ours = must(s.editor.Running.Documents.Finder.Find(testnet.Doc(original)))(t)
 	s.theirs = must(s.editor.Running.Documents.Finder.Find(testnet.Doc(s.his)))(t)
+	testnet.Eventually(t, "the team to hear that he has joined, and so to keep the texts that he may edit", func() error {
+		if _, known := s.editor.Running.Guests.Catalog.MembersOf(s.ours.Scope.Space)[s.gus.Running.Guests.Device.ID()]; !known {
+			return errors.New("it has not")
+		}
+		return nil
+	})
 	s.release = must(s.editor.Running.Guests.HoldTurn(ctx, s.ours))(t)
 	t.Cleanup(s.release)
 	return s

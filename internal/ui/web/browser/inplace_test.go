@@ -5,7 +5,6 @@ package browser
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -87,15 +86,7 @@ func TestASentenceThatIsTypedOnAsTheLinkReturnsStaysWhole(t *testing.T) {
 	a.write(run[:20])
 	mend()
 	a.write(run[20:])
-	a.see("while apart that do not merge")
-	n.agree(t, people)
-	var texts []string
-	for _, doc := range must(a.peer.List(t.Context(), "Courier", client.ListOptions{}))(t) {
-		texts = append(texts, string(must(a.peer.ReadAll(t.Context(), testnet.Doc("Courier:"+doc.Path), ""))(t)))
-	}
-	if slices.Sort(texts); !slices.Equal(texts, []string{"A clerk says that it cost 4 million.\n", "Petrov says that it cost 4 million" + run + ".\n"}) {
-		t.Errorf("the documents read %q", texts)
-	}
+	n.wantEveryoneToRead(t, people, "A clerk says that it cost 4 million"+run+".\n")
 }
 
 func TestADoubleClickDecidesOneSuggestion(t *testing.T) {

@@ -106,7 +106,7 @@ func TestARemovedWriterGetsTheirWorkAndAReaderGetsNoCard(t *testing.T) {
 	for level, cards := range map[string]int{"read": 0, "write": 1} {
 		if got := must(evaluate[int](b, `async level => {
 			const [{store}, {waiting}] = [await import('/store.js'), await import('/review.js')];
-			Object.assign(store, {scopes: [{scope: 's', level}], set_aside: [{scope: 's', resource: 'r'}]});
+			Object.assign(store, {scopes: [{scope: 's', level}], set_aside: [{scope: 's', resource: 'r', author: 'a'}]});
 			return waiting();
 		}`, level))(t); got != cards {
 			t.Errorf("someone who may %s has %d cards", level, got)
