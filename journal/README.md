@@ -27,6 +27,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 | [The time of a change is in a sealed note](access-log.md) | Admins can ask who could read on a given day, and hosts learn nothing new |
 | [One document is shared as a linked copy](one-document.md) | A guest reads one story, with no change to the gate or the keys |
 | [A guest has only the current text](guest-has-current-text.md) | Earlier texts are kept for merging and never shown, and destroyed until the guest has joined |
+| [Typing goes with a paragraph that is moved](moves-in-the-editor.md) | The typist's own tab carries the keys that the mover had not seen |
 | [Comments follow their sentences](following-passages.md) | Sentences are paired first, so a move loses no comment and a new paragraph inherits none |
 | [The device that made an invitation redeems it](invitations.md) | A link admits exactly one person, with no coordinator |
 

@@ -14,6 +14,8 @@ Rival joins kept the devices busy. A join is now dropped if another of the same 
 | Begin again whenever the copy has changed | A guest who saves often would get nothing |
 | Begin again if another device has carried a version | Chosen |
 
-Left: a round that has something to erase does not check, since an erasure waits for nobody. A join of eight heads of that story takes 3 s, and far longer under overload.
+A round that has something to erase checks too. An erasure waits for nobody, so where the hosts must be heard it erases first, and begins again.
+
+Left: a join of eight heads of that story takes 3 s, and far longer under overload.
 
 Tests: `TestARoundThatAnotherAdminOvertakesDoublesNoParagraph`, `TestWhatWasTakenInFromAnUnknownVersionIsPassedOnOnlyOnceTheHostsHaveAnswered`, `TestAJoinThatAnotherHasOvertakenIsNotWritten`.
