@@ -13,7 +13,7 @@ import (
 // Whoever revokes access makes the next key too. In a wide scope a writer waits for that, since a key of its own would cost
 // an envelope for every reader. It waits briefly for the epoch, and then for as long as the envelopes may take.
 // Each device waits a little more or less, so that if the maker has gone, one makes the key and the others wait for that one.
-// Every further epoch doubles the wait, so a key that is only late does not make many more. See journal/lateness.md.
+// Every further epoch doubles the wait, so a key that is only late does not make many more. See journal/overload.md.
 
 // expectKey follows new records.
 func (s *scope) expectKey(records []*authority.Record) {

@@ -1,7 +1,7 @@
 // Package colleagues shapes the tree in which the devices of a busy space pass writes on while no host is in reach. It has no clock and does no I/O.
 //
 // All put a scope's holders in the same order. Each device takes one parent from among those before it, so there is no cycle, and a write
-// crosses each link once. A device has as many children as its uplink can feed, and turns further ones away. See journal/lateness.md.
+// crosses each link once. A device has as many children as its uplink can feed, and turns further ones away. See journal/overload.md.
 package colleagues
 
 import (
