@@ -295,3 +295,45 @@ func TestAQuestionIsNotLostWhenItsMergeFollowsAMove(t *testing.T) {
 	must(c.ana.Accept(ctx, client.Doc{Scope: waiting.Scope, Resource: waiting.Resource}, waiting.Version, agreed))(t)
 	wantText(t, c.ana, moved, handleHeld)
 }
+
+func TestAQuestionOutlastsItsWordsGoingAndComingBack(t *testing.T) {
+	for _, how := range []string{"cut and pasted", "deleted and put again"} {
+		t.Run(how, func(t *testing.T) {
+			c := newColleagues(t)
+			dan := testnet.Device(t, "Dan", c.host)
+			c.crossHandle(func() {})
+			c.ana.AwaitText(handleDoc, handleMerged)
+			c.letInWithoutHistory(dan, draft)
+			if how == "cut and pasted" {
+				c.ana.Write(handleDoc, handleHeld, client.Saved)
+				dan.AwaitText(handleDoc, handleHeld)
+			} else {
+				must(c.ana.Remove(t.Context(), testnet.Doc(handleDoc), client.WriteOptions{}))(t)
+			}
+			c.ana.Write(handleDoc, handleMerged, client.Saved)
+			q := c.awaitQuestion(c.ana, handleDoc)
+			c.wantClosedTo(dan, handleDoc)
+			must(c.ana.Answer(t.Context(), client.AnswerRequest{Doc: testnet.Doc(handleDoc), Questions: []string{q.ID}}))(t)
+			dan.AwaitText(handleDoc, handleMerged)
+		})
+	}
+}
+
+func TestAnOfflinePutOfAnInterimTextKeepsWhatItTookOut(t *testing.T) {
+	c, ctx, doc := newColleagues(t), t.Context(), testnet.Doc(handleDoc)
+	base := c.ana.Write(handleDoc, "One goes.\n\nTwo stays.\n\nThree goes.\n\nFour stays.\n", client.Saved).Version
+	c.ben.AwaitText(handleDoc, "One goes.\n\nTwo stays.\n\nThree goes.\n\nFour stays.\n")
+	const want = "We met a clerk.\n\nTwo stays.\n\nFour stays.\n\nWe rang a pilot.\n"
+	whileOffline(c.ben, func() {
+		for _, text := range []string{"We met Okafor.\n\nOne goes.\n\nTwo stays.\n\nFour stays.\n", "Two stays.\n\nThree goes.\n\nFour stays.\n\nWe rang Quill.\n"} {
+			must(c.ben.Put(ctx, doc, strings.NewReader(text), client.WriteOptions{Base: base, Fork: true, Wait: client.Local}))(t)
+		}
+		read := string(must(c.ben.ReadAll(ctx, doc, ""))(t))
+		c.ben.Write(handleDoc, strings.NewReplacer("Okafor", "a clerk", "Quill", "a pilot").Replace(read), client.Local)
+		if now := c.stat(c.ben, handleDoc); len(now.Concurrent) > 0 {
+			t.Errorf("%v are still to be merged with it", now.Concurrent)
+		}
+	})
+	c.ben.Start()
+	c.ana.AwaitText(handleDoc, want)
+}

@@ -1,10 +1,13 @@
 package documents
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"harborline/internal/app/merging/ancestry"
+	"harborline/internal/app/merging/resolve"
 	"harborline/internal/authority"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
@@ -58,4 +61,20 @@ func (s *Service) joinOf(current vault.Entry, interim item.ID) (vault.Entry, err
 		}
 	}
 	return vault.Entry{}, s.Conflict(current, changedSince)
+}
+
+// joinBeforePut makes the join whose interim text a writer who is out of touch has been reading. A write that names no base is an
+// edit of that text, and on top of only one head it would seem to have kept what it took out of the other.
+func (s *Service) joinBeforePut(ctx context.Context, in vault.Scope, w vault.Write) error {
+	if len(w.Parents) > 0 || w.New || s.Node.Freshness(in.Space, in.ID).State.Current() {
+		return nil
+	}
+	current, _ := s.Finder.Current(in, w) // The write meets its failure.
+	if !current.UndoesCuts {
+		return nil
+	}
+	if err := s.Settler().JoinDue(ctx, vault.Doc{Scope: in, Resource: current.Resource}); !errors.Is(err, resolve.ErrJoinDue) {
+		return err
+	}
+	return nil
 }

@@ -1,7 +1,9 @@
 package vault
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"slices"
 
 	"harborline/internal/authority"
@@ -55,7 +57,7 @@ func (ver *version) asks() []document.Ask {
 
 func holds(ask document.Ask) bool { return ask.Holds }
 
-// carryAsks gives an edit the asks of its parents that are still open.
+// carryAsks gives an edit the asks of its parents that nobody has answered. One stays though its words go, since they may be pasted back.
 func (e *edit) carryAsks(w Write) error {
 	if e.s.public {
 		return nil
@@ -66,21 +68,13 @@ func (e *edit) carryAsks(w Write) error {
 	}
 	var asks []document.Ask
 	for _, parent := range parents {
-		// Someone who types may have taken the words out only to paste them elsewhere.
-		moot := slices.ContainsFunc(parent.Asks, holds) && len(w.Edits) == 0 && !parent.Deleted && !e.s.isUndecided(parent)
-		asking := false
 		for _, ask := range parent.asks() {
-			if ask.Holds && moot || slices.Contains(w.Answers, ask.Merge) || e.wasAnswered(ask, parents) {
-				continue
-			}
-			if asking = asking || ask.Holds; !slices.ContainsFunc(asks, isAskOf(ask.Merge)) {
+			if !slices.Contains(w.Answers, ask.Merge) && !slices.ContainsFunc(asks, isAskOf(ask.Merge)) && !e.wasAnswered(ask, parents) {
 				asks = append(asks, document.Ask{Merge: ask.Merge, Holds: ask.Holds})
 			}
 		}
-		if asking && e.s.hasHorizon() && (parent.Deleted || e.s.isUndecided(parent)) {
-			e.asking = append(e.asking, parent)
-		}
 	}
+	e.asking = e.askedBehind(asks)
 	if e.meta.Asks, e.ask = fitAsks(asks), w.Ask; e.ask == nil && e.base != nil {
 		e.ask, _ = e.ctx.Value(askKey{Doc{e.s.Scope, e.base.item.Resource}}).(*NewAsk)
 	}
@@ -106,7 +100,7 @@ func isAskOf(merge item.ID) func(document.Ask) bool {
 // openParents leaves out those that this device will never read. Their words are not in what it writes.
 func (e *edit) openParents() (parents []*version, _ error) {
 	if e.base == nil {
-		return nil, nil
+		return e.replaced()
 	}
 	parents = append(parents, e.base)
 	for _, id := range without(e.parents, []item.ID{e.base.item.ID}) {
@@ -118,6 +112,26 @@ func (e *edit) openParents() (parents []*version, _ error) {
 		}
 	}
 	return parents, nil
+}
+
+// replaced returns the last version of the document that a new one replaces, if there is one.
+func (e *edit) replaced() ([]*version, error) {
+	named := forerunnerIn(e.nonce)
+	if named == nil {
+		return nil, nil
+	}
+	var old *slot
+	e.s.withPaths(func(x *pathIndex) { old = x.forerunnerOf(&slot{replaces: named}) })
+	if old == nil {
+		return nil, nil
+	}
+	shown, err := e.s.view(old.resource)
+	if isPassing(err) {
+		return nil, err
+	} else if shown.version == nil {
+		return nil, nil
+	}
+	return []*version{shown.version}, nil
 }
 
 // wasAnswered reports whether one of some versions follows a merge, and no longer carries its ask.
@@ -153,16 +167,45 @@ func fitAsks(asks []document.Ask) []document.Ask {
 	return asks
 }
 
-// askedBehind returns the parents whose open ask is from before someone was let in.
-func (e *edit) askedBehind() []*version {
-	if len(e.asking) == 0 || e.meta.Deleted {
+// askedBehind returns the merges of those asks about words that are from before someone was let in. One that cannot be read is nil.
+func (e *edit) askedBehind(asks []document.Ask) (merges []*version) {
+	if !slices.ContainsFunc(asks, holds) || !e.s.hasHorizon() {
 		return nil
 	}
 	byEpochs := &stocktake{scope: e.s, horizons: e.s.latestHorizons(), behind: map[item.ID]bool{}}
-	return slices.DeleteFunc(slices.Clone(e.asking), func(parent *version) bool {
-		_, behind := byEpochs.itemBehind(parent.item.ID)
-		return !behind
-	})
+	for _, ask := range asks {
+		if it, behind := byEpochs.itemBehind(ask.Merge); ask.Holds && (behind || it == nil) {
+			merge, _ := e.s.version(item.ResourceID{}, ask.Merge)
+			merges = append(merges, merge)
+		}
+	}
+	return merges
+}
+
+// keepingText returns content that the edit can look at once it has been read, if its key turns on that.
+func (e *edit) keepingText(content io.Reader) (io.Reader, error) {
+	if len(e.asking) == 0 {
+		return content, nil
+	}
+	head, err := io.ReadAll(io.LimitReader(content, maxAskedText+1))
+	if len(head) <= maxAskedText {
+		e.text = head
+	}
+	return io.MultiReader(bytes.NewReader(head), content), err
+}
+
+// maxAskedText is the longest text that is searched for the words of an ask before it is sealed. A longer one is taken to have them.
+const maxAskedText = 8 << 20
+
+// dropAsking lets a deletion, or a text that has none of the words, be sealed as any other version is.
+func (e *edit) dropAsking() {
+	if len(e.asking) == 0 {
+		return
+	}
+	draft := Entry{Scope: e.s.Scope, Asks: e.meta.Asks, Unwritten: e.text}
+	if e.meta.Deleted || e.text != nil && e.s.v.config.Undecided != nil && !e.s.v.config.Undecided(draft) {
+		e.asking = nil
+	}
 }
 
 // awaitedByAsks returns the versions of a document that wait for a writer: the merges whose words are asked about, and the passages that were held out.
@@ -173,7 +216,7 @@ func (v *Vault) awaitedByAsks(of Doc) (versions []item.ID, _ error) {
 			return nil, err
 		}
 		for _, ask := range current.Asks {
-			if ask.Holds && !current.Deleted {
+			if ask.Holds && !current.Deleted && v.config.Undecided != nil && v.config.Undecided(current) {
 				versions = append(versions, ask.Merge, current.Shows.Version)
 			}
 		}

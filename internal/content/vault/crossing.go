@@ -228,7 +228,7 @@ func (e *edit) key(heads []authority.RecordID) (*tip, error) {
 	if !e.s.hasHorizon() {
 		return e.s.writeKey(heads)
 	}
-	follows := e.askedBehind()
+	follows := slices.Clip(e.asking)
 	if e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted || !e.descendsFromGiven() {
 		follows = append(follows, e.base)
 	} else if len(follows) == 0 {
@@ -236,7 +236,7 @@ func (e *edit) key(heads []authority.RecordID) (*tip, error) {
 	}
 	e.behind = true
 	var since []authority.RecordID
-	if !e.unbased && !slices.ContainsFunc(follows, func(ver *version) bool { return ver.item.Epoch != follows[0].item.Epoch }) {
+	if !e.unbased && !slices.ContainsFunc(follows, func(ver *version) bool { return ver == nil || ver.item.Epoch != follows[0].item.Epoch }) {
 		epoch, err := e.s.item(item.Epoch, follows[0].item.Epoch)
 		if err != nil {
 			return nil, err

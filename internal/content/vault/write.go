@@ -66,7 +66,13 @@ type Chunk = document.Chunk
 
 // Put writes a new version from a stream of any length.
 func (v *Vault) Put(ctx context.Context, in Scope, w Write, content io.Reader) (Entry, error) {
-	return v.write(ctx, in, w, func(e *edit) (document.Written, error) { return e.draft().Write(content) })
+	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
+		content, err := e.keepingText(content)
+		if err != nil {
+			return document.Written{}, err
+		}
+		return e.draft().Write(content)
+	})
 }
 
 // Commit writes a new version from chunks that the caller cut. Each new chunk
@@ -132,8 +138,9 @@ type edit struct {
 	blobs     []item.BlobID
 	// undecided is set if base is a file whose clash nobody has decided.
 	undecided bool
-	// asking are the parents whose ask about words it carries on, and ask is its own.
+	// asking are the merges from before a horizon whose asks about words it carries on. text is its own if there are any, and ask is what it asks itself.
 	asking []*version
+	text   []byte
 	ask    *NewAsk
 	// behind is set if newcomers can open it only through an inventory.
 	behind bool
@@ -412,6 +419,7 @@ func (e *edit) finish(written document.Written) (Entry, error) {
 	} else if since, had := e.hadPath(); had && !e.unlisted {
 		e.meta.Since = since
 	}
+	e.dropAsking()
 	e.addOwnAsk(written.Content.Size())
 	ver := &version{Manifest: &document.Manifest{Meta: e.meta, Content: written.Content}}
 	var err error

@@ -10,6 +10,7 @@ import (
 	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
+	"harborline/internal/sync/replicate"
 )
 
 // asked is what a draft is to ask the writers about.
@@ -86,7 +87,11 @@ func (s Settler) Questions(ctx context.Context, version vault.Entry) (open []Que
 		return nil, nil
 	}
 	j := s.joiner(ctx, version.Scope, version.Resource)
-	text, _, err := j.wording(&draft{Entry: version})
+	d := &draft{Entry: version}
+	if version.Unwritten != nil {
+		d.setText(version.Unwritten)
+	}
+	text, _, err := j.wording(d)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +119,11 @@ func (s Settler) Questions(ctx context.Context, version vault.Entry) (open []Que
 func (j *joiner) asks(ask document.Ask) (Question, error) {
 	q := Question{Merge: ask.Merge, Holds: ask.Holds}
 	var text string
-	d, err := j.load(ask.Merge)
+	if fate, _ := j.Node.Eraser.Fate(j.scope.Space, j.scope.ID, j.resource, ask.Merge); fate == replicate.Thinned { // It is spared while the story has its words.
+		return Question{Merge: ask.Merge}, nil
+	}
+	merged, err := j.Vault.Stat(j.scope, item.ResourceID{}, ask.Merge) // It may be of a document that this one has replaced.
+	d := &draft{Entry: merged}
 	if err == nil {
 		text, _, err = j.wording(d)
 	}

@@ -19,7 +19,7 @@ import (
 // Undecided reports whether a version may have what a colleague took out, and so is kept from new readers until a writer has decided.
 func (s Settler) Undecided(ctx context.Context, file vault.Entry) bool {
 	_, held := s.heldWords(ctx, file)
-	return held || s.mayUndoRival(ctx, file)
+	return held || file.Unwritten == nil && s.mayUndoRival(ctx, file)
 }
 
 // mayUndoRival reports whether a file may have what was taken out in a version that it clashed with. That lasts until a person
