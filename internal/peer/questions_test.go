@@ -110,13 +110,14 @@ func TestAQuestionOutlastsAMergeWithAnEditThatHadNotSeenIt(t *testing.T) {
 		c.letInWithoutHistory(dan, draft)
 		c.ana.Write(handleDoc, "# Tip\n\n"+handleClean, client.Saved)
 		dan.AwaitText(handleDoc, "# Tip\n\n"+handleClean)
+		dan.Stop() // Otherwise Ben may hear of him.
 	}, func() {
 		must(c.ben.Put(ctx, testnet.Doc(handleDoc), strings.NewReader(handleTyped), client.WriteOptions{Base: base, Fork: true, Wait: client.Local}))(t)
 		must(c.ben.Settle(ctx, testnet.Doc(handleDoc), local))(t)
 	})
 	c.ana.AwaitText(handleDoc, "# Tip\n\n"+handleMerged)
 	c.awaitQuestion(c.ana, handleDoc)
-	c.wantClosedTo(dan, handleDoc)
+	c.wantClosedTo(dan.Start(), handleDoc)
 
 	c.ana.Write(handleDoc, handleHeld, client.Saved) // Taking the words out again is an answer too.
 	dan.AwaitText(handleDoc, handleHeld)
@@ -336,4 +337,21 @@ func TestAnOfflinePutOfAnInterimTextKeepsWhatItTookOut(t *testing.T) {
 	})
 	c.ben.Start()
 	c.ana.AwaitText(handleDoc, want)
+}
+
+func TestANameThatWasCutFollowsAMoveThoughSomeoneTypedNextToIt(t *testing.T) {
+	const moved, rest = "news/desk:tip.md", " Lund Berg Holm Dahl today.\n"
+	c := newColleagues(t)
+	c.withDesk()
+	c.ana.Share(c.cat, "news/desk", client.Write)
+	c.ana.Write(handleDoc, "Ask Petrov"+rest, client.Saved)
+	c.ben.AwaitText(handleDoc, "Ask Petrov"+rest)
+	c.ben.Config.NoSettling = true
+	c.apart(func() {
+		must(c.ana.Move(t.Context(), testnet.Doc(handleDoc), testnet.Doc(moved), confirmed))(t)
+		c.ana.Write(moved, "Ask Petrov Quill"+rest, client.Saved)
+	}, func() { c.ben.Write(handleDoc, "Ask"+rest, client.Local) })
+	until(t, "the name to go", func() bool {
+		return !strings.Contains(string(must(c.ana.ReadAll(t.Context(), testnet.Doc(moved), ""))(t)), "Petrov")
+	})
 }

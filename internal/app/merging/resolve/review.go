@@ -266,6 +266,9 @@ func (j *joiner) fillBlanks(current, base, edit *draft) (*draft, error) {
 	} else if kept, err := j.takeContent(&filled, &blanked, edit, false); !kept {
 		return nil, err
 	}
+	if words, _, err := j.wording(&filled); err != nil || cuts.In(words) > 0 { // They had not been blanked, and that base hid them from the merge.
+		return nil, err
+	}
 	return &filled, nil
 }
 
