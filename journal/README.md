@@ -113,6 +113,7 @@ An entry with no figure here was mostly decided by reasoning. The losing designs
 |---|---|
 | [A segment log, and not Pebble](store.md) | Four to nine times the speed in bulk, and 5 KB for an idle store against 570 |
 | [An erasure amends the index](amended-indexes.md) | Erasing an entry from a full segment moves 105 KB, against 35 MB |
+| [A device rests a host that it can spare](redials.md) | Dials of a dead host fall from 53 to 15 a second for 72 devices |
 | [Fewer disk requests for each write](disk-tail.md) | 6,384 fsyncs a second at three times the peak rate, against 8,311 |
 | [Old versions' index is on disk](archive.md) | A host with 7.7 million thinned saves starts in 0.5 s and idles at 43 MB |
 | [Remove the costs that grew with a space's past](old-spaces.md) | A save at 50,000 versions takes 2 ms, against 156. A first read after 2,000 removals takes 3.0 s, against 37.7 |

@@ -25,6 +25,9 @@ func (s *Service) Dial(ctx context.Context, space authority.SpaceID, device iden
 	ctx, cancel := context.WithTimeout(ctx, s.Mesh.DialPatience())
 	defer cancel()
 	if _, listed := s.Mesh.Address(device); listed {
+		if s.hosts.rests(device, time.Now()) && s.Node.CanSpare(device) {
+			return nil, errResting
+		}
 		port, err := s.Dialer.Listed(ctx, device)
 		s.NoteAnswer(device, err)
 		return port, err
@@ -69,15 +72,17 @@ func (s *Service) DialDirectly(ctx context.Context, space authority.SpaceID, dev
 
 // NoteAnswer remembers how the last attempt to reach a community peer went.
 func (s *Service) NoteAnswer(device identity.DeviceID, err error) {
-	if err != nil {
-		s.unanswered.Store(device, true)
-	} else {
-		s.unanswered.Delete(device)
-	}
+	s.hosts.note(device, err == nil, time.Now())
 }
 
 // dialMember tries all of a device's addresses at once, and a splice soon after.
-func (s *Service) dialMember(ctx context.Context, person identity.PersonID, device identity.DeviceID, addresses []string, canSplice bool) (*gate.Port, error) {
+func (s *Service) dialMember(ctx context.Context, person identity.PersonID, device identity.DeviceID, addresses []string, canSplice bool) (_ *gate.Port, err error) {
+	if len(addresses) > 0 { // Splices have a pace of their own.
+		if err := s.colleagues.awaitTurn(ctx, device); err != nil {
+			return nil, err
+		}
+	}
+	defer func() { s.colleagues.note(device, err == nil, time.Now()) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -131,6 +136,5 @@ func (s *Service) dialMember(ctx context.Context, person identity.PersonID, devi
 
 // LastDialFailed reports whether the latest attempt to reach a community peer failed.
 func (s *Service) LastDialFailed(device identity.DeviceID) bool {
-	_, failed := s.unanswered.Load(device)
-	return failed
+	return s.hosts.failed(device)
 }

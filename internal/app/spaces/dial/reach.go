@@ -4,7 +4,6 @@ package dial
 
 import (
 	"log/slog"
-	"sync"
 
 	"harborline/internal/app/local/contacts"
 	"harborline/internal/app/local/home"
@@ -40,7 +39,7 @@ type Service struct {
 	// DialObstacle is [wire.Endpoint.Obstacle].
 	DialObstacle func() error
 
-	// unanswered holds the community peers whose last dial failed, as keys.
-	unanswered sync.Map
+	hosts      outages
+	colleagues redials
 	mismatches mismatches
 }
