@@ -78,3 +78,9 @@ Seeds from 900001 on were played at idle priority, and seed 7714016 was known. E
 
 For 903889 the first try kept such versions in memory until the lease came. That made archiving wait for a lease, and failed 16 tests which expect it at once. A separate entry for the date costs nothing in the usual case.
 For 7714016 a second comparison soon after each connection would narrow the doubt. It would add a message to every connection and still leave a margin, so it was not built.
+
+## A host that leaves beside a full one
+
+After those fixes, seeds 1 to 3,000 passed on two builds with different timing. Of about 1,000 fresh seeds on a third, 910250 failed, with hosts that retire.
+A host removed itself at the instant when its fellow's disk filled. A full host may sign the next roster, and is then counted like one whose disk was lost. The leaver took that roster as confirmation, and then lost its own disk, and the fellow crashed.
+So both holders of the record lost it, which the lease's assumptions rule out. But the leaver had called it confirmed while only one disk had it. That is open: the roster would have to say that a signer's records were not durable.
