@@ -30,3 +30,5 @@ An earlier meeting helps if the saver's machine ran on from it until the write. 
 ## A second opinion
 
 A model tester tried to refute this by reading. The first three rows stood. The next two hold only for a reboot, since the boot's ID and its clock outlast a process. The last holds only for devices that have never met, since counting from their last meeting could order the write and the removal. So those three were bugs. They have been fixed, and the rows without hosts above are what is left. Nobody has yet tried to refute those.
+
+A model that had not written the arguments about reboots and the fifteenth refuted both as worded: a chain of meetings through a third writer who stays could order the write and the removal. So they are a known issue, and no limit. It could not refute the one about work that no remaining writer had.

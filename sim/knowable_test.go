@@ -39,8 +39,8 @@ type saver struct {
 	// compared is when it had last compared its clock with each of the hosts that it knew, and runs in which of their runs.
 	compared map[identity.DeviceID]time.Time
 	runs     map[identity.DeviceID]clocks.Run
-	// comparedOnce are those among them that it had compared only once, which shows nothing of their drift.
-	comparedOnce []identity.DeviceID
+	// watches are that process's comparisons, with those that it went on to make.
+	watches map[*peer]*clockWatch
 }
 
 // history is what a peer has seen and said that bears on the order of a write and a cut.
@@ -135,17 +135,8 @@ func (p *peer) noteHistory(a replicate.Audit) {
 		compared := maps.Clone(p.compared)
 		maps.DeleteFunc(compared, func(host identity.DeviceID, _ time.Time) bool { return !g.IsHost(host) })
 		p.past.took[a.ID] = saver{p, p.w.now, g.IsHost(p.id), g.DeviceLevel(p.id, a.Scope) >= authority.Write, p.disks, p.disks == 0 && p.past.witness,
-			g.IsHost(p.id) && !slices.Contains(g.Appointed(), p.id), slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs), p.comparedOnce()}
+			g.IsHost(p.id) && !slices.Contains(g.Appointed(), p.id), slices.Clone(g.Heads()), compared, maps.Clone(p.past.runs), maps.Clone(p.past.watches)}
 	}
-}
-
-func (p *peer) comparedOnce() (hosts []identity.DeviceID) {
-	for host, watch := range p.past.watches {
-		if watch.answers == 1 {
-			hosts = append(hosts, host.id)
-		}
-	}
-	return hosts
 }
 
 // knewAll reports whether it was a host, and had compared its clock with each of some others.
@@ -291,8 +282,8 @@ func (r *schedule) margin(s saver, hosts []identity.DeviceID, unwatched time.Dur
 	var unseen time.Duration
 	for host, at := range s.compared {
 		unseen, gone = max(unseen, drift(s.at.Sub(at))), gone || isGone(host)
-		// No later comparison can show the drift of a device that has restarted since, as package clocks has a test to show.
-		if !s.community && slices.Contains(s.comparedOnce, host) && s.startedBetween(s.at, r.w.now) {
+		// Nothing shows the drift of a device's process that compared its clock only once, as package clocks has a test to show.
+		if watch := s.watches[r.w.byID[host]]; !s.community && watch != nil && watch.answers == 1 && s.startedBetween(s.at, r.w.now) {
 			unseen = max(unseen, s.at.Sub(at)/15)
 		}
 	}

@@ -24,6 +24,9 @@ func TestOverloadedHostsSupplyEachOtherBeforeTheirReaders(t *testing.T) {
 	}
 	need := time.Duration(2 * float64(len(taken)) * size / mbit(20) * float64(time.Second)) // One host sends both copies.
 	w.within(need*3/2, "the hosts have every write that one has taken", storedBy(taken, n.hosts...))
+	copies := float64(len(readers) + len(n.hosts) - 1) // The brake lets the rest in as fast as the hosts can send all of those.
+	whole := time.Duration(copies * writes * size / (float64(len(n.hosts)) * mbit(20)) * float64(time.Second))
+	w.within(whole*3/2, "the hosts have the rest", storedBy(n.writes[len(n.writes)-writes:], n.hosts...))
 }
 
 func TestAReadersCatchUpInOneSpaceDoesNotHoldUpAnothersWrite(t *testing.T) {
