@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline/client"
+	"harborline/internal/app/merging/copylink"
 	"harborline/tools/testnet"
 )
 
@@ -90,4 +91,12 @@ func TestAPublisherIsToldOfACutThatFollowsAMoveMuchLater(t *testing.T) {
 	n.reporter.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
 	n.editor.Start().AwaitText(moved, withoutName+"\nIt said nothing.\n")
 	awaitWordOfACut(n.editor)
+	// The link of just now warns by itself, so the earlier one must be found crossed too.
+	until(t, "the earlier publication to be found crossed", func() bool {
+		v := n.editor.Running.Guests.Vault
+		return slices.ContainsFunc(must(copylink.Read(v, earlier.Original.Scope, ""))(t), func(link copylink.Noted) bool {
+			outcome, _, err := link.Outcome(v)
+			return err == nil && link.At == earlier.At.UnixNano() && outcome.Crossed != 0
+		})
+	})
 }

@@ -138,13 +138,17 @@ func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 					dan.Stop()
 				}
 				his := first
+				var written []client.Written
 				edit := func() {
 					saves := []string{c.edit, c.edit}
 					if !offline { // A join may come between the two, and each clash gets a copy.
 						saves[0] = c.first
 					}
 					for _, text := range saves {
-						his = must(n.ben.Put(ctx, testnet.Doc("news:story.md"), strings.NewReader(text), client.WriteOptions{Base: his, Fork: true, Wait: client.Local}))(t).Version
+						save := must(n.ben.Put(ctx, testnet.Doc("news:story.md"), strings.NewReader(text), client.WriteOptions{Base: his, Fork: true, Wait: client.Local}))(t)
+						if his = save.Version; len(save.Blobs) > 0 { // The same text again adds nothing.
+							written = append(written, save)
+						}
 					}
 				}
 				if offline {
@@ -160,7 +164,11 @@ func TestWorkThatMissedACutDoesNotUndoIt(t *testing.T) {
 				if c.merged != "" {
 					want = []string{c.merged}
 				}
-				if !c.erase { // Otherwise it never leaves his device.
+				if c.erase {
+					if n.wantNeverSent(written); len(written) == 0 {
+						t.Error("Ben saved nothing")
+					}
+				} else {
 					n.awaitVersion(n.cat, his)
 				}
 				if now := n.stat(n.cat, "news:story.md"); now.Version == his {

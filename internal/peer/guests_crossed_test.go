@@ -36,7 +36,11 @@ func TestAColleaguesConcurrentSaveTakesNoWordsFromAGuest(t *testing.T) {
 	s.branch(t, shared, "Zero\n\n"+sharedText, "Zero.\n\n"+sharedText)
 	s.tend(t)
 	s.gus.AwaitText(s.copy, "Zero.\n\n"+sharedText+"\nFour.\n")
-	for _, text := range s.storedTexts(t) {
+	stored, texts := s.stored(t), s.storedTexts(t)
+	if len(texts) < len(stored) {
+		t.Errorf("only %d of the guest's %d versions open", len(texts), len(stored))
+	}
+	for _, text := range texts {
 		if text != sharedText && !strings.Contains(text, "Four") {
 			t.Errorf("the guest was given %q", text)
 		}

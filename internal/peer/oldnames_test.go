@@ -29,8 +29,16 @@ func TestAGuestsCopyLosesTheTitleThatItsOriginalHasLost(t *testing.T) {
 			})
 			must(c.ana.Erase(ctx, eraseOf(renamed.String(), first.Version)))(t)
 			until(t, "the guest's history to lose the old one", func() bool {
-				return !strings.Contains(fmt.Sprint(sharedStory{gus: gus, copy: shared.Group + ":Interview.md"}.stored(t)), "Ines")
+				stored := sharedStory{gus: gus, copy: shared.Group + ":Interview.md"}.stored(t)
+				return len(stored) > 0 && !strings.Contains(fmt.Sprint(stored), "Ines")
 			})
+			want := 1
+			if name == "held back" { // He has no text left to be shown, and the copy is not called deleted.
+				want = 0
+			}
+			if docs := must(gus.List(ctx, shared.Group, client.ListOptions{Deleted: true}))(t); len(docs) != want || strings.Contains(fmt.Sprint(docs), "Ines") {
+				t.Errorf("the guest lists %+v", docs)
+			}
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -178,6 +179,11 @@ func TestWhatTakesWordsAwayReachesAStoryThatMovedOrCameBackMeanwhile(t *testing.
 			c.awaitUnerased(c.ana, route.unerased...)
 			c.awaitStories(c.ana, route.want)
 			c.awaitStories(c.ben, route.want)
+			if name == "an undeleted edit, an erasure" { // The word that Ben took out stays, with no base to go by.
+				if q := c.awaitQuestion(c.ana, here); !q.Holds || !slices.Contains(q.Words, "rained") {
+					t.Errorf("the question is %+v", q)
+				}
+			}
 		})
 	}
 }

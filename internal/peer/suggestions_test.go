@@ -194,6 +194,17 @@ func TestASuggestionStaysWithItsOwnPassage(t *testing.T) {
 	}
 }
 
+func TestASuggestionWithANameThatCameAndWentAfterItAsks(t *testing.T) {
+	c := newTip(t)
+	id := suggest(t, c.ana, tip, "Nobody else", "Petrov alone")
+	c.rewrite(c.ana, tipText+"\nAsk Petrov.\n")
+	c.rewrite(c.ana, tipText)
+	mustDecide(t, c.ana, tip, id, true)
+	if q := c.awaitQuestion(c.ana, tip); !q.Holds || !slices.Contains(q.Words, "Petrov") {
+		t.Errorf("the question is %+v", q)
+	}
+}
+
 func TestASuggestionBringsBackNoErasedNameThatCameAndWentAfterIt(t *testing.T) {
 	c := newTip(t)
 	id := suggest(t, c.ana, tip, "Nobody else", "Petrov alone")

@@ -274,6 +274,22 @@ func TestFavouringKeepsWhatConflictsWithNothing(t *testing.T) {
 	}
 }
 
+func TestARedactionFollowsAPassageThatWasMovedOrSplitAndExtended(t *testing.T) {
+	for name, c := range map[string]struct{ base, redacted, other, want string }{
+		"moved": {"The clerk saw it.|Two.|End.", "A source saw it.|Two.|End.", "Two.|End.|The clerk saw it all.", "Two.|End.|A source saw it all."},
+		"split": {"One. The clerk saw it.", "One. A source saw it.", "One.|The clerk saw it all.", "One.|A source saw it all."},
+	} {
+		for _, gap := range []string{"\n\n", "\n", "\r\n\r\n"} {
+			text := func(s string) []byte { return []byte(strings.ReplaceAll(s, "|", gap) + gap[len(gap)/2:]) }
+			for _, sides := range [][2]string{{c.redacted, c.other}, {c.other, c.redacted}} {
+				if got := favouring("a.md", text(c.base), text(sides[0]), text(sides[1])); !bytes.Equal(got, text(c.want)) {
+					t.Errorf("%s, favouring %q: got %q, want %q", name, sides[0], got, text(c.want))
+				}
+			}
+		}
+	}
+}
+
 func TestFavouringKeepsTheParagraphsThatBothAdded(t *testing.T) {
 	for name, c := range map[string]struct{ base, winner, other, want string }{
 		"at the end":          {"It rained.|End.", "It snowed.|End.|Ann wrote.", "It froze.|End.|Bob wrote.|And more", "It snowed.|End.|Bob wrote.|And more|Ann wrote."},

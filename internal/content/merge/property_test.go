@@ -81,6 +81,34 @@ func (s story) edit(r *rand.Rand, firstNew int, reword func(*claim)) (edited sto
 	return edited
 }
 
+// checkClash calls fail if a merge in which a won a clash doubles a sentence, loses one that both have, or brings back one that either cut.
+// Only the winner's passage may keep what the loser cut. That is then reported as spared, so that the writers are asked, and a strict merge leaves it out.
+func checkClash(base, a, b story, m Merged, fail func(why string, c any)) {
+	if len(Choices("a.md", base.bytes(), a.bytes(), m.Text, b.bytes(), m.Text)) == 0 {
+		fail("there is nothing to choose", nil)
+	}
+	spared := strings.Join(quoted(m.Text, m.Spared), " ")
+	strict, _ := Prose("a.md", base.bytes(), a.bytes(), b.bytes(), Options{Firm: true, Strict: true})
+	for _, c := range slices.Concat(slices.Concat(base...), slices.Concat(a...), slices.Concat(b...)) {
+		old, inBase := base.find(c.subject)
+		ofA, inA := a.find(c.subject)
+		ofB, _ := b.find(c.subject)
+		switch n := strings.Count(string(m.Text), c.String()); {
+		case n > 1:
+			fail("it is there twice", c)
+		case ofA == ofB && inA && n == 0:
+			fail("both have it, and it is missing", c)
+		case inBase && !inA && n > 0:
+			fail("the winner cut it, and it is back", c)
+		case c == old && (ofA != old || ofB != old):
+			isSpared := ofA == old && strings.Contains(spared, old.figure)
+			if n > 0 && !isSpared || strings.Contains(string(strict.Text), c.String()) {
+				fail("it was cut or reworded, and is back", c)
+			}
+		}
+	}
+}
+
 func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 	slow.Test(t)
 	merges := 0
@@ -101,9 +129,7 @@ func TestAMergeOfProseKeepsWhatEachSideDid(t *testing.T) {
 			t.Fatalf("seed %d, clean %v: %s: %v\nbase:\n%s\na:\n%s\nb:\n%s\nresult:\n%s", seed, clean, why, c, base.bytes(), a.bytes(), b.bytes(), text)
 		}
 		if !clean {
-			if len(Choices("a.md", base.bytes(), a.bytes(), m.Text, b.bytes(), m.Text)) == 0 {
-				fail("there is nothing to choose", nil)
-			}
+			checkClash(base, a, b, m, fail)
 			continue
 		}
 		merges++
