@@ -264,6 +264,9 @@ func (p *Peer) openStore() (err error) {
 			return p.settler().Foresee(p.life.Ctx, of, heads)
 		},
 		Undecided: func(file vault.Entry) bool { return p.settler().Undecided(p.life.Ctx, file) },
+		Duplicated: func(file []byte, over vault.Entry, stories []vault.Entry) (*vault.NewAsk, []item.ID, error) {
+			return p.settler().Duplicated(p.life.Ctx, file, over, stories)
+		},
 	})
 	p.settling = p.newSettleWatcher()
 	return nil

@@ -39,8 +39,9 @@ func (s *Service) Questions(ctx context.Context, doc schema.Doc) ([]schema.Quest
 	}
 	var all []schema.Question
 	for _, in := range slices.DeleteFunc(scopes, s.Catalog.Deleted) {
+		asked := s.Vault.Asked(in)
 		for _, listed := range s.Node.Latest.Documents(in.Space, in.ID) {
-			if listed.Versions < 2 && len(s.Vault.Forerunners(vault.Doc{Scope: in, Resource: listed.Resource})) == 0 { // Nothing has been merged. A conflict copy is listed with its document.
+			if listed.Versions < 2 && !slices.Contains(asked, listed.Resource) && len(s.Vault.Forerunners(vault.Doc{Scope: in, Resource: listed.Resource})) == 0 { // Nothing has been merged or duplicated.
 				continue
 			}
 			list, _ := s.questionsOf(ctx, vault.Doc{Scope: in, Resource: listed.Resource}) // What cannot be read cannot be answered, and stays held.

@@ -62,7 +62,7 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 		if err != nil {
 			return vault.Entry{}, err
 		}
-		removed, w.Action = passed.Removed, action
+		removed, w.Action, w.MayDuplicate = passed.Removed, action, doc.Resource == ""
 		return s.Vault.Put(ctx, in, w, passed.Content)
 	})
 	out.Removed = removed

@@ -228,7 +228,7 @@ func (e *edit) key(heads []authority.RecordID) (*tip, error) {
 	if !e.s.hasHorizon() {
 		return e.s.writeKey(heads)
 	}
-	follows := slices.Clip(e.asking)
+	follows := slices.Concat(e.asking, e.duplicated)
 	if e.outdated && e.meta.Marks.Has(document.Apart) || e.undecided && !e.meta.Deleted || !e.descendsFromGiven() {
 		follows = append(follows, e.base)
 	} else if len(follows) == 0 {

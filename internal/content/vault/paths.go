@@ -51,7 +51,9 @@ type pathIndex struct {
 	relisted []item.ResourceID
 	// replacements has the documents that were put in place of others.
 	replacements map[forerunner]map[item.ResourceID]bool
-	bytes        atomic.Int64
+	// asked are the live documents that carry an ask about words.
+	asked map[item.ResourceID]bool
+	bytes atomic.Int64
 }
 
 type slot struct {
@@ -67,13 +69,13 @@ type slot struct {
 	action        document.Action
 	author        identity.DeviceID
 	marks         document.Marks
-	isCopy        bool
+	isCopy, asks  bool
 	replaces      *forerunner
 }
 
 func newSlot(ver *version, live bool) *slot {
 	stored := ver.Time.Round(0).Local() // this device's own write still has the writer's zone
-	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy(), forerunnerIn(ver.item.Nonce)}
+	return &slot{ver.item.Resource, ver.item.ID, ver.Path, live, ver.Since, ver.Mode, ver.Size(), stored, ver.Written, ver.Action, ver.item.Author, ver.Marks, ver.isCopy(), slices.ContainsFunc(ver.Asks, holds), forerunnerIn(ver.item.Nonce)}
 }
 
 // slotOverhead estimates a slot and its places in the maps, in bytes.
@@ -181,6 +183,7 @@ func (s *scope) updatePaths(stale map[item.ResourceID]change) {
 		x.slots, x.byPath, x.clashes = make(map[item.ResourceID]*slot, len(docs)), make(map[string][]*slot, len(docs)), map[string]struct{}{}
 		x.locked, x.unread = map[item.ResourceID]struct{}{}, map[item.ResourceID]error{}
 		x.unshown, x.replacements = map[item.ResourceID]struct{}{}, map[forerunner]map[item.ResourceID]bool{}
+		x.asked = map[item.ResourceID]bool{}
 	}
 	for resource := range x.unread {
 		doc, _ := s.v.node.Latest.Document(s.Space, resource)
@@ -290,11 +293,14 @@ func (s *scope) setSlot(resource item.ResourceID, fresh *slot) {
 	var grown int64
 	if old := x.slots[resource]; old != nil {
 		delete(x.slots, resource)
+		delete(x.asked, resource)
 		x.setPath(old.path, slices.DeleteFunc(slices.Clone(x.byPath[old.path]), func(other *slot) bool { return other == old }))
 		grown -= slotOverhead + int64(len(old.path))
 	}
 	if fresh != nil {
-		x.slots[resource] = fresh
+		if x.slots[resource] = fresh; fresh.live && fresh.asks {
+			x.asked[resource] = true
+		}
 		x.noteReplacement(fresh)
 		i, _ := slices.BinarySearchFunc(x.byPath[fresh.path], fresh, compareSlots)
 		x.setPath(fresh.path, slices.Insert(slices.Clip(x.byPath[fresh.path]), i, fresh))

@@ -53,6 +53,8 @@ type Write struct {
 	// Ask is what the version asks the writers, and Answers are the merges whose asks it ends.
 	Ask     *NewAsk
 	Answers []item.ID
+	// MayDuplicate says that the content is a file from outside, which may have been made from another document of the scope.
+	MayDuplicate bool
 	// Bulk yields to live edits.
 	Bulk bool
 	// NewRun begins a [document.Run] of a public document, as a deletion does.
@@ -68,6 +70,9 @@ type Chunk = document.Chunk
 func (v *Vault) Put(ctx context.Context, in Scope, w Write, content io.Reader) (Entry, error) {
 	return v.write(ctx, in, w, func(e *edit) (document.Written, error) {
 		content, err := e.keepingText(content)
+		if err == nil && w.MayDuplicate {
+			content, err = e.askIfDuplicate(content)
+		}
 		if err != nil {
 			return document.Written{}, err
 		}
@@ -142,6 +147,8 @@ type edit struct {
 	asking []*version
 	text   []byte
 	ask    *NewAsk
+	// duplicated are like asking, for the asks of other documents that its own repeats.
+	duplicated []*version
 	// behind is set if newcomers can open it only through an inventory.
 	behind bool
 }
