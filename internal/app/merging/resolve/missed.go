@@ -120,7 +120,11 @@ func (s Settler) Missed(ctx context.Context, t Taken) (Missed, error) {
 }
 
 // addDeletion takes all of a text for lost if the deletion of its original crossed it, or has left that for review.
+// One by the device that took the text is no news to it: that is how a dragged file's original ends.
 func (j *joiner) addDeletion(m *Missed, end vault.Entry) error {
+	if end.Action == document.Saved && end.Author == m.taken.By {
+		return nil
+	}
 	doc := vault.Doc{Scope: j.scope, Resource: j.resource}
 	held, err := j.heldVersions(doc)
 	m.whole = m.whole || end.Action == document.Saved && j.crosses(&draft{Entry: end}, m.taken) && !j.history.Includes(m.taken.Seen, []item.ID{end.Version}) ||
