@@ -147,6 +147,13 @@ func (m *merger) decide(group []*alteration) {
 	for side := range 2 {
 		undone[side], harm[side] = m.undoneBy(side, group)
 	}
+	if !m.Firm && !m.Verbatim && len(undone[0]) > 0 && len(undone[1]) > 0 && m.isCutBesideEdit(group) {
+		m.lost = [2]bool{true, true} // Either wording would undo a deletion, so the passage gets both changes.
+		for _, a := range group {
+			a.clashed = true
+		}
+		return
+	}
 	winner := m.favoured
 	if !m.Firm && harm[1-winner] < harm[winner] {
 		winner = 1 - winner
@@ -163,6 +170,15 @@ func (m *merger) decide(group []*alteration) {
 			m.blanked[token], m.lost[winner] = true, true
 		}
 	}
+}
+
+// isCutBesideEdit reports whether one side of a clash only deletes, and only words that the other has left alone.
+func (m *merger) isCutBesideEdit(group []*alteration) bool {
+	var types [2]bool
+	for _, a := range group {
+		types[a.by.side] = types[a.by.side] || !a.deletes()
+	}
+	return types[0] != types[1] && m.tied == (stretch{}) && !overlaps(group)
 }
 
 // undoneBy returns the words of the base that a side's wording of a passage keeps and the other side deleted.
