@@ -38,6 +38,7 @@ func TestAnEditWithWordsThatWereCutBeforeAMoveIsNotCopiedToTheNewPlace(t *testin
 	n.withDesk()
 	n.begin(namedStory)
 	at := located(t, n.ben, "news:story.md")
+	n.ben.Config.NoSettling = true // His edit is sent as it is. The next test has it made again.
 	n.apart(func() {
 		n.ana.Write("news:story.md", cutStory, client.Saved)
 		must(n.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedAndSaved))(t)
@@ -49,6 +50,29 @@ func TestAnEditWithWordsThatWereCutBeforeAMoveIsNotCopiedToTheNewPlace(t *testin
 	must(0, n.ben.Running.Documents.Settler().Follow(ctx, at.Scope, at.Resource, func(vault.Entry) bool { return true }))(t)
 	n.awaitReview(n.ben, 1)
 	n.awaitPaths(n.ben, "news/desk", "plan.md", "story.md")
+}
+
+func TestAnUnsentEditReachesTheNewPlaceWithoutTheNameThatWasCutBeforeTheMove(t *testing.T) {
+	n, ctx := newColleagues(t), t.Context()
+	n.withDesk()
+	n.begin(namedStory)
+	saves := n.returning(func() {
+		n.ana.Write("news:story.md", cutStory, client.Saved)
+		must(n.ana.Move(ctx, testnet.Doc("news:story.md"), testnet.Doc("news/desk:story.md"), confirmedAndSaved))(t)
+	}, edited(namedStory, "by Robin", "by young Robin"))
+	aside := "story (conflict " + saves[0].Version[:8] + ").md"
+	for _, p := range []*testnet.Peer{n.ben, n.ana} {
+		n.awaitPaths(p, "news/desk", "plan.md", aside, "story.md")
+		n.awaitPaths(p, "news")
+		n.awaitReview(p, 0)
+		for path, want := range map[string]string{"story.md": cutStory, aside: edited(namedStory, "Robin Example", "young [...]")} {
+			p.AwaitText("news/desk:"+path, want)
+			if got := n.historyOf(p, testnet.Doc("news/desk:"+path)); !slices.Equal(got, []string{want}) {
+				t.Errorf("%s's history of %s is %q", p.Self.Name, path, got)
+			}
+		}
+	}
+	n.wantNeverSent(saves)
 }
 
 func TestAMoveFromASourcesSpaceThatWasBrokenOffIsNamedUntilItsOriginalGoes(t *testing.T) {
