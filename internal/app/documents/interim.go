@@ -1,14 +1,18 @@
 package documents
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"harborline/internal/app/merging/ancestry"
 	"harborline/internal/app/merging/resolve"
 	"harborline/internal/authority"
+	"harborline/internal/content/merge"
 	"harborline/internal/content/vault"
 	"harborline/internal/sync/item"
 )
@@ -65,16 +69,41 @@ func (s *Service) joinOf(current vault.Entry, interim item.ID) (vault.Entry, err
 
 // joinBeforePut makes the join whose interim text a writer who is out of touch has been reading. A write that names no base is an
 // edit of that text, and on top of only one head it would seem to have kept what it took out of the other.
-func (s *Service) joinBeforePut(ctx context.Context, in vault.Scope, w vault.Write) error {
+// But a writer's listing names one head, and an edit of that would undo the other on top of the join. It returns the content, still unread.
+func (s *Service) joinBeforePut(ctx context.Context, in vault.Scope, w vault.Write, content io.Reader) (io.Reader, error) {
 	if len(w.Parents) > 0 || w.New || s.Node.Freshness(in.Space, in.ID).State.Current() {
-		return nil
+		return content, nil
 	}
 	current, _ := s.Finder.Current(in, w) // The write meets its failure.
 	if !current.UndoesCuts {
-		return nil
+		return content, nil
 	}
-	if err := s.Settler().JoinDue(ctx, vault.Doc{Scope: in, Resource: current.Resource}); !errors.Is(err, resolve.ErrJoinDue) {
-		return err
+	start, err := io.ReadAll(io.LimitReader(content, merge.MaxText))
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	content = io.MultiReader(bytes.NewReader(start), content)
+	if ofHead, err := s.isEditOfHead(current, string(start)); ofHead || err != nil {
+		return content, err
+	} else if err := s.Settler().JoinDue(ctx, vault.Doc{Scope: in, Resource: current.Resource}); !errors.Is(err, resolve.ErrJoinDue) {
+		return content, err
+	}
+	return content, nil
+}
+
+// isEditOfHead reports whether a text has more of the words that only a current version has than of those that only its interim text has.
+func (s *Service) isEditOfHead(current vault.Entry, text string) (bool, error) {
+	shown, err := s.Vault.ForReading(current)
+	if err != nil || shown.Version == current.Version {
+		return false, err
+	}
+	var head, interim strings.Builder
+	for version, to := range map[item.ID]io.Writer{current.Version: &head, shown.Version: &interim} {
+		if content, err := s.Vault.Open(current.Scope, current.Resource, version); err != nil {
+			return false, err
+		} else if _, err := content.WriteTo(to); err != nil {
+			return false, err
+		}
+	}
+	return merge.CutsOf(head.String(), interim.String(), false).In(text) > merge.CutsOf(interim.String(), head.String(), false).In(text), nil
 }

@@ -52,7 +52,8 @@ func (s *Service) put(ctx context.Context, doc schema.Doc, content io.Reader, op
 	}
 	var removed []schema.Warning
 	out, err := s.writeText(ctx, doc, opts, false, func(in vault.Scope, w vault.Write) (vault.Entry, error) {
-		if err := s.joinBeforePut(ctx, in, w); err != nil {
+		content, err := s.joinBeforePut(ctx, in, w, content)
+		if err != nil {
 			return vault.Entry{}, err
 		}
 		if err := audience.CheckSize(in, opts.Size); err != nil {
