@@ -143,6 +143,10 @@ func TestAnAdminsDeviceErasesWhatAWritersErasuresLeaveInThePublicScope(t *testin
 		n.editor.AwaitText(story, text)
 		public = n.publish(story)
 	}
+	until(t, "the reporter to have the update", func() bool { // Until then she would take the erased text for the public one, and recall it.
+		now, err := n.reporter.PublicCopy(ctx, testnet.Doc(story))
+		return err == nil && now.Version == public.Version
+	})
 	must(n.reporter.Erase(ctx, eraseOf(story, written[0].Version)))(t)
 	until(t, "the first public version to go", func() bool {
 		log, err := n.intern.Log(ctx, client.Doc{Scope: public.Scope, Resource: public.Resource})

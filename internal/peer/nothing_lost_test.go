@@ -54,6 +54,8 @@ type mixedErasure struct {
 	doc     client.Doc
 	named   []string
 	refused bool
+	// texts are those of the named versions.
+	texts []string
 }
 
 type mix struct {
@@ -170,6 +172,9 @@ func (m *mix) act(p *testnet.Peer) {
 				x.named = append(x.named, v.Version)
 			}
 		}
+		for _, named := range x.named {
+			x.texts = append(x.texts, m.textOf(p, doc, named))
+		}
 		var erased client.Erased
 		if erased, err = p.Erase(ctx, req); erased.ID != "" {
 			x.id, x.refused, m.erasures = erased.ID, erased.Refused, append(m.erasures, x)
@@ -240,6 +245,7 @@ func (m *mix) check(p *testnet.Peer, erased map[string]bool) error {
 		case erased[t.version] && client.CodeOf(err) != client.CodeNotFound:
 			return fmt.Errorf("the erased version %.6s reads %q: %w", t.version, got, err)
 		case erased[t.version], m.stories[t.doc.Resource].razed && client.CodeOf(err) == client.CodeNotFound:
+		case client.CodeOf(err) == client.CodeNotFound && m.wasMadeAgain(p, t):
 		case string(got) != t.text:
 			return fmt.Errorf("the version %.6s reads %q: %w", t.version, got, err)
 		}
@@ -262,4 +268,39 @@ func (m *mix) check(p *testnet.Peer, erased map[string]bool) error {
 		}
 	}
 	return nil
+}
+
+// wasMadeAgain reports whether a text has another version, since its device found its story moved or its base erased before it had sent it.
+// That version must be readable, unless an erasure has named it.
+func (m *mix) wasMadeAgain(p *testnet.Peer, t mixedText) bool {
+	s := m.stories[t.doc.Resource]
+	if !s.ended && len(s.resources) == 1 {
+		return false
+	}
+	number, _, _ := strings.Cut(strings.TrimPrefix(t.text, "Text"), ",")
+	hasIt := func(text string) bool { return strings.Contains(text, number+",") }
+	for _, x := range m.erasures {
+		if !x.refused && slices.ContainsFunc(x.texts, hasIt) {
+			return true
+		}
+	}
+	for _, scope := range mixedScopes {
+		for _, deleted := range []bool{false, true} {
+			docs, _ := p.List(m.Context(), scope, client.ListOptions{Deleted: deleted}) // What cannot be read yet is looked for again.
+			for _, listed := range docs {
+				doc := client.Doc{Scope: scope, Resource: listed.Resource}
+				log, _ := p.Log(m.Context(), doc)
+				if slices.ContainsFunc(log, func(v client.Version) bool { return hasIt(m.textOf(p, doc, v.Version)) }) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// textOf returns a version's text, or nothing if it cannot be read.
+func (m *mix) textOf(p *testnet.Peer, doc client.Doc, version string) string {
+	text, _ := p.ReadAll(m.Context(), doc, version)
+	return string(text)
 }
